@@ -1,0 +1,1 @@
+"""Resize semi-synchronous database clusters while they take writes."""

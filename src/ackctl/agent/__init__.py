@@ -1,0 +1,1 @@
+"""The per-host process that supervises instances and applies their configurations."""

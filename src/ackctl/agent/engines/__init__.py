@@ -1,0 +1,1 @@
+"""Drivers that give the agent one interface to every database engine."""

@@ -1,0 +1,1 @@
+"""The process that reconciles cluster records and serves the HTTP API."""

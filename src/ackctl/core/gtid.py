@@ -1,0 +1,122 @@
+"""Immutable sets of global transaction IDs (GTIDs) in MySQL's text notation."""
+
+import re
+from collections.abc import Iterable, Iterator
+from typing import Self
+
+from msgspec import Struct
+
+Interval = tuple[int, int]
+"""First and last transaction number, both inclusive."""
+
+_INTERVAL_PATTERN = re.compile(r"([0-9]+)(?:-([0-9]+))?")
+_TAG_PATTERN = re.compile(r"[a-z_][a-z0-9_]{0,31}")
+_UUID_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]*")
+
+
+def _merge_intervals(intervals: Iterable[Interval]) -> tuple[Interval, ...]:
+    merged: list[Interval] = []
+    for first, last in sorted(intervals):
+        if merged and first <= merged[-1][1] + 1:
+            merged[-1] = (merged[-1][0], max(last, merged[-1][1]))
+        else:
+            merged.append((first, last))
+    return tuple(merged)
+
+
+def _subtract_intervals(left: tuple[Interval, ...], right: tuple[Interval, ...]) -> Iterator[Interval]:
+    index = 0
+    for first, last in left:
+        while index < len(right) and right[index][0] <= last:
+            removed_first, removed_last = right[index]
+            if removed_first > first:
+                yield first, removed_first - 1
+            first = max(first, removed_last + 1)
+            if removed_last > last:
+                break
+            index += 1
+        if first <= last:
+            yield first, last
+
+
+class GtidSet(Struct, frozen=True, array_like=True):
+    """Maps each origin (`uuid` or `uuid:tag`) to sorted, disjoint, non-adjacent intervals."""
+
+    entries: tuple[tuple[str, tuple[Interval, ...]], ...] = ()
+
+    @classmethod
+    def from_intervals(cls, intervals: Iterable[tuple[str, int, int]]) -> Self:
+        """Build a set from (origin, first, last) triples, which may overlap."""
+        by_origin: dict[str, list[Interval]] = {}
+        for origin, first, last in intervals:
+            if not 1 <= first <= last:
+                raise ValueError(f"invalid GTID interval {origin}:{first}-{last}")
+            by_origin.setdefault(origin, []).append((first, last))
+        return cls(tuple((origin, _merge_intervals(by_origin[origin])) for origin in sorted(by_origin)))
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        """Parse `uuid:1-5:7,uuid:tag:1`. Case and whitespace are ignored."""
+        intervals = []
+        for entry in filter(None, "".join(text.lower().split()).split(",")):
+            uuid, *fields = entry.split(":")
+            if not (_UUID_PATTERN.fullmatch(uuid) and fields and _INTERVAL_PATTERN.fullmatch(fields[-1])):
+                raise ValueError(f"invalid GTID set entry {entry!r}; expected uuid:first-last")
+            origin = uuid
+            for field in fields:
+                if match := _INTERVAL_PATTERN.fullmatch(field):
+                    intervals.append((origin, int(match[1]), int(match[2] or match[1])))
+                elif _TAG_PATTERN.fullmatch(field):
+                    origin = f"{uuid}:{field}"
+                else:
+                    raise ValueError(f"invalid interval or tag {field!r} in GTID set entry {entry!r}")
+        return cls.from_intervals(intervals)
+
+    def iterate_intervals(self) -> Iterator[tuple[str, int, int]]:
+        for origin, intervals in self.entries:
+            for first, last in intervals:
+                yield origin, first, last
+
+    def exclude_uuid(self, uuid: str) -> "GtidSet":
+        """Return the transactions that other servers originated."""
+        return GtidSet(tuple(entry for entry in self.entries if entry[0].partition(":")[0] != uuid))
+
+    def __contains__(self, gtid: tuple[str, int]) -> bool:
+        origin, number = gtid
+        return any(first <= number <= last for first, last in dict(self.entries).get(origin, ()))
+
+    def __or__(self, other: "GtidSet") -> "GtidSet":
+        if self == other:
+            return self
+        return GtidSet.from_intervals((*self.iterate_intervals(), *other.iterate_intervals()))
+
+    def __sub__(self, other: "GtidSet") -> "GtidSet":
+        removed = dict(other.entries)
+        return GtidSet(
+            tuple(
+                (origin, remainder)
+                for origin, intervals in self.entries
+                if (remainder := tuple(_subtract_intervals(intervals, removed.get(origin, ()))))
+            )
+        )
+
+    def __and__(self, other: "GtidSet") -> "GtidSet":
+        return self - (self - other)
+
+    def __le__(self, other: "GtidSet") -> bool:
+        return self == other or not self - other
+
+    def __bool__(self) -> bool:
+        return bool(self.entries)
+
+    def __len__(self) -> int:
+        return sum(last - first + 1 for _, first, last in self.iterate_intervals())
+
+    def __str__(self) -> str:
+        return ",".join(
+            ":".join([origin, *(str(first) if first == last else f"{first}-{last}" for first, last in spans)])
+            for origin, spans in self.entries
+        )
+
+
+EMPTY_GTID_SET = GtidSet()

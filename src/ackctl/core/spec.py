@@ -1,0 +1,58 @@
+"""What an operator declares. Durations are seconds, sizes bytes, rates bytes per second."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+MAX_REPLICA_COUNT = 8
+
+EngineName = Literal["sim", "mysql"]
+
+
+class SimSettings(Struct, frozen=True, tag="sim", tag_field="engine", forbid_unknown_fields=True):
+    data_size: int = 0
+    """Preloaded when the cluster is created."""
+    link_bandwidth: int = 1024**3
+    log_retention: int = 256 * 1024**2
+    sync_before_ack: bool = True
+    """False gives MySQL's behavior: a replica acks a transaction that it has not fsynced."""
+
+
+class MysqlSettings(Struct, frozen=True, tag="mysql", tag_field="engine", forbid_unknown_fields=True):
+    options: dict[str, str] = {}
+    """Additional server options."""
+
+
+EngineSettings = SimSettings | MysqlSettings
+
+
+class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    engine: EngineName
+    replicas: int
+    ack_count: int
+    ack_floor: int
+    commit_timeout: float = 1.0
+    max_clone_rate: int = 200 * 1000**2
+    removal_retention: float = 3600.0
+    replace_after: float = 600.0
+    """A replica that is unhealthy for this duration is replaced."""
+    max_replica_lag: float = 2.0
+    """A replica is caught up when it applies a barrier within this duration of the request."""
+    clone_stall_timeout: float = 60.0
+    """A clone that copies no byte for this duration is retried from another donor."""
+    cross_zone_acks: bool = False
+    """Only replicas outside the primary's zone ack."""
+    labels: dict[str, str] = {}
+    sim: SimSettings = SimSettings()
+    mysql: MysqlSettings = MysqlSettings()
+
+    @property
+    def engine_settings(self) -> EngineSettings:
+        return self.sim if self.engine == "sim" else self.mysql
+
+
+class HostSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    address: str
+    """The agent's host:port."""
+    zone: str = "default"
+    slots: int = 4

@@ -1,0 +1,1 @@
+"""Local fleets, load generation, fault injection and history checking."""

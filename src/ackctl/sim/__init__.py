@@ -1,0 +1,1 @@
+"""A simulated semi-synchronous database with real sockets and a real log."""

@@ -1,0 +1,1 @@
+"""Compare-and-swap storage for records, leases and events."""
