@@ -1,0 +1,1 @@
+"""Types, routes and client of the HTTP API of the controller."""

@@ -1,0 +1,328 @@
+"""Requests, responses and routes of the controller's HTTP API.
+
+Bodies are JSON. A GET route takes its request fields from the query string, with a sequence as a repeated
+parameter. Durations are seconds, sizes bytes, rates bytes per second and times seconds since the epoch.
+"""
+
+from dataclasses import dataclass
+from typing import Annotated, Any, Generic, Literal, TypeVar
+
+from msgspec import Meta, Struct
+
+from ackctl.core.spec import ClusterSpec, HostSpec
+
+MAX_REQUEST_SIZE = 8 * 1024**2
+MAX_POLL_TIMEOUT = 60.0
+
+ClusterStateName = Literal["ready", "resizing", "degraded", "blocked", "paused"]
+ErrorCode = Literal["invalid", "unauthorized", "forbidden", "not_found", "conflict", "unavailable"]
+IdempotencyKey = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,128}\Z")]
+PollTimeout = Annotated[float, Meta(ge=0, le=MAX_POLL_TIMEOUT)]
+PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000)]
+
+ERROR_STATUSES: dict[ErrorCode, int] = {
+    "invalid": 400,
+    "unauthorized": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "conflict": 409,
+    "unavailable": 503,
+}
+
+
+class ErrorResponse(Struct, frozen=True):
+    """After `unavailable`, a client repeats the request with the same key, at any controller."""
+
+    code: ErrorCode
+    message: str
+
+
+class FleetLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The `[limits]` table of the fleet file. A clone counts at its donor and at its recipient."""
+
+    clones_per_host: PositiveInt = 2
+    clones_per_zone: PositiveInt = 64
+    clones_per_fleet: PositiveInt = 128
+    mass_failure_hosts: PositiveInt = 3
+    """The number of unreachable hosts from which an outage is a mass failure."""
+    mass_failure_grace: Annotated[float, Meta(ge=0)] = 1800.0
+    """A mass failure causes no rebuild for this duration."""
+
+
+# Requests
+
+
+class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A request without fields, and the base of all others."""
+
+
+class Selection(Request, frozen=True, kw_only=True):
+    clusters: tuple[str, ...] = ()
+    """Names or shell patterns. Without `clusters` and `labels`, a query selects all and a change is invalid."""
+    labels: tuple[str, ...] = ()
+    """`key=value` pairs, all of which must match."""
+
+
+class WaitRequest(Selection, frozen=True, kw_only=True):
+    timeout: PollTimeout = 10.0
+
+
+class EventsRequest(Request, frozen=True, kw_only=True):
+    cluster: str | None = None
+    after: Annotated[int, Meta(ge=0, lt=2**63)] | None = None
+    """The `cursor` of the previous response. None returns the most recent `limit` events."""
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 1000
+    timeout: PollTimeout = 0.0
+    """How long to wait if no event follows `after`."""
+
+
+class Change(Request, frozen=True, kw_only=True):
+    idempotency_key: IdempotencyKey | None = None
+    """A repeated request returns its first result and changes nothing."""
+
+
+class ApplyRequest(Change, frozen=True, kw_only=True):
+    hosts: dict[str, HostSpec] = {}
+    clusters: dict[str, ClusterSpec] = {}
+    limits: FleetLimits | None = None
+    expected_generations: dict[str, int] = {}
+    """By cluster. 0 expects that the cluster does not exist."""
+    dry_run: bool = False
+
+
+class HostsRequest(Change, frozen=True, kw_only=True):
+    hosts: tuple[str, ...]
+
+
+class ClusterChange(Change, frozen=True, kw_only=True):
+    clusters: tuple[str, ...] = ()
+    """As in `Selection`."""
+    labels: tuple[str, ...] = ()
+    expected_generation: int | None = None
+    dry_run: bool = False
+
+
+class ResizeRequest(ClusterChange, frozen=True, kw_only=True):
+    replicas: int | None = None
+    """With `remove`, the default is the declared count minus the number of removed instances."""
+    ack_count: int | None = None
+    ack_floor: int | None = None
+    remove: tuple[str, ...] = ()
+
+
+class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
+    instance: str
+    to_host: str | None = None
+
+
+class SwitchoverRequest(ClusterChange, frozen=True, kw_only=True):
+    target: str | None = None
+
+
+class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
+    accept_data_loss: bool = False
+
+
+class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
+    """Adopt clusters again from the state of their agents, after a restore of the store."""
+
+
+# Responses
+
+
+class CloneStatus(Struct, frozen=True, kw_only=True):
+    donor: str | None = None
+    """None while the clone is queued."""
+    queue_position: int | None = None
+    attempt: int = 0
+    copied_bytes: int = 0
+    total_bytes: int = 0
+    rate: float = 0.0
+    rate_limit: float = 0.0
+    remaining_seconds: float | None = None
+
+
+class InstanceStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    role: Literal["primary", "replica"]
+    state: str
+    acking: bool
+    host: str
+    zone: str
+    address: str
+    """The client port. Empty while the instance is unreachable."""
+    lag_seconds: float | None = None
+    apply_rate: float = 0.0
+    data_size: int = 0
+    clone: CloneStatus | None = None
+    replacement_cause: str | None = None
+    error: str | None = None
+
+
+class ClusterStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    state: ClusterStateName
+    reason: str
+    reason_code: str = ""
+    next_action: str | None = None
+    generation: int
+    completed_generation: int = 0
+    spec: ClusterSpec
+    primary: str | None
+    ack_count: int
+    connected_acker_count: int = 0
+    is_gate_open: bool | None = None
+    """None while the primary is unobserved."""
+    commit_latency: float | None = None
+    commit_rate: float = 0.0
+    queue_position: int | None = None
+    """The position of the cluster's first clone that waits for a budget, from 1."""
+    controller: str | None = None
+    """The controller that owns the cluster. None if it did not answer."""
+    instances: tuple[InstanceStatus, ...] = ()
+
+
+class StatusResponse(Struct, frozen=True, kw_only=True):
+    clusters: tuple[ClusterStatus, ...]
+
+
+class WaitResponse(StatusResponse, frozen=True, kw_only=True):
+    """Sent when every selected cluster is ready, blocked or paused, or after `timeout`."""
+
+    is_ready: bool
+
+
+class HostStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    address: str
+    zone: str
+    slots: int
+    used_slots: int
+    clone_count: int
+    is_cordoned: bool
+    is_draining: bool
+    is_reachable: bool
+    instances: tuple[str, ...]
+    """The instances that are not removed. A drain is complete when there is none."""
+    clusters: tuple[str, ...]
+
+
+class ControllerStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    address: str
+    cluster_count: int
+
+
+class FleetResponse(Struct, frozen=True, kw_only=True):
+    hosts: tuple[HostStatus, ...]
+    controllers: tuple[ControllerStatus, ...]
+    limits: FleetLimits
+    clone_count: int
+    queued_clone_count: int
+
+
+class Event(Struct, frozen=True, kw_only=True):
+    sequence: int
+    time: float
+    cluster: str | None
+    """None for an event of a host or of the fleet."""
+    kind: str
+    message: str
+    actor: str
+    details: dict[str, Any] = {}
+
+
+class EventsResponse(Struct, frozen=True, kw_only=True):
+    events: tuple[Event, ...]
+    cursor: int
+
+
+class PlannedStep(Struct, frozen=True, kw_only=True):
+    kind: str
+    description: str
+
+
+class ClusterPlan(Struct, frozen=True, kw_only=True):
+    cluster: str
+    steps: tuple[PlannedStep, ...] = ()
+    hosts: tuple[str, ...] = ()
+    """The hosts that receive a new instance."""
+    donors: tuple[str, ...] = ()
+    clone_count: int = 0
+    estimated_seconds: float = 0.0
+    tolerated_failures: int = 0
+    """At the weakest step."""
+    warnings: tuple[str, ...] = ()
+    blocked_reason: str | None = None
+
+
+class FleetPlan(Struct, frozen=True, kw_only=True):
+    clusters: tuple[ClusterPlan, ...] = ()
+    estimated_seconds: float = 0.0
+
+
+class ChangeResult(Struct, frozen=True, kw_only=True):
+    kind: Literal["cluster", "host", "limits"]
+    name: str
+    outcome: Literal["created", "changed", "unchanged"]
+    generation: int | None = None
+
+
+class ChangeResponse(Struct, frozen=True, kw_only=True):
+    results: tuple[ChangeResult, ...]
+    plan: FleetPlan | None = None
+    """Set for `dry_run`."""
+
+
+# Routes
+
+RequestT = TypeVar("RequestT", bound=Request)
+ResponseT = TypeVar("ResponseT", bound=Struct)
+
+
+@dataclass(frozen=True)
+class Route(Generic[RequestT, ResponseT]):
+    """A GET route needs read-only credentials, and a POST route operator credentials."""
+
+    method: Literal["GET", "POST"]
+    path: str
+    request_type: type[RequestT]
+    response_type: type[ResponseT]
+    summary: str
+
+
+STATUS = Route("GET", "/v1/status", Selection, StatusResponse, "Get the status of clusters")
+WAIT = Route("GET", "/v1/wait", WaitRequest, WaitResponse, "Wait until clusters are ready, blocked or paused")
+EVENTS = Route("GET", "/v1/events", EventsRequest, EventsResponse, "Read or follow the event log")
+FLEET = Route("GET", "/v1/fleet", Request, FleetResponse, "Get hosts, controllers and clone budgets")
+APPLY = Route("POST", "/v1/apply", ApplyRequest, ChangeResponse, "Declare hosts, clusters and limits")
+RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change replica and ack counts")
+REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
+SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, "Promote a replica")
+FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
+PAUSE = Route("POST", "/v1/pause", ClusterChange, ChangeResponse, "Pause resize steps, clones and deletions")
+RESUME = Route("POST", "/v1/resume", ClusterChange, ChangeResponse, "Resume paused clusters")
+CANCEL = Route("POST", "/v1/cancel", ClusterChange, ChangeResponse, "Declare the previous spec again")
+ADOPT = Route("POST", "/v1/adopt", AdoptRequest, ChangeResponse, "Adopt clusters")
+CORDON = Route("POST", "/v1/cordon", HostsRequest, ChangeResponse, "Exclude hosts from placement")
+UNCORDON = Route("POST", "/v1/uncordon", HostsRequest, ChangeResponse, "End a cordon or a drain")
+DRAIN = Route("POST", "/v1/drain", HostsRequest, ChangeResponse, "Cordon hosts and replace their instances")
+
+ROUTES: tuple[Route[Any, Any], ...] = (
+    STATUS,
+    WAIT,
+    EVENTS,
+    FLEET,
+    APPLY,
+    RESIZE,
+    REPLACE,
+    SWITCHOVER,
+    FAILOVER,
+    PAUSE,
+    RESUME,
+    CANCEL,
+    ADOPT,
+    CORDON,
+    UNCORDON,
+    DRAIN,
+)
