@@ -1,0 +1,132 @@
+"""The key-value interface that both stores implement.
+
+Every committed transaction that changes a key gets the next store-wide revision. Reads are
+linearizable. A restore from a backup can lower the revision, so consumers of a watch must accept
+a snapshot whatever its revision.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import Final
+
+from msgspec import Struct
+
+ABSENT: Final = 0
+"""The expected revision of a key that must not exist."""
+
+MAX_TRANSACTION_OPERATIONS: Final = 128
+"""The limit on a transaction's comparisons, and on its writes: etcd's default --max-txn-ops."""
+
+
+class StoreError(Exception):
+    """The store refused a request."""
+
+
+class StoreUnavailableError(StoreError):
+    """The store gave no answer in time. A transaction that raises this may still have committed."""
+
+
+class LeaseExpiredError(StoreError):
+    """The lease has expired or was revoked, and its keys are deleted."""
+
+
+class Entry(Struct, frozen=True):
+    key: str
+    value: bytes
+    revision: int
+    """The revision of the transaction that last wrote this key."""
+
+
+class Snapshot(Struct, frozen=True):
+    """Entries of one prefix at one revision, in key order. In a watch it replaces all earlier state."""
+
+    entries: tuple[Entry, ...]
+    revision: int
+
+
+class Changes(Struct, frozen=True):
+    """The net effect of whole transactions since the previous update. No key appears twice."""
+
+    entries: tuple[Entry, ...]
+    deleted_keys: tuple[str, ...]
+    revision: int
+
+
+class Put(Struct, frozen=True):
+    key: str
+    value: bytes
+    lease_id: int | None = None
+    """If set, the key is deleted when this lease ends."""
+
+
+class Delete(Struct, frozen=True):
+    key: str
+
+
+class Store(ABC):
+    """All methods except watch_prefix raise StoreUnavailableError after the request timeout."""
+
+    @abstractmethod
+    async def read_key(self, key: str) -> Entry | None: ...
+
+    @abstractmethod
+    async def read_prefix(
+        self, prefix: str, *, start_key: str = "", limit: int | None = None, reverse: bool = False
+    ) -> Snapshot:
+        """Read up to limit entries whose key has the prefix and is at least start_key.
+
+        With reverse, the entries are in descending key order and limit keeps the highest keys.
+        """
+
+    @abstractmethod
+    async def compare_and_swap(
+        self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
+    ) -> int | None:
+        """Apply all writes atomically if every key in expected_revisions has that revision.
+
+        Return the store's revision after the transaction, which every Put now has, or None if a
+        comparison failed. Raise LeaseExpiredError if a Put names a lease that has ended.
+        """
+
+    @abstractmethod
+    def watch_prefix(self, prefix: str) -> AsyncGenerator[Snapshot | Changes]:
+        """Yield a Snapshot, then Changes, until the caller closes the generator.
+
+        The watch retries through outages. Whenever it cannot prove that its history is continuous
+        (a reconnect, a compaction, a restore), it yields a new Snapshot. It may skip intermediate
+        values of a key, and may lag behind the caller's own transactions.
+        """
+
+    @abstractmethod
+    async def grant_lease(self, ttl_seconds: int) -> int:
+        """Return the ID of a new lease. etcd raises a TTL below 2 seconds to that minimum."""
+
+    @abstractmethod
+    async def renew_lease(self, lease_id: int) -> None:
+        """Restart the lease's TTL, or raise LeaseExpiredError."""
+
+    @abstractmethod
+    async def revoke_lease(self, lease_id: int) -> None:
+        """End the lease and delete its keys. Do nothing if it has already ended."""
+
+    @abstractmethod
+    async def close(self) -> None: ...
+
+
+def validate_transaction(expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]) -> None:
+    """Raise ValueError for a transaction that etcd would refuse, so that both stores behave alike."""
+    keys = [write.key for write in writes]
+    if max(len(expected_revisions), len(keys)) > MAX_TRANSACTION_OPERATIONS:
+        raise ValueError(
+            f"transaction has {len(expected_revisions)} comparisons and {len(keys)} writes; "
+            f"the limit for each is {MAX_TRANSACTION_OPERATIONS}"
+        )
+    if duplicate_keys := sorted({key for key in keys if keys.count(key) > 1}):
+        raise ValueError(f"transaction writes keys more than once: {duplicate_keys}")
+    if "" in keys or "" in expected_revisions:
+        raise ValueError("transaction has an empty key")
+
+
+def get_prefix_end(prefix: bytes) -> bytes:
+    """Return the exclusive upper bound of the UTF-8 keys with this prefix. UTF-8 never contains 0xFF."""
+    return prefix + b"\xff"

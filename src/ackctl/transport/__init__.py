@@ -1,0 +1,1 @@
+"""Settings, authentication and TLS shared by the agent, the controller and the CLI."""

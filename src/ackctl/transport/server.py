@@ -1,0 +1,133 @@
+"""An authenticated aiohttp server."""
+
+import hmac
+from collections.abc import Collection
+from enum import StrEnum
+
+from aiohttp import BasicAuth, hdrs, web
+from aiohttp.typedefs import Handler, Middleware
+from msgspec import Struct
+
+from ackctl.transport.addresses import format_address, parse_address, require_tls_beyond_loopback
+from ackctl.transport.settings import SecuritySettings, SettingsError
+from ackctl.transport.tls import create_server_context
+from ackctl.transport.tokens import ensure_token
+
+MAX_REQUEST_BYTES = 4 * 1024 * 1024
+USER_HEADER = "X-Ackctl-User"
+MAX_USER_LENGTH = 64
+READ_ONLY_METHODS = frozenset({hdrs.METH_GET, hdrs.METH_HEAD})
+
+
+class Role(StrEnum):
+    READ_ONLY = "read-only"
+    OPERATOR = "operator"
+
+
+class Caller(Struct, frozen=True):
+    identity: str
+    """The client certificate's common name. Without TLS, "local:" and the unverified user name."""
+    role: Role
+
+
+class RunningServer(Struct, frozen=True):
+    address: str
+    """host:port with the bound port, which differs from the requested one if that was 0."""
+    runner: web.AppRunner
+
+    async def close(self) -> None:
+        await self.runner.cleanup()
+
+
+_CALLER_KEY = web.RequestKey("caller", Caller)
+
+
+def get_caller(request: web.Request) -> Caller:
+    return request[_CALLER_KEY]
+
+
+def create_application(
+    security: SecuritySettings,
+    *,
+    public_paths: Collection[str] = (),
+    max_request_bytes: int = MAX_REQUEST_BYTES,
+) -> web.Application:
+    """Return an application that requires a token for all but public_paths.
+
+    Missing token files are generated. The read-only role is refused on every method that can change
+    state, and on WebSocket upgrades.
+    """
+    roles = {ensure_token(security.token_file): Role.OPERATOR}
+    if security.read_only_token_file is not None:
+        roles[ensure_token(security.read_only_token_file)] = Role.READ_ONLY
+        if len(roles) == 1:
+            raise SettingsError(
+                f"token_file={security.token_file} and "
+                f"read_only_token_file={security.read_only_token_file} hold the same token"
+            )
+    middleware = _create_authentication_middleware(roles, frozenset(public_paths))
+    return web.Application(middlewares=[middleware], client_max_size=max_request_bytes)
+
+
+async def start_server(
+    application: web.Application, address: str, security: SecuritySettings
+) -> RunningServer:
+    """Listen on address. A handler is cancelled when its client disconnects."""
+    require_tls_beyond_loopback(address, security.tls)
+    host, port = parse_address(address)
+    ssl_context = create_server_context(security.tls) if security.tls else None
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.5, handler_cancellation=True)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=1024).start()
+    except OSError as error:
+        await runner.cleanup()
+        raise SettingsError(f"cannot listen on address={address}: {error.strerror}") from error
+    return RunningServer(format_address(host, runner.addresses[0][1]), runner)
+
+
+def _create_authentication_middleware(roles: dict[str, Role], public_paths: frozenset[str]) -> Middleware:
+    @web.middleware
+    async def authenticate_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path in public_paths:
+            return await handler(request)
+        role = _find_role(request.headers.get(hdrs.AUTHORIZATION, ""), roles)
+        if role is None:
+            return web.json_response(
+                {"error": "the token is missing or wrong; check token_file"},
+                status=401,
+                headers={hdrs.WWW_AUTHENTICATE: 'Basic realm="ackctl"'},
+            )
+        is_read = request.method in READ_ONLY_METHODS and hdrs.UPGRADE not in request.headers
+        if role is Role.READ_ONLY and not is_read:
+            message = f"{request.method} {request.path} requires role=operator; the caller has role={role}"
+            return web.json_response({"error": message}, status=403)
+        request[_CALLER_KEY] = Caller(_get_identity(request), role)
+        return await handler(request)
+
+    return authenticate_request
+
+
+def _find_role(authorization: str, roles: dict[str, Role]) -> Role | None:
+    scheme, _, presented_token = authorization.partition(" ")
+    is_basic = scheme.lower() == "basic"
+    if is_basic:
+        try:
+            presented_token = BasicAuth.decode(authorization).password
+        except ValueError:
+            return None
+    elif scheme.lower() != "bearer":
+        return None
+    for token, role in roles.items():
+        if hmac.compare_digest(token.encode(), presented_token.encode(errors="replace")):
+            # A browser adds basic credentials to cross-site requests too, so they never permit a change.
+            return Role.READ_ONLY if is_basic else role
+    return None
+
+
+def _get_identity(request: web.Request) -> str:
+    certificate = request.get_extra_info("peercert")
+    if certificate is None:
+        return f"local:{request.headers.get(USER_HEADER, 'unknown')[:MAX_USER_LENGTH]}"
+    subject = dict(attribute for name in certificate["subject"] for attribute in name)
+    return str(subject.get("commonName", f"serial:{certificate['serialNumber']}"))
