@@ -1,0 +1,13 @@
+"""The errors that lab commands report without a traceback."""
+
+
+class LabError(Exception):
+    """A lab operation failed."""
+
+
+class InvalidLabInputError(LabError):
+    """A scenario, an option or a name is invalid. Nothing was changed."""
+
+
+class WaitTimeoutError(LabError):
+    """A condition did not hold before its deadline."""
