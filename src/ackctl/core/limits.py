@@ -1,0 +1,19 @@
+"""Limits that all clusters share."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000)]
+
+
+class FleetLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The `[limits]` table of the fleet file. A clone counts at its donor and at its recipient."""
+
+    clones_per_host: PositiveInt = 2
+    clones_per_zone: PositiveInt = 64
+    clones_per_fleet: PositiveInt = 128
+    mass_failure_hosts: PositiveInt = 3
+    """The number of unreachable hosts from which an outage is a mass failure."""
+    mass_failure_grace: Annotated[float, Meta(ge=0)] = 1800.0
+    """A mass failure causes no rebuild for this duration."""
