@@ -9,6 +9,7 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
+from ackctl.core.limits import FleetLimits
 from ackctl.core.spec import ClusterSpec, HostSpec
 
 MAX_REQUEST_SIZE = 8 * 1024**2
@@ -18,7 +19,6 @@ ClusterStateName = Literal["ready", "resizing", "degraded", "blocked", "paused"]
 ErrorCode = Literal["invalid", "unauthorized", "forbidden", "not_found", "conflict", "unavailable"]
 IdempotencyKey = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,128}\Z")]
 PollTimeout = Annotated[float, Meta(ge=0, le=MAX_POLL_TIMEOUT)]
-PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000)]
 
 ERROR_STATUSES: dict[ErrorCode, int] = {
     "invalid": 400,
@@ -35,18 +35,6 @@ class ErrorResponse(Struct, frozen=True):
 
     code: ErrorCode
     message: str
-
-
-class FleetLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The `[limits]` table of the fleet file. A clone counts at its donor and at its recipient."""
-
-    clones_per_host: PositiveInt = 2
-    clones_per_zone: PositiveInt = 64
-    clones_per_fleet: PositiveInt = 128
-    mass_failure_hosts: PositiveInt = 3
-    """The number of unreachable hosts from which an outage is a mass failure."""
-    mass_failure_grace: Annotated[float, Meta(ge=0)] = 1800.0
-    """A mass failure causes no rebuild for this duration."""
 
 
 # Requests
