@@ -9,9 +9,9 @@ __all__ = ["Store", "StoreSettings", "open_store"]
 async def open_store(settings: StoreSettings) -> Store:
     """Open the store that settings.kind selects. The caller closes it."""
     if settings.kind == "etcd":
-        from ackctl.store.etcd import EtcdStore
+        from ackctl.store.etcd.client import EtcdStore
 
         return EtcdStore(settings)
-    from ackctl.store.sqlite import SqliteStore
+    from ackctl.store.sqlite.client import SqliteStore
 
     return await SqliteStore.open(settings)

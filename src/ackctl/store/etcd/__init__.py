@@ -1,0 +1,1 @@
+"""The etcd store, through the v3 JSON gateway."""

@@ -1,0 +1,165 @@
+"""The Store implementation for etcd."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Mapping, Sequence
+
+import structlog
+
+from ackctl.store.etcd.gateway import Body, Gateway, MemberError
+from ackctl.store.etcd.messages import (
+    Event,
+    KeepAliveResponse,
+    KeyValue,
+    LeaseResponse,
+    RangeResponse,
+    TransactionResponse,
+    WatchResponse,
+)
+from ackctl.store.interface import (
+    Changes,
+    Delete,
+    Entry,
+    LeaseExpiredError,
+    Put,
+    Snapshot,
+    Store,
+    StoreError,
+    get_prefix_end,
+    validate_transaction,
+)
+from ackctl.store.settings import StoreSettings
+
+WATCH_RETRY_DELAY_SECONDS = 0.2
+WATCH_PROBE_INTERVAL_SECONDS = 1.0
+
+logger = structlog.get_logger()
+
+
+class EtcdStore(Store):
+    def __init__(self, settings: StoreSettings) -> None:
+        self._gateway = Gateway(settings)
+        self._namespace = settings.namespace.encode()
+
+    async def read_key(self, key: str) -> Entry | None:
+        response = await self._gateway.send_request("kv/range", {"key": self._encode_key(key)}, RangeResponse)
+        return self._convert_entry(response.kvs[0]) if response.kvs else None
+
+    async def read_prefix(
+        self, prefix: str, *, start_key: str = "", limit: int | None = None, reverse: bool = False
+    ) -> Snapshot:
+        body = {**self._encode_range(prefix, start_key), "limit": limit or 0}
+        if reverse:
+            body["sort_order"] = "DESCEND"
+        response = await self._gateway.send_request("kv/range", body, RangeResponse)
+        # etcd reads limit=0 as unlimited.
+        return Snapshot(tuple(map(self._convert_entry, response.kvs[:limit])), response.header.revision)
+
+    async def compare_and_swap(
+        self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
+    ) -> int | None:
+        validate_transaction(expected_revisions, writes)
+        body = {
+            "compare": [
+                {"key": self._encode_key(key), "target": "MOD", "mod_revision": revision}
+                for key, revision in expected_revisions.items()
+            ],
+            "success": [self._encode_write(write) for write in writes],
+        }
+        # Repeating a transaction that committed would report its own write as a conflict.
+        response = await self._gateway.send_request("kv/txn", body, TransactionResponse, is_repeatable=False)
+        return response.header.revision if response.succeeded else None
+
+    async def watch_prefix(self, prefix: str) -> AsyncGenerator[Snapshot | Changes]:
+        # A restore restarts every member and so ends the stream. Revisions from before it are
+        # meaningless afterwards, so a watch never resumes: it always starts from a new snapshot.
+        while not self._gateway.is_closed:
+            url = self._gateway.current_url
+            try:
+                snapshot = await self.read_prefix(prefix)
+                url = self._gateway.current_url
+                yield snapshot
+                async with contextlib.aclosing(
+                    self._stream_changes(url, prefix, snapshot.revision)
+                ) as stream:
+                    async for changes in stream:
+                        yield changes
+            except (MemberError, StoreError) as error:
+                logger.warning("store watch failed", prefix=prefix, error=str(error))
+                self._gateway.skip_member(url)
+            await asyncio.sleep(WATCH_RETRY_DELAY_SECONDS)
+
+    async def grant_lease(self, ttl_seconds: int) -> int:
+        return (await self._gateway.send_request("lease/grant", {"TTL": ttl_seconds}, LeaseResponse)).lease_id
+
+    async def renew_lease(self, lease_id: int) -> None:
+        response = await self._gateway.send_request(
+            "lease/keepalive", {"ID": str(lease_id)}, KeepAliveResponse
+        )
+        if response.result.ttl_seconds <= 0:
+            raise LeaseExpiredError(f"lease_id={lease_id} has expired")
+
+    async def revoke_lease(self, lease_id: int) -> None:
+        with contextlib.suppress(LeaseExpiredError):
+            await self._gateway.send_request("lease/revoke", {"ID": str(lease_id)}, LeaseResponse)
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+    async def _stream_changes(self, url: str, prefix: str, revision: int) -> AsyncGenerator[Changes]:
+        """Yield changes after revision. Return if etcd cancels the watch, as it does after compaction."""
+        body = {"create_request": {**self._encode_range(prefix), "start_revision": revision + 1}}
+        async with contextlib.aclosing(
+            self._gateway.stream_responses(url, "watch", body, WatchResponse)
+        ) as stream:
+            while (response := await self._receive_response(url, stream, revision)) is not None:
+                if response.result.canceled:
+                    return
+                if response.result.events:
+                    changes = self._merge_events(response.result.events)
+                    revision = changes.revision
+                    yield changes
+
+    async def _receive_response(
+        self, url: str, stream: AsyncGenerator[WatchResponse], revision: int
+    ) -> WatchResponse | None:
+        """Probe the member while the stream is idle: a paused or partitioned one closes no connection."""
+        receiver = asyncio.ensure_future(anext(stream, None))
+        probe = {"key": self._namespace + b"\0"}
+        try:
+            while not (await asyncio.wait([receiver], timeout=WATCH_PROBE_INTERVAL_SECONDS))[0]:
+                response = await self._gateway.send_member_request(url, "kv/range", probe, RangeResponse)
+                if response.header.revision < revision:
+                    raise MemberError(url, f"revision fell from {revision} to {response.header.revision}")
+            return receiver.result()
+        finally:
+            receiver.cancel()
+            await asyncio.gather(receiver, return_exceptions=True)
+
+    def _merge_events(self, events: Sequence[Event]) -> Changes:
+        latest_events = sorted(
+            {event.kv.key: event for event in events}.values(), key=lambda event: event.kv.mod_revision
+        )
+        return Changes(
+            tuple(self._convert_entry(event.kv) for event in latest_events if event.type == "PUT"),
+            tuple(self._convert_entry(event.kv).key for event in latest_events if event.type == "DELETE"),
+            events[-1].kv.mod_revision,
+        )
+
+    def _encode_key(self, key: str) -> bytes:
+        return self._namespace + key.encode()
+
+    def _encode_range(self, prefix: str, start_key: str = "") -> Body:
+        return {
+            "key": self._encode_key(max(prefix, start_key)) or b"\0",
+            "range_end": get_prefix_end(self._encode_key(prefix)),
+        }
+
+    def _encode_write(self, write: Put | Delete) -> Body:
+        key = self._encode_key(write.key)
+        if isinstance(write, Delete):
+            return {"request_delete_range": {"key": key}}
+        return {"request_put": {"key": key, "value": write.value, "lease": str(write.lease_id or 0)}}
+
+    def _convert_entry(self, pair: KeyValue) -> Entry:
+        return Entry(pair.key.removeprefix(self._namespace).decode(), pair.value, pair.mod_revision)

@@ -1,0 +1,129 @@
+"""HTTP requests to the members of an etcd cluster, with failover between them."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Mapping
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from ackctl.store.etcd.messages import ErrorResponse
+from ackctl.store.interface import LeaseExpiredError, StoreError, StoreUnavailableError
+from ackctl.store.settings import StoreSettings
+from ackctl.transport.client import create_connector, get_base_url
+
+ResponseT = TypeVar("ResponseT")
+Body = Mapping[str, object]
+
+RETRY_DELAY_SECONDS = 0.05
+MAX_CONCURRENT_REQUESTS_PER_ROUTE = 64
+# The gRPC codes InvalidArgument, PermissionDenied, ResourceExhausted and Unauthenticated.
+_REFUSAL_CODES = frozenset({3, 7, 8, 16})
+_LEASE_NOT_FOUND = "etcdserver: requested lease not found"
+_NO_LEADER = "etcdserver: no leader"
+
+
+class MemberError(Exception):
+    """One member failed. Another may answer."""
+
+    def __init__(self, url: str, reason: str, *, may_have_applied: bool = True) -> None:
+        super().__init__(f"{url}: {reason}")
+        self.may_have_applied = may_have_applied
+
+
+class Gateway:
+    def __init__(self, settings: StoreSettings) -> None:
+        self._urls = [get_base_url(endpoint, settings.tls) for endpoint in settings.endpoints]
+        self.current_url = self._urls[0]
+        self._timeout_seconds = settings.request_timeout_seconds
+        # Leaves time to try another member when one hangs.
+        self.member_timeout_seconds = self._timeout_seconds / min(len(self._urls), 3)
+        # One limit per route, so that a burst of transactions cannot delay a lease renewal.
+        self._semaphores: dict[str, asyncio.Semaphore] = {}
+        self._session = aiohttp.ClientSession(
+            connector=create_connector(settings.tls),
+            # A member without a leader then fails requests and ends its watches at once.
+            headers={"Grpc-Metadata-Hasleader": "true"},
+            timeout=aiohttp.ClientTimeout(total=None, connect=self.member_timeout_seconds),
+        )
+
+    async def send_request(
+        self, route: str, body: Body, response_type: type[ResponseT], *, is_repeatable: bool = True
+    ) -> ResponseT:
+        """Try members until the timeout. Unless is_repeatable, stop once one may have applied it."""
+        semaphore = self._semaphores.setdefault(route, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS_PER_ROUTE))
+        reason = f"no answer in {self._timeout_seconds} s"
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._timeout_seconds), semaphore:
+                while True:
+                    url = self.current_url
+                    try:
+                        return await self.send_member_request(url, route, body, response_type)
+                    except MemberError as error:
+                        self.skip_member(url)
+                        reason = str(error)
+                        if error.may_have_applied and not is_repeatable:
+                            break
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+        raise StoreUnavailableError(f"etcd is unavailable for {route}: {reason}")
+
+    async def send_member_request(
+        self, url: str, route: str, body: Body, response_type: type[ResponseT]
+    ) -> ResponseT:
+        async with self._post(url, route, body, self.member_timeout_seconds) as response:
+            return msgspec.json.decode(await response.read(), type=response_type, strict=False)
+
+    async def stream_responses(
+        self, url: str, route: str, body: Body, response_type: type[ResponseT]
+    ) -> AsyncGenerator[ResponseT]:
+        decoder = msgspec.json.Decoder(response_type, strict=False)
+        async with self._post(url, route, body, None) as response:
+            buffer = b""
+            async for chunk in response.content.iter_any():
+                lines, _, buffer = (buffer + chunk).rpartition(b"\n")
+                for message in decoder.decode_lines(lines):
+                    yield message
+
+    def skip_member(self, url: str) -> None:
+        if url == self.current_url:
+            self.current_url = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+
+    @property
+    def is_closed(self) -> bool:
+        return self._session.closed
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    @contextlib.asynccontextmanager
+    async def _post(
+        self, url: str, route: str, body: Body, timeout_seconds: float | None
+    ) -> AsyncGenerator[aiohttp.ClientResponse]:
+        if self.is_closed:
+            raise StoreUnavailableError("the etcd store is closed")
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(f"{url}/v3/{route}", data=msgspec.json.encode(body)) as response,
+            ):
+                if not response.ok:
+                    raise _convert_error(url, response.status, await response.read())
+                yield response
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            raise MemberError(url, str(error), may_have_applied=False) from error
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise MemberError(url, str(error) or type(error).__name__) from error
+
+
+def _convert_error(url: str, status: int, body: bytes) -> Exception:
+    try:
+        error = msgspec.json.decode(body, type=ErrorResponse)
+    except msgspec.DecodeError:
+        error = ErrorResponse()
+    if error.message == _LEASE_NOT_FOUND:
+        return LeaseExpiredError(error.message)
+    if error.code in _REFUSAL_CODES:
+        return StoreError(f"{url} refused the request: {error.message}")
+    reason = error.message or f"HTTP {status}: {body[:200].decode(errors='replace')}"
+    return MemberError(url, reason, may_have_applied=error.message != _NO_LEADER)

@@ -1,0 +1,52 @@
+"""The gateway's responses. It omits zero values, and sends 64-bit integers as strings."""
+
+from msgspec import Struct
+
+
+class Header(Struct):
+    revision: int = 0
+
+
+class KeyValue(Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class RangeResponse(Struct):
+    header: Header
+    kvs: list[KeyValue] = []
+
+
+class TransactionResponse(Struct):
+    header: Header
+    succeeded: bool = False
+
+
+class LeaseResponse(Struct, rename={"lease_id": "ID", "ttl_seconds": "TTL"}):
+    lease_id: int = 0
+    ttl_seconds: int = 0
+
+
+class KeepAliveResponse(Struct):
+    result: LeaseResponse
+
+
+class Event(Struct):
+    kv: KeyValue
+    type: str = "PUT"
+
+
+class WatchResult(Struct):
+    canceled: bool = False
+    events: list[Event] = []
+
+
+class WatchResponse(Struct):
+    result: WatchResult
+
+
+class ErrorResponse(Struct):
+    code: int = 0
+    """A gRPC status code."""
+    message: str = ""

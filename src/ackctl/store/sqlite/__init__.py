@@ -1,0 +1,1 @@
+"""The SQLite store: one file shared by the controllers of one machine."""
