@@ -1,0 +1,110 @@
+"""Install the programs that the tests, demos and benchmarks run into `.tools/NAME/bin`, without root.
+
+Usage: install_tools.py [NAME...]. Without a name it installs every tool except mysql-9. The programs of the
+utilities (redis, haproxy, sysbench) are linked into `.tools/bin`, and skipped if they are already on PATH.
+"""
+
+import argparse
+import asyncio
+import fcntl
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import rattler
+
+TOOLS_DIRECTORY = Path(__file__).resolve().parent.parent / ".tools"
+
+CONDA_SPECS = {
+    "mysql-8.4": ["mysql-server 8.4.*", "mysql-client 8.4.*"],
+    "mysql-9": ["mysql-server 9.*", "mysql-client 9.*"],
+    "etcd": ["etcd"],
+    "redis": ["redis-server"],
+}
+DEBIAN_PROGRAMS = {"haproxy": "usr/sbin/haproxy", "sysbench": "usr/bin/sysbench"}
+UTILITY_PROGRAMS = {
+    "redis": ["redis-cli", "redis-benchmark"],
+    "haproxy": ["haproxy"],
+    "sysbench": ["sysbench"],
+}
+TOOL_NAMES = [*CONDA_SPECS, *DEBIAN_PROGRAMS]
+DEFAULT_TOOL_NAMES = [name for name in TOOL_NAMES if name != "mysql-9"]
+
+
+async def install_conda_packages(specs: list[str], prefix: Path) -> None:
+    records = await rattler.solve(["conda-forge"], specs, virtual_packages=rattler.VirtualPackage.detect())
+    await rattler.install(records, target_prefix=prefix, show_progress=False)
+
+
+def install_debian_package(name: str, prefix: Path) -> None:
+    """Unpack the package and its missing dependencies into `prefix`, with a private apt state."""
+    if not shutil.which("apt-get"):
+        sys.exit(f"{name} is not on PATH and apt-get is unavailable; install it with your package manager")
+    with tempfile.TemporaryDirectory() as state_directory:
+        for subdirectory in ("lists", "archives"):
+            Path(state_directory, subdirectory, "partial").mkdir(parents=True)
+        apt_command = [
+            "apt-get",
+            "-qq",
+            f"-oDir::State::Lists={state_directory}/lists",
+            f"-oDir::Cache={state_directory}",
+            "-oDebug::NoLocking=1",
+        ]
+        subprocess.run([*apt_command, "update"], check=True)
+        download_options = ["--download-only", "--reinstall", "--no-install-recommends"]
+        subprocess.run([*apt_command, "install", *download_options, name], check=True)
+        (prefix / "bin").mkdir(parents=True, exist_ok=True)
+        for archive in Path(state_directory, "archives").glob("*.deb"):
+            subprocess.run(["dpkg-deb", "--extract", archive, prefix], check=True)
+    write_launcher(name, prefix)
+
+
+def write_launcher(name: str, prefix: Path) -> None:
+    library_directories = [*prefix.glob("usr/lib/*-linux-gnu"), *prefix.glob("lib/*-linux-gnu")]
+    environment = {
+        "LD_LIBRARY_PATH": ":".join(map(str, library_directories)),
+        "LUA_PATH": ";".join(f"{path}/?.lua" for path in prefix.glob("usr/share/sysbench")),
+        "MARIADB_PLUGIN_DIR": "".join(map(str, prefix.glob("usr/lib/*/libmariadb3/plugin"))),
+    }
+    exports = "".join(f"export {key}={shlex.quote(value)}\n" for key, value in environment.items() if value)
+    launcher = prefix / "bin" / name
+    launcher.write_text(f'#!/bin/sh\n{exports}exec {shlex.quote(str(prefix / DEBIAN_PROGRAMS[name]))} "$@"\n')
+    launcher.chmod(0o755)
+
+
+def install_tool(name: str) -> None:
+    prefix = TOOLS_DIRECTORY / name
+    marker = prefix / ".installed"
+    programs = UTILITY_PROGRAMS.get(name, [])
+    if marker.exists() or (programs and all(map(shutil.which, programs))):
+        return
+    print(f"Installing {name} into {prefix}", flush=True)
+    if name in CONDA_SPECS:
+        asyncio.run(install_conda_packages(CONDA_SPECS[name], prefix))
+    else:
+        install_debian_package(name, prefix)
+    for program in programs:
+        link = TOOLS_DIRECTORY / "bin" / program
+        link.unlink(missing_ok=True)
+        link.symlink_to(prefix / "bin" / program)
+    marker.touch()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="NAME", help=", ".join(TOOL_NAMES))
+    names = parser.parse_args().names or DEFAULT_TOOL_NAMES
+    if unknown_names := sorted(set(names) - set(TOOL_NAMES)):
+        parser.error(f"unknown tools {unknown_names}; expected any of {TOOL_NAMES}")
+    (TOOLS_DIRECTORY / "bin").mkdir(parents=True, exist_ok=True)
+    with (TOOLS_DIRECTORY / ".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        for name in names:
+            install_tool(name)
+
+
+if __name__ == "__main__":
+    main()
