@@ -1,24 +1,20 @@
-"""The agent's settings file. Relative paths in it are relative to the file."""
+"""The agent's settings file."""
 
-import tomllib
-from pathlib import Path
 from typing import Annotated
 
-import msgspec
 from msgspec import Meta, Struct
 
+from ackctl.transport.addresses import format_address, parse_address
+from ackctl.transport.logs import LogLevel
+from ackctl.transport.settings import SecuritySettings
+
 Port = Annotated[int, Meta(ge=1, le=65535)]
-Seconds = Annotated[float, Meta(gt=0)]
-
-
-class SettingsError(ValueError):
-    """The settings file is missing or invalid."""
 
 
 class AgentSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     state_directory: str
-    """Holds `instances/<name>/data`, `instances/<name>/run` and the agent's own state."""
-    token_file: str
+    """Holds `instances/<name>/` with `state.json`, `data/` and `run/`."""
+    security: SecuritySettings
     listen_address: str = "127.0.0.1:7400"
     bind_host: str = "127.0.0.1"
     """The address on which instances listen."""
@@ -27,28 +23,23 @@ class AgentSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     port_range: tuple[Port, Port] = (20000, 20999)
     """The first and the last port that instances may use."""
     mysqld_path: str = "mysqld"
+    mysql_bootstrap_file: str | None = None
+    """SQL that runs once on the first copy of each new MySQL cluster, one statement per line."""
     peer_host_map: dict[str, str] = {}
     """Rewrites the host of outbound replication, clone and agent connections, for networks with NAT."""
-    heartbeat_interval: Seconds = 1.0
+    heartbeat_interval: Annotated[float, Meta(gt=0)] = 5.0
+    """Seconds without a commit after which a writable primary gets a heartbeat transaction."""
+    log_level: LogLevel = "info"
 
     def __post_init__(self) -> None:
         if self.port_range[0] > self.port_range[1]:
             raise ValueError(f"port_range={list(self.port_range)} is empty; expected [first, last]")
+        if (self.advertised_host or self.bind_host) in ("0.0.0.0", "::"):
+            raise ValueError(
+                f"bind_host={self.bind_host} is a wildcard; set advertised_host to an address of this host"
+            )
 
     def translate_address(self, address: str) -> str:
         """Return the host:port at which this host reaches `address`."""
-        host, _, port = address.rpartition(":")
-        return f"{self.peer_host_map.get(host, host)}:{port}"
-
-
-def load_settings(config_path: Path) -> AgentSettings:
-    try:
-        settings = msgspec.convert(tomllib.loads(config_path.read_text("utf-8-sig")), AgentSettings)
-    except (OSError, ValueError) as error:
-        raise SettingsError(f"{config_path}: {error}") from error
-    base_directory = config_path.absolute().parent
-    return msgspec.structs.replace(
-        settings,
-        state_directory=str(base_directory / settings.state_directory),
-        token_file=str(base_directory / settings.token_file),
-    )
+        host, port = parse_address(address)
+        return format_address(self.peer_host_map.get(host, host), port)

@@ -1,0 +1,49 @@
+"""Health checks for load balancers. They answer from the last observation and do not query the engine."""
+
+import re
+from collections.abc import Callable
+
+from aiohttp import web
+
+from ackctl.agent.host import Host
+from ackctl.agent.instance import Instance
+from ackctl.core.observation import InstanceState, Observation
+
+HAPROXY_STATE_HEADER = "X-Haproxy-Server-State"
+_HAPROXY_PORT_PATTERN = re.compile(r"\bport=([0-9]+)")
+
+
+def is_writable_primary(instance: Instance, observation: Observation) -> bool:
+    return observation.is_gate_open
+
+
+def is_serving_replica(instance: Instance, observation: Observation) -> bool:
+    return instance.is_serving_reads and observation.is_source_connected and not observation.is_applier_failed
+
+
+def check_health(
+    host: Host, request: web.Request, predicate: Callable[[Instance, Observation], bool]
+) -> web.Response:
+    """Answer 200 if an instance matches every given selector and `predicate`, otherwise 503."""
+    selectors = {key: request.query[key] for key in ("cluster", "instance", "port") if key in request.query}
+    if match := _HAPROXY_PORT_PATTERN.search(request.headers.get(HAPROXY_STATE_HEADER, "")):
+        selectors.setdefault("port", match[1])
+    if not selectors:
+        return web.Response(
+            status=400, text="pass at least one of the parameters cluster, instance and port\n"
+        )
+    for instance in host.instances.values():
+        observation = instance.observation
+        values = {
+            "cluster": instance.cluster,
+            "instance": instance.name,
+            "port": str(instance.state_file.current.port),
+        }
+        if (
+            selectors.items() <= values.items()
+            and observation is not None
+            and observation.state is InstanceState.RUNNING
+            and predicate(instance, observation)
+        ):
+            return web.Response(text=f"{instance.name}\n")
+    return web.Response(status=503, text=f"no matching instance is available as {request.path[1:]}\n")

@@ -1,0 +1,162 @@
+"""The instances of one host, and the controllers that observe them."""
+
+import asyncio
+import fcntl
+import re
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from ackctl.agent.engines.factory import create_engine
+from ackctl.agent.engines.interface import Engine, InstanceContext
+from ackctl.agent.instance import HostServices, Instance
+from ackctl.agent.ports import find_free_port
+from ackctl.agent.settings import AgentSettings
+from ackctl.agent.state_file import STATE_FILE_NAME, StateFile, StoredState
+from ackctl.agent.supervisor import Supervisor
+from ackctl.core.configuration import Configuration
+from ackctl.core.messages import Watch
+from ackctl.core.observation import Observation
+from ackctl.transport.client import create_session
+from ackctl.transport.settings import SettingsError
+from ackctl.transport.tokens import ensure_token
+
+INSTANCE_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
+ANSWER_DELAY = 0.05
+"""A configuration that takes longer to apply is first reported as accepted only."""
+FLUSH_RETRY_DELAY = 1.0
+
+EngineFactory = Callable[[InstanceContext], Engine]
+
+
+class InvalidMessageError(ValueError):
+    """A controller sent a message that no correct controller sends."""
+
+
+class Host:
+    def __init__(
+        self, settings: AgentSettings, http_session: aiohttp.ClientSession, engine_factory: EngineFactory
+    ) -> None:
+        self.settings = settings
+        self.listeners: set[Callable[[Observation], None]] = set()
+        self._services = HostServices(
+            settings=settings,
+            http_session=http_session,
+            create_engine=engine_factory,
+            allocate_port=self._allocate_port,
+            push_observation=self._push_observation,
+        )
+        self._directory = Path(settings.state_directory).absolute() / "instances"
+        self._directory.mkdir(exist_ok=True)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self.instances = {
+            path.parent.name: Instance(StateFile.load(path), self._services)
+            for path in self._directory.glob(f"*/{STATE_FILE_NAME}")
+        }
+        self._previous_port = max(self._get_assigned_ports(), default=0)
+
+    async def start_supervisors(self) -> None:
+        """Return when every instance has an observation, so that no report omits one."""
+        for instance in self.instances.values():
+            self._start_task(Supervisor(instance).run())
+        for instance in self.instances.values():
+            await instance.is_observed.wait()
+
+    async def stop_instances(self) -> None:
+        """Stop every process through its gate. One failure does not keep the others from stopping."""
+        stops = (instance.stop_process() for instance in self.instances.values())
+        for result in await asyncio.gather(*stops, return_exceptions=True):
+            if result is not None:
+                raise result
+
+    async def close(self) -> None:
+        """Leave every process running."""
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.gather(*(instance.engine.disconnect() for instance in self.instances.values()))
+
+    def get_observations(self) -> list[Observation]:
+        return [instance.observation for instance in self.instances.values() if instance.observation]
+
+    def configure_instance(self, configuration: Configuration) -> None:
+        name = configuration.instance
+        if not INSTANCE_NAME_PATTERN.fullmatch(name):
+            raise InvalidMessageError(f"instance={name!r} does not match {INSTANCE_NAME_PATTERN.pattern}")
+        instance = self.instances.get(name)
+        if instance is None:
+            state_file = StateFile(self._directory / name, StoredState(configuration=configuration))
+            instance = self.instances[name] = Instance(state_file, self._services)
+            self._start_task(Supervisor(instance).run())
+        elif instance.cluster != configuration.cluster:
+            raise InvalidMessageError(
+                f"instance={name} belongs to cluster={instance.cluster}, not cluster={configuration.cluster}"
+            )
+        elif instance.accept_configuration(configuration):
+            self._start_task(self._store_configuration(instance))
+        elif instance.observation and instance.observation.accepted_version >= configuration.version:
+            instance.push_observation()
+
+    def add_watch(self, watch: Watch) -> None:
+        if instance := self.instances.get(watch.instance):
+            instance.watches.add_watch(watch.gtid_set, time.monotonic())
+            instance.wake_up()
+
+    async def _store_configuration(self, instance: Instance) -> None:
+        """Runs beside the supervisor, which can be blocked by an engine that does not answer."""
+        try:
+            await instance.state_file.flush()
+        except OSError as error:
+            instance.amend_observation(error=f"cannot store the agent's state: {error}")
+            await asyncio.sleep(FLUSH_RETRY_DELAY)
+            instance.wake_up()
+            return
+        instance.wake_up()
+        await asyncio.sleep(ANSWER_DELAY)
+        instance.amend_observation(accepted_version=instance.configuration.version)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def _get_assigned_ports(self) -> set[int]:
+        return {instance.state_file.current.port for instance in self.instances.values()}
+
+    def _allocate_port(self) -> int:
+        self._previous_port = find_free_port(self.settings, self._get_assigned_ports(), self._previous_port)
+        return self._previous_port
+
+    def _push_observation(self, observation: Observation) -> None:
+        for listener in self.listeners:
+            listener(observation)
+
+
+@asynccontextmanager
+async def open_host(
+    settings: AgentSettings, engine_factory: EngineFactory = create_engine
+) -> AsyncIterator[Host]:
+    """Lock the state directory and load its instances. Two agents on one directory would break fencing."""
+    directory = Path(settings.state_directory)
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock_file = (directory / "agent.lock").open("w")
+    except OSError as error:
+        raise SettingsError(f"state_directory={directory} is not writable: {error.strerror}") from error
+    with lock_file:
+        try:
+            # Unlike flock, a record lock is not inherited by a forked database process.
+            fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            raise SettingsError(f"state_directory={directory} is in use by another agent") from error
+        ensure_token(settings.security.token_file)
+        async with create_session(settings.security) as http_session:
+            host = Host(settings, http_session, engine_factory)
+            try:
+                yield host
+            finally:
+                await host.close()

@@ -1,0 +1,294 @@
+"""Configures and observes one run of a database process. One task does both, so reports are consistent."""
+
+import asyncio
+import time
+from typing import Any
+
+from ackctl.agent.engines.interface import EngineError, EngineStatus
+from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.roles import (
+    apply_role,
+    close_gate,
+    find_differences,
+    find_guarantee_violation,
+    get_source_address,
+)
+from ackctl.agent.timing import Backoff, RateMeter, get_wait_poll_interval
+from ackctl.agent.write_gate import WriteGate
+from ackctl.core.configuration import (
+    FENCED_ROLE,
+    Configuration,
+    Lifecycle,
+    PrimaryRole,
+    ReplicaRole,
+    Role,
+    Version,
+)
+from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.core.observation import InstanceState
+
+UNRESPONSIVE_TIMEOUT = 2.0
+APPLIER_STALL_TIMEOUT = 5.0
+BUSY_APPLY_RATE = 2.0
+"""Above this many transactions per second, the instance has more than heartbeats to process."""
+BUSY_PRIMARY_POLL_INTERVAL = 0.1
+IDLE_PRIMARY_POLL_INTERVAL = 0.5
+BUSY_REPLICA_POLL_INTERVAL = 0.25
+IDLE_REPLICA_POLL_INTERVAL = 1.0
+
+
+class IncarnationMonitor:
+    def __init__(self, instance: Instance) -> None:
+        self._instance = instance
+        self._gate = WriteGate(instance)
+        self._status: EngineStatus | None = None
+        self._applied_configuration: Configuration | None = None
+        """The last one whose effective role was read back, unless a setting has drifted since."""
+        self._role: Role = FENCED_ROLE
+        self._role_changed_at = time.monotonic()
+        self._error: str | None = None
+        self._unresponsive_timer: asyncio.TimerHandle | None = None
+        self._replication_backoff = Backoff(0.5, 5.0)
+        self._apply_meter = RateMeter()
+        self._applier_progress_at = time.monotonic()
+        self._safe_applied_set: GtidSet | None = None
+
+    async def run(self) -> None:
+        """Return when the process must stop. The caller cancels this when the process exits."""
+        instance = self._instance
+        backoff = Backoff(0.01, 0.2)
+        is_connected = False
+        try:
+            while instance.configuration.lifecycle is Lifecycle.RUNNING and instance.engine.has_data_files():
+                try:
+                    self._start_unresponsive_timer()
+                    async with asyncio.timeout(OPERATION_TIMEOUT):
+                        if not is_connected:
+                            await self._connect()
+                            is_connected = True
+                        status = await self._reconcile()
+                except OPERATION_ERRORS as error:
+                    instance.detect_unordered_shutdown()
+                    if is_connected:
+                        await self._handle_failure(error)
+                    else:
+                        self._error = describe_error(error)
+                    is_connected = False
+                    timeout = backoff.schedule_retry(time.monotonic())
+                else:
+                    backoff.reset()
+                    timeout = self._get_poll_interval(status)
+                await self._flush_state()
+                await instance.wait_for_wakeup(timeout)
+        finally:
+            self._cancel_unresponsive_timer()
+            self._gate.cancel_markers()
+
+    async def _connect(self) -> None:
+        self._gate.cancel_markers()
+        await self._instance.engine.disconnect()
+        await self._instance.engine.connect()
+
+    async def _handle_failure(self, error: Exception) -> None:
+        """Report the failure with a fresh status if the engine still answers."""
+        if (description := describe_error(error)) != self._error:
+            self._instance.log.warning("engine_operation_failed", error=description)
+        self._error = description
+        try:
+            async with asyncio.timeout(UNRESPONSIVE_TIMEOUT):
+                status = await self._read_status()
+        except OPERATION_ERRORS:
+            return
+        if find_differences(self._instance, self._role, status):
+            self._withdraw_confirmation()
+        self._publish_status(status)
+
+    async def _flush_state(self) -> None:
+        try:
+            await self._instance.state_file.flush()
+        except OSError as error:
+            self._instance.amend_observation(error=f"cannot store the agent's state: {error}")
+
+    async def _read_status(self) -> EngineStatus:
+        self._gate.collect_barrier()
+        status = await self._instance.engine.read_status()
+        self._cancel_unresponsive_timer()
+        state_file = self._instance.state_file
+        if status.incarnation != state_file.current.incarnation:
+            if state_file.current.guarantee is not None:
+                self._instance.record_exposure("the process was restarted without the agent")
+            self._withdraw_confirmation()
+            self._role = FENCED_ROLE
+            state_file.update(incarnation=status.incarnation, released_at=None)
+        return status
+
+    async def _reconcile(self) -> EngineStatus:
+        instance = self._instance
+        configuration = instance.configuration
+        status = await self._check_guarantee(await self._read_status())
+        if self._applied_configuration and (drift := find_differences(instance, self._role, status)):
+            instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
+            self._withdraw_confirmation()
+        if configuration is not self._applied_configuration:
+            status = await self._apply_configuration(configuration, status)
+        if isinstance(self._role, PrimaryRole):
+            status = await self._gate.enforce_policy(self._role, status)
+        else:
+            status = await self._repair_replication(self._role, status)
+        self._error = None
+        self._publish_status(status)
+        return status
+
+    async def _check_guarantee(self, status: EngineStatus) -> EngineStatus:
+        """Close the gate and record an exposure if a client may have had a success without its acks."""
+        guarantee = self._instance.state_file.current.guarantee
+        cause = find_guarantee_violation(guarantee, status) if guarantee else None
+        if guarantee and self._applied_configuration and isinstance(self._role, PrimaryRole):
+            admitted_replicas = status.allowed_replicas | status.connected_replicas
+            if unknown_replicas := admitted_replicas - self._role.allowed_replicas:
+                cause = cause or f"replicas {sorted(unknown_replicas)} were admitted without a configuration"
+        if cause is None:
+            self._safe_applied_set = status.applied_set
+            return status
+        self._withdraw_confirmation()
+        safe_set = self._safe_applied_set or EMPTY_GTID_SET
+        try:
+            status = await close_gate(self._instance)
+        finally:
+            self._instance.record_exposure(cause, status.held_set - safe_set)
+        return status
+
+    async def _apply_configuration(self, configuration: Configuration, status: EngineStatus) -> EngineStatus:
+        role = configuration.role if configuration.incarnation == status.incarnation else FENCED_ROLE
+        if not isinstance(role, PrimaryRole) and isinstance(self._role, PrimaryRole):
+            self._gate.cancel_markers()
+            self._gate = WriteGate(self._instance)
+        self._withdraw_confirmation()
+        if find_differences(self._instance, role, status) or self._is_receiver_missing(role, status):
+            await apply_role(self._instance, role, status)
+            status = await self._read_status()
+            if differences := find_differences(self._instance, role, status):
+                raise EngineError(f"the engine did not apply the configuration: {', '.join(differences)}")
+        self._applied_configuration, self._role = configuration, role
+        self._role_changed_at = time.monotonic()
+        self._replication_backoff.reset()
+        return status
+
+    def _is_receiver_missing(self, role: Role, status: EngineStatus) -> bool:
+        return status.source_address is None and get_source_address(self._instance, role) is not None
+
+    async def _repair_replication(self, role: ReplicaRole, status: EngineStatus) -> EngineStatus:
+        now = time.monotonic()
+        needs_applier = role.source is not None or status.held_set != status.applied_set
+        if self._is_receiver_missing(role, status) or (needs_applier and not status.is_applier_running):
+            if now >= self._replication_backoff.retry_at:
+                self._replication_backoff.schedule_retry(now)
+                source_address = get_source_address(self._instance, role)
+                await self._instance.engine.set_source(source_address, acking=role.acking)
+                return await self._read_status()
+        elif now > self._replication_backoff.retry_at + APPLIER_STALL_TIMEOUT:
+            self._replication_backoff.reset()
+        return status
+
+    def _withdraw_confirmation(self) -> None:
+        self._applied_configuration = None
+        self._gate.void_barrier()
+
+    def _get_confirmed_version(self, status: EngineStatus) -> Version | None:
+        configuration = self._applied_configuration
+        if configuration and configuration.incarnation in (None, status.incarnation):
+            return configuration.version
+        return None
+
+    def _publish_status(self, status: EngineStatus) -> None:
+        instance, now = self._instance, time.monotonic()
+        previous, self._status = self._status, status
+        has_backlog = status.held_set != status.applied_set
+        if (
+            previous is None
+            or previous.applied_set != status.applied_set
+            or previous.held_set == previous.applied_set
+        ):
+            self._applier_progress_at = now
+        self._apply_meter.add_sample(now, len(status.applied_set))
+        is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
+        role_fields: dict[str, Any]
+        if isinstance(self._role, PrimaryRole):
+            instance.ack_waits.add_sample(now, status.ack_wait_count, status.ack_wait_seconds)
+            role_fields = {
+                "barrier_set": self._gate.barrier_set,
+                "connected_replicas": status.connected_replicas,
+                "connected_acker_count": status.connected_acker_count,
+                "is_gate_open": status.is_gate_open,
+                "commit_latency": instance.ack_waits.get_recent_latency(),
+            }
+        else:
+            is_applier_stalled = has_backlog and now - self._applier_progress_at >= APPLIER_STALL_TIMEOUT
+            is_applier_stopped = not status.is_applier_running and (has_backlog or bool(self._role.source))
+            role_fields = {
+                "is_source_connected": status.is_source_connected,
+                "is_applier_failed": is_applier_stalled or is_applier_stopped,
+                "lag_seconds": status.lag_seconds,
+            }
+            # A promotion waits for the moment at which a fenced replica has applied its backlog.
+            is_urgent |= self._role.source is None and not has_backlog
+        instance.last_held_set = status.held_set
+        instance.is_serving_reads = isinstance(self._role, ReplicaRole) and self._role.serving
+        instance.publish_observation(
+            InstanceState.RUNNING,
+            is_urgent=is_urgent,
+            confirmed_version=self._get_confirmed_version(status),
+            incarnation=status.incarnation,
+            held_set=status.held_set,
+            applied_set=status.applied_set,
+            purged_set=status.purged_set,
+            data_size=status.data_size,
+            error=self._error or self._gate.error or status.replication_error,
+            is_log_failed=status.is_log_failed,
+            apply_rate=round(self._apply_meter.rate, 1),
+            **role_fields,
+        )
+
+    def _get_poll_interval(self, status: EngineStatus) -> float:
+        role, now = self._role, time.monotonic()
+        is_busy = self._apply_meter.rate > BUSY_APPLY_RATE
+        if isinstance(role, PrimaryRole):
+            is_short_of_ackers = status.is_gate_open and status.connected_acker_count < role.ack_count
+            is_busy |= status.has_waiting_commits or is_short_of_ackers
+            interval = BUSY_PRIMARY_POLL_INTERVAL if is_busy else IDLE_PRIMARY_POLL_INTERVAL
+            is_pending = (
+                status.connected_replicas != role.allowed_replicas
+                or status.connected_acker_count < role.ack_count
+            )
+        else:
+            interval = BUSY_REPLICA_POLL_INTERVAL if is_busy else IDLE_REPLICA_POLL_INTERVAL
+            is_pending = (
+                not status.is_source_connected if role.source else status.held_set != status.applied_set
+            )
+        if is_pending:
+            interval = min(interval, get_wait_poll_interval(now - self._role_changed_at))
+        if watches := self._instance.watches:
+            interval = min(interval, get_wait_poll_interval(now - watches.added_at))
+        return interval
+
+    def _start_unresponsive_timer(self) -> None:
+        if self._unresponsive_timer is None:
+            loop = asyncio.get_running_loop()
+            self._unresponsive_timer = loop.call_later(UNRESPONSIVE_TIMEOUT, self._publish_unresponsive)
+
+    def _cancel_unresponsive_timer(self) -> None:
+        if self._unresponsive_timer is not None:
+            self._unresponsive_timer.cancel()
+            self._unresponsive_timer = None
+
+    def _publish_unresponsive(self) -> None:
+        self._unresponsive_timer = None
+        self._start_unresponsive_timer()
+        incarnation, status = self._instance.state_file.current.incarnation, self._status
+        self._instance.publish_observation(
+            InstanceState.UNRESPONSIVE if incarnation else InstanceState.DOWN,
+            incarnation=incarnation,
+            held_set=status.held_set if status else EMPTY_GTID_SET,
+            applied_set=status.applied_set if status else EMPTY_GTID_SET,
+            error=self._error,
+        )

@@ -1,0 +1,208 @@
+"""One instance's stored state, engine and latest observation, shared by the code that manages it."""
+
+import asyncio
+import contextlib
+import math
+import shutil
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+import structlog
+from msgspec.structs import replace
+
+from ackctl.agent.engines.interface import Engine, EngineError, InstanceContext, ProcessState
+from ackctl.agent.latency import AckWaitHistory
+from ackctl.agent.settings import AgentSettings
+from ackctl.agent.state_file import StateFile, sync_directory
+from ackctl.agent.watches import WatchList
+from ackctl.core.configuration import INITIAL_VERSION, Configuration, Lifecycle
+from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.core.observation import Exposure, InstanceState, Notice, Observation
+from ackctl.transport.addresses import format_address
+
+OPERATION_TIMEOUT = 10.0
+OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
+MAX_NOTICE_COUNT = 8
+PROGRESS_REPORT_INTERVAL = 1.0
+STATISTICS_REPORT_INTERVAL = 5.0
+
+
+def describe_error(error: BaseException) -> str:
+    if isinstance(error, TimeoutError) and not str(error):
+        return f"the engine did not answer within {OPERATION_TIMEOUT:g}s"
+    return str(error) or type(error).__name__
+
+
+@dataclass(frozen=True, kw_only=True)
+class HostServices:
+    settings: AgentSettings
+    http_session: aiohttp.ClientSession
+    create_engine: Callable[[InstanceContext], Engine]
+    allocate_port: Callable[[], int]
+    push_observation: Callable[[Observation], None]
+
+
+class Instance:
+    def __init__(self, state_file: StateFile, host: HostServices) -> None:
+        self.state_file = state_file
+        self.host = host
+        configuration = state_file.current.configuration
+        self.cluster, self.name = configuration.cluster, configuration.instance
+        self.log = structlog.get_logger().bind(cluster=self.cluster, instance=self.name)
+        self.engine = host.create_engine(self._create_context())
+        self.watches = WatchList()
+        self.ack_waits = AckWaitHistory()
+        self.observation: Observation | None = None
+        """None until the agent has examined the instance."""
+        self.is_observed = asyncio.Event()
+        self.is_serving_reads = False
+        self.last_held_set = EMPTY_GTID_SET
+        self._pushed_observation: Observation | None = None
+        self._pushed_at = -math.inf
+        self._wakeup = asyncio.Event()
+
+    @property
+    def configuration(self) -> Configuration:
+        """The highest fsynced configuration, which is the only one that may be applied."""
+        assert self.state_file.durable is not None
+        return self.state_file.durable.configuration
+
+    def accept_configuration(self, configuration: Configuration) -> bool:
+        """Make `configuration` the next one to fsync, unless its version is not higher."""
+        previous = self.state_file.current.configuration
+        if configuration.version <= previous.version:
+            return False
+        if previous.lifecycle is Lifecycle.DELETED:
+            configuration = replace(previous, version=configuration.version)
+        self.state_file.update(configuration=configuration)
+        return True
+
+    def wake_up(self) -> None:
+        self._wakeup.set()
+
+    async def wait_for_wakeup(self, timeout: float | None) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._wakeup.wait()
+        self._wakeup.clear()
+
+    async def prepare_engine(self) -> None:
+        """Provide the port, the directories and the current settings. No process may be running."""
+        if not self.state_file.current.port:
+            self.state_file.update(port=self.host.allocate_port())
+        await self.state_file.save(incarnation=None, guarantee=None, released_at=None)
+        context = self._create_context()
+        context.data_directory.mkdir(exist_ok=True)
+        context.runtime_directory.mkdir(exist_ok=True)
+        if context != self.engine.context:
+            self.engine = self.host.create_engine(context)
+
+    def has_process(self) -> bool:
+        return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)
+
+    async def stop_process(self) -> None:
+        self.detect_unordered_shutdown()
+        if self.has_process():
+            await self.engine.stop()
+        await self.engine.disconnect()
+        await self.state_file.save(incarnation=None, guarantee=None)
+
+    async def delete_files(self) -> None:
+        for directory in (self.engine.context.data_directory, self.engine.context.runtime_directory):
+            if directory.exists():
+                await asyncio.to_thread(shutil.rmtree, directory)
+                await asyncio.to_thread(sync_directory, directory.parent)
+
+    def detect_unordered_shutdown(self) -> None:
+        """A graceful shutdown reports success for waiting commits unless the gate was closed first."""
+        if self.state_file.current.guarantee is None:
+            return
+        if self.engine.get_process_state() in (ProcessState.SHUTTING_DOWN, ProcessState.SHUT_DOWN):
+            self.record_exposure("the engine began a shutdown that the agent did not order")
+
+    def record_exposure(self, cause: str, gtid_set: GtidSet = EMPTY_GTID_SET) -> None:
+        # The barrier of the accepted version may already be written, so only a later one is evidence.
+        exposure = Exposure(self.configuration.version, cause, gtid_set)
+        self.state_file.update(exposure=exposure, guarantee=None)
+        detail = f"; exposed transactions: {gtid_set}" if gtid_set else ""
+        self.add_notice("exposure", f"commits may have succeeded without their acks: {cause}{detail}")
+
+    def add_notice(self, kind: str, message: str) -> None:
+        self.log.warning(kind, detail=message)
+        notices = self.state_file.current.notices
+        # The wall clock keeps the sequence rising when a notice was reported but not stored.
+        sequence = max(notices[-1].sequence + 1 if notices else 1, int(time.time() * 1000))
+        self.state_file.update(notices=(*notices, Notice(sequence, kind, message))[-MAX_NOTICE_COUNT:])
+
+    def publish_observation(self, state: InstanceState, *, is_urgent: bool = False, **fields: Any) -> None:
+        """Replace the observation. A change of only progress or statistics is pushed at a limited rate."""
+        if state is not InstanceState.RUNNING:
+            self.detect_unordered_shutdown()
+        stored, durable, settings = self.state_file.current, self.state_file.durable, self.host.settings
+        address = format_address(settings.advertised_host or settings.bind_host, stored.port)
+        self.observation = Observation(
+            cluster=self.cluster,
+            instance=self.name,
+            state=state,
+            accepted_version=durable.configuration.version if durable else INITIAL_VERSION,
+            client_address=address if stored.port else "",
+            peer_address=address if stored.port else "",
+            notices=stored.notices,
+            exposure=stored.exposure,
+            released_at=stored.released_at,
+            **fields,
+        )
+        self.is_observed.set()
+        previous, age = self._pushed_observation, time.monotonic() - self._pushed_at
+        if self.observation != previous and (
+            is_urgent or previous is None or age >= _get_report_interval(previous, self.observation)
+        ):
+            self.push_observation()
+
+    def push_observation(self) -> None:
+        if self.observation is not None:
+            self._pushed_observation, self._pushed_at = self.observation, time.monotonic()
+            self.host.push_observation(self.observation)
+
+    def amend_observation(self, **changes: Any) -> None:
+        if (
+            self.observation is not None
+            and (amended := replace(self.observation, **changes)) != self.observation
+        ):
+            self.observation = amended
+            self.push_observation()
+
+    def _create_context(self) -> InstanceContext:
+        state, settings = self.state_file.current, self.host.settings
+        return InstanceContext(
+            cluster=self.cluster,
+            instance=self.name,
+            data_directory=self.state_file.directory / "data",
+            runtime_directory=self.state_file.directory / "run",
+            bind_host=settings.bind_host,
+            port=state.port,
+            settings=state.configuration.engine_settings,
+            cluster_secret=state.configuration.cluster_secret,
+            mysqld_path=settings.mysqld_path,
+        )
+
+
+def _get_report_interval(previous: Observation, current: Observation) -> float:
+    current = replace(
+        current,
+        data_size=previous.data_size,
+        lag_seconds=previous.lag_seconds,
+        apply_rate=previous.apply_rate,
+        commit_latency=previous.commit_latency,
+    )
+    if current == previous:
+        return STATISTICS_REPORT_INTERVAL
+    current = replace(
+        current, held_set=previous.held_set, applied_set=previous.applied_set, purged_set=previous.purged_set
+    )
+    if current.clone and previous.clone and current.clone.error == previous.clone.error:
+        current = replace(current, clone=replace(previous.clone, attempt=current.clone.attempt))
+    return PROGRESS_REPORT_INTERVAL if current == previous else 0.0

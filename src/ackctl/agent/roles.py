@@ -1,0 +1,170 @@
+"""Applies a role to a running engine. Only settings that differ from its status are written."""
+
+import asyncio
+import time
+
+from ackctl.agent.engines.interface import EngineError, EngineStatus
+from ackctl.agent.instance import Instance
+from ackctl.agent.state_file import AckGuarantee
+from ackctl.agent.timing import MIN_POLL_INTERVAL
+from ackctl.core.configuration import PrimaryRole, ReplicaRole, Role, WriteMode
+
+DRAIN_TIMEOUT = 0.05
+"""How long waiting commits get to receive their acks before a change to read-only releases them."""
+
+
+def get_source_address(instance: Instance, role: Role) -> str | None:
+    if isinstance(role, ReplicaRole) and role.source:
+        return instance.host.settings.translate_address(role.source.address)
+    return None
+
+
+def find_differences(instance: Instance, role: Role, status: EngineStatus) -> list[str]:
+    """Describe each effective value that prevents the confirmation of `role`."""
+    values: dict[str, tuple[object, object]] = {}
+    source_address = get_source_address(instance, role)
+    # A receiver that has stopped with an error is a reported failure, not a changed setting.
+    if status.source_address is not None or status.replication_error is None:
+        values["source"] = (status.source_address, source_address)
+    if isinstance(role, PrimaryRole):
+        is_read_only = role.write_mode is WriteMode.READ_ONLY
+        values["ack_count"] = (status.ack_count, role.ack_count)
+        values["read_only"] = (status.is_read_only, is_read_only)
+        values["retains_logs"] = (status.retains_logs, role.retains_logs)
+        allowed_replicas = role.allowed_replicas
+        if role.write_mode is not WriteMode.WRITABLE:
+            values["gate_open"] = (status.is_gate_open, False)
+        if is_read_only:
+            values["waiting_commits"] = (status.has_waiting_commits, False)
+    else:
+        # With semi-sync enabled, a replica's applier would wait for acks.
+        values["ack_count"] = (status.ack_count, None)
+        values["read_only"] = (status.is_read_only, True)
+        values["gate_open"] = (status.is_gate_open, role.serving)
+        values["waiting_commits"] = (status.has_waiting_commits, False)
+        allowed_replicas = frozenset()
+        if status.source_address is not None:
+            values["acking"] = (status.is_acking, role.acking)
+    values["allowed_replicas"] = (
+        sorted(status.allowed_replicas | status.connected_replicas),
+        sorted(allowed_replicas),
+    )
+    differences = [
+        f"{name}={actual} (expected {expected})"
+        for name, (actual, expected) in values.items()
+        if actual != expected
+    ]
+    return [*differences, *status.unsafe_settings]
+
+
+async def apply_role(instance: Instance, role: Role, status: EngineStatus) -> None:
+    """Never opens the gate of a writable engine: `WriteGate` does that."""
+    if isinstance(role, PrimaryRole):
+        await _apply_primary_role(instance, role, status)
+    else:
+        await _apply_replica_role(instance, role, status)
+    if status.unsafe_settings:
+        await instance.engine.restore_safe_settings()
+
+
+async def close_gate(instance: Instance) -> EngineStatus:
+    """Return a status read after the gate closed, which is final for `find_guarantee_violation`."""
+    await instance.engine.set_gate(is_open=False)
+    return await instance.engine.read_status()
+
+
+def find_guarantee_violation(guarantee: AckGuarantee, status: EngineStatus) -> str | None:
+    if status.ack_count is None:
+        return "semi-sync was off"
+    if status.fallback_count != guarantee.fallback_count:
+        return "semi-sync fell back to async"
+    if status.ack_count < guarantee.ack_count:
+        return f"ack_count={status.ack_count} was below the configured {guarantee.ack_count}"
+    return None
+
+
+async def disable_semi_sync(instance: Instance, status: EngineStatus, purpose: str) -> None:
+    """Release every waiting commit. `status` must show a closed gate."""
+    assert not status.is_gate_open
+    _end_guarantee(instance, status)
+    if status.has_waiting_commits:
+        instance.state_file.update(released_at=instance.configuration.version)
+        instance.add_notice("commits_released", f"released waiting commits behind the closed gate {purpose}")
+    # A full disk must not prevent a demotion. If this state is lost, the next agent reports an exposure.
+    try:
+        await instance.state_file.flush()
+    except OSError as error:
+        instance.log.error("state_not_stored", error=str(error))
+    await instance.engine.set_ack_count(None)
+
+
+def _end_guarantee(instance: Instance, status: EngineStatus) -> None:
+    guarantee = instance.state_file.current.guarantee
+    if guarantee and (cause := find_guarantee_violation(guarantee, status)):
+        instance.record_exposure(cause)
+    instance.state_file.update(guarantee=None)
+
+
+async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: EngineStatus) -> None:
+    engine = instance.engine
+    is_promotion = status.is_read_only or status.ack_count is None
+    if status.is_gate_open and (is_promotion or role.write_mode is not WriteMode.WRITABLE):
+        status = await close_gate(instance)
+    if status.source_address is not None:
+        await engine.set_source(None, acking=False)
+        status = await engine.read_status()
+    if (
+        status.is_read_only
+        and status.ack_count is None
+        and (unapplied := status.held_set - status.applied_set)
+    ):
+        await engine.set_source(None, acking=False)
+        raise EngineError(f"the promotion waits for the applier; unapplied transactions: {unapplied}")
+    if role.write_mode is WriteMode.READ_ONLY:
+        status = await _make_read_only(instance, status)
+    await _apply_allow_list(instance, role.allowed_replicas, status)
+    if status.ack_count != role.ack_count:
+        guarantee = instance.state_file.current.guarantee
+        if guarantee and role.ack_count < guarantee.ack_count:
+            await instance.state_file.save(guarantee=AckGuarantee(role.ack_count, guarantee.fallback_count))
+        await engine.set_ack_count(role.ack_count)
+    if status.retains_logs != role.retains_logs:
+        await engine.set_log_retention(retains_logs=role.retains_logs)
+    if status.is_read_only and role.write_mode is not WriteMode.READ_ONLY:
+        await engine.set_read_only(is_read_only=False)
+
+
+async def _make_read_only(instance: Instance, status: EngineStatus) -> EngineStatus:
+    deadline = time.monotonic() + DRAIN_TIMEOUT
+    while status.has_waiting_commits and time.monotonic() < deadline:
+        await asyncio.sleep(MIN_POLL_INTERVAL)
+        status = await instance.engine.read_status()
+    if status.is_read_only and not status.has_waiting_commits:
+        return status
+    # A commit can begin to wait after any status was read, and it would block `set_read_only`.
+    await disable_semi_sync(instance, status, "to become read-only")
+    await instance.engine.set_read_only(is_read_only=True)
+    return await instance.engine.read_status()
+
+
+async def _apply_replica_role(instance: Instance, role: ReplicaRole, status: EngineStatus) -> None:
+    engine = instance.engine
+    is_demotion = not status.is_read_only or status.ack_count is not None or status.has_waiting_commits
+    if status.is_gate_open and (is_demotion or not role.serving):
+        status = await close_gate(instance)
+    if is_demotion:
+        await disable_semi_sync(instance, status, "to become a replica")
+        await engine.set_read_only(is_read_only=True)
+    await _apply_allow_list(instance, frozenset(), status)
+    source_address = get_source_address(instance, role)
+    if status.source_address != source_address or (source_address and status.is_acking != role.acking):
+        await engine.set_source(source_address, acking=role.acking)
+    if role.serving and not status.is_gate_open:
+        await engine.set_gate(is_open=True)
+
+
+async def _apply_allow_list(
+    instance: Instance, allowed_replicas: frozenset[str], status: EngineStatus
+) -> None:
+    if status.allowed_replicas != allowed_replicas or not status.connected_replicas <= allowed_replicas:
+        await instance.engine.set_allowed_replicas(allowed_replicas)

@@ -1,0 +1,56 @@
+"""The agent's HTTP routes."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import msgspec
+from aiohttp import web
+
+from ackctl.agent.health import check_health, is_serving_replica, is_writable_primary
+from ackctl.agent.host import Host
+from ackctl.agent.stream import ControllerStream
+from ackctl.transport.server import create_application, start_server
+
+
+class AgentRoutes:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+
+    async def serve_stream(self, request: web.Request) -> web.StreamResponse:
+        return await ControllerStream(self._host).serve(request)
+
+    async def list_instances(self, request: web.Request) -> web.Response:
+        return web.Response(
+            body=msgspec.json.encode(self._host.get_observations()), content_type="application/json"
+        )
+
+    async def check_agent(self, request: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def check_primary(self, request: web.Request) -> web.Response:
+        return check_health(self._host, request, is_writable_primary)
+
+    async def check_replica(self, request: web.Request) -> web.Response:
+        return check_health(self._host, request, is_serving_replica)
+
+
+@asynccontextmanager
+async def serve_host(host: Host) -> AsyncIterator[str]:
+    """Supervise the instances of `host` and yield the address on which it listens."""
+    routes, security = AgentRoutes(host), host.settings.security
+    public_handlers = {
+        "/healthz": routes.check_agent,
+        "/primary": routes.check_primary,
+        "/replica": routes.check_replica,
+    }
+    application = create_application(security, public_paths=public_handlers)
+    for path, handler in public_handlers.items():
+        application.router.add_get(path, handler)
+    application.router.add_get("/v1/stream", routes.serve_stream)
+    application.router.add_get("/v1/instances", routes.list_instances)
+    await host.start_supervisors()
+    server = await start_server(application, host.settings.listen_address, security)
+    try:
+        yield server.address
+    finally:
+        await server.close()

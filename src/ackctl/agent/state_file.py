@@ -1,0 +1,107 @@
+"""What the agent remembers about one instance across its own restarts."""
+
+import asyncio
+import os
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from ackctl.core.configuration import Configuration, Version
+from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.core.observation import Exposure, Notice
+from ackctl.transport.settings import SettingsError
+
+STATE_FORMAT_VERSION = 1
+STATE_FILE_NAME = "state.json"
+
+
+class AckGuarantee(Struct, frozen=True):
+    """The engine values on which the successes reported to clients depend."""
+
+    ack_count: int
+    fallback_count: int
+
+
+class ProvisioningAttempt(Struct, frozen=True):
+    number: int
+    is_initialized: bool = False
+    error: str | None = None
+
+
+class StoredState(Struct, frozen=True, kw_only=True):
+    format_version: int = STATE_FORMAT_VERSION
+    configuration: Configuration
+    port: int = 0
+    attempt: ProvisioningAttempt | None = None
+    has_had_data: bool = False
+    incarnation: str | None = None
+    """None from the start of a process until its first answer."""
+    guarantee: AckGuarantee | None = None
+    """Stored before the gate of a primary opens, and cleared only after no client can get a success."""
+    released_at: Version | None = None
+    exported_set: GtidSet = EMPTY_GTID_SET
+    exposure: Exposure | None = None
+    notices: tuple[Notice, ...] = ()
+
+
+class StateFile:
+    """`current` includes every update. `durable` is what the last completed `flush` wrote."""
+
+    def __init__(self, directory: Path, state: StoredState, *, is_durable: bool = False) -> None:
+        self.directory = directory
+        self.current = state
+        self.durable = state if is_durable else None
+        self._lock = asyncio.Lock()
+
+    @classmethod
+    def load(cls, path: Path) -> "StateFile":
+        try:
+            document = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+            if (format_version := document.get("format_version")) != STATE_FORMAT_VERSION:
+                raise SettingsError(
+                    f"{path}: format_version={format_version}; this agent reads {STATE_FORMAT_VERSION}"
+                )
+            return cls(path.parent, msgspec.convert(document, StoredState), is_durable=True)
+        except (OSError, msgspec.DecodeError) as error:
+            raise SettingsError(f"{path}: cannot read the instance's state: {error}") from error
+
+    def update(self, **changes: Any) -> None:
+        self.current = msgspec.structs.replace(self.current, **changes)
+
+    async def save(self, **changes: Any) -> None:
+        self.update(**changes)
+        await self.flush()
+
+    async def flush(self) -> None:
+        if self.current != self.durable:
+            # Cancellation does not stop the thread, so it must not release the lock either.
+            await asyncio.shield(self._write_current_state())
+
+    async def _write_current_state(self) -> None:
+        async with self._lock:
+            state = self.current
+            if state != self.durable:
+                await asyncio.to_thread(self._replace_file, msgspec.json.encode(state))
+                self.durable = state
+
+    def _replace_file(self, content: bytes) -> None:
+        if self.durable is None:
+            self.directory.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(self.directory.parent)
+        temporary_path = self.directory / f"{STATE_FILE_NAME}.tmp"
+        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(self.directory / STATE_FILE_NAME)
+        sync_directory(self.directory)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,85 @@
+"""The agent's end of one controller's WebSocket."""
+
+import asyncio
+import contextlib
+
+import msgspec
+import structlog
+from aiohttp import WSCloseCode, WSMsgType, web
+
+from ackctl.agent.host import Host, InvalidMessageError
+from ackctl.core.messages import KEEPALIVE_INTERVAL, Configure, ControllerMessage, Report, Subscribe
+from ackctl.core.observation import Observation
+
+MAX_CLOSE_REASON_LENGTH = 120
+PING_INTERVAL = 30.0
+"""Frees the stream of a controller whose host disappeared."""
+
+_decoder: msgspec.msgpack.Decoder[ControllerMessage] = msgspec.msgpack.Decoder(ControllerMessage)
+log = structlog.get_logger()
+
+
+class ControllerStream:
+    """Holds at most one unsent observation per instance, so a slow controller costs bounded memory."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._socket = web.WebSocketResponse(compress=False, heartbeat=PING_INTERVAL, timeout=1.0)
+        self._clusters: set[str] = set()
+        self._configured_instances: set[str] = set()
+        """Instances of unsubscribed clusters whose next observation answers a `Configure`."""
+        self._unsent_observations: dict[str, Observation] = {}
+        self._unconfirmed_clusters: list[str] = []
+        self._has_news = asyncio.Event()
+
+    async def serve(self, request: web.Request) -> web.WebSocketResponse:
+        await self._socket.prepare(request)
+        self._host.listeners.add(self._queue_observation)
+        sender = asyncio.create_task(self._send_reports())
+        try:
+            async for frame in self._socket:
+                if frame.type is not WSMsgType.BINARY:
+                    raise InvalidMessageError(f"frame type={frame.type.name}; expected BINARY")
+                self._handle_message(_decoder.decode(frame.data))
+        except (msgspec.DecodeError, InvalidMessageError) as error:
+            log.warning("invalid_message", error=str(error))
+            reason = str(error).encode("ascii", "replace")[:MAX_CLOSE_REASON_LENGTH]
+            await self._socket.close(code=WSCloseCode.UNSUPPORTED_DATA, message=reason)
+        finally:
+            self._host.listeners.discard(self._queue_observation)
+            sender.cancel()
+        return self._socket
+
+    def _handle_message(self, message: ControllerMessage) -> None:
+        if isinstance(message, Subscribe):
+            added_clusters = set(message.added_clusters)
+            self._clusters = (self._clusters - set(message.removed_clusters)) | added_clusters
+            for observation in self._host.get_observations():
+                if observation.cluster in added_clusters:
+                    self._queue_observation(observation)
+            self._unconfirmed_clusters += message.added_clusters
+            self._has_news.set()
+        elif isinstance(message, Configure):
+            if message.configuration.cluster not in self._clusters:
+                self._configured_instances.add(message.configuration.instance)
+            self._host.configure_instance(message.configuration)
+        else:
+            self._host.add_watch(message)
+
+    def _queue_observation(self, observation: Observation) -> None:
+        if observation.cluster in self._clusters or observation.instance in self._configured_instances:
+            self._configured_instances.discard(observation.instance)
+            self._unsent_observations[observation.instance] = observation
+            self._has_news.set()
+
+    async def _send_reports(self) -> None:
+        with contextlib.suppress(ConnectionError):
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(KEEPALIVE_INTERVAL):
+                        await self._has_news.wait()
+                self._has_news.clear()
+                report = Report(tuple(self._unsent_observations.values()), tuple(self._unconfirmed_clusters))
+                self._unsent_observations.clear()
+                self._unconfirmed_clusters.clear()
+                await self._socket.send_bytes(msgspec.msgpack.encode(report))

@@ -1,0 +1,131 @@
+"""Drives one instance through its lifecycle: provision, run and restart, stop, delete."""
+
+import asyncio
+import contextlib
+import time
+
+from msgspec.structs import replace
+
+from ackctl.agent.incarnation import IncarnationMonitor
+from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.provisioning import provision_instance
+from ackctl.agent.timing import Backoff
+from ackctl.core.configuration import Configuration, Lifecycle
+from ackctl.core.gtid import EMPTY_GTID_SET
+from ackctl.core.observation import InstanceState
+
+STABLE_UPTIME = 5.0
+"""A process that ran for this many seconds is restarted without delay."""
+MISSING_DATA_POLL_INTERVAL = 1.0
+
+
+class Supervisor:
+    def __init__(self, instance: Instance) -> None:
+        self._instance = instance
+        self._failure_backoff = Backoff(0.1, 5.0)
+        self._restart_backoff = Backoff(0.1, STABLE_UPTIME)
+        self._exit_error: str | None = None
+
+    async def run(self) -> None:
+        instance = self._instance
+        while True:
+            try:
+                await instance.state_file.flush()
+                await self._advance_lifecycle()
+            except Exception as error:
+                description = describe_error(error)
+                instance.log.error(
+                    "supervision_failed", error=description, exc_info=not isinstance(error, OPERATION_ERRORS)
+                )
+                has_had_data = instance.state_file.current.has_had_data
+                instance.publish_observation(
+                    InstanceState.DOWN if has_had_data else InstanceState.PROVISIONING, error=description
+                )
+                await instance.wait_for_wakeup(self._failure_backoff.schedule_retry(time.monotonic()))
+            else:
+                self._failure_backoff.reset()
+
+    async def _advance_lifecycle(self) -> None:
+        instance = self._instance
+        configuration = instance.configuration
+        if configuration.lifecycle is not Lifecycle.RUNNING:
+            await self._retire_instance(configuration)
+            await instance.wait_for_wakeup(None)
+        elif not instance.state_file.current.has_had_data:
+            await provision_instance(instance)
+        elif not instance.engine.has_data_files():
+            await instance.stop_process()
+            directory = instance.engine.context.data_directory
+            instance.publish_observation(InstanceState.WIPED, error=f"data_directory={directory} has no data")
+            await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
+        elif instance.has_process():
+            await self._monitor_process()
+        else:
+            await self._start_process()
+
+    async def _start_process(self) -> None:
+        instance = self._instance
+        instance.detect_unordered_shutdown()
+        if incarnation := instance.state_file.current.incarnation:
+            instance.add_notice("restart", f"incarnation {incarnation} exited; restarting it fenced")
+            instance.state_file.update(incarnation=None, guarantee=None)
+        # A new copy stays in the state `provisioning` until its first process answers.
+        if instance.observation is None or instance.observation.state is not InstanceState.PROVISIONING:
+            instance.publish_observation(InstanceState.DOWN, error=self._exit_error)
+        if (delay := self._restart_backoff.retry_at - time.monotonic()) > 0:
+            await instance.wait_for_wakeup(delay)
+            return
+        self._restart_backoff.schedule_retry(time.monotonic())
+        await instance.engine.disconnect()
+        await instance.prepare_engine()
+        await instance.engine.start()
+        await self._monitor_process()
+
+    async def _monitor_process(self) -> None:
+        instance, started_at = self._instance, time.monotonic()
+        tasks = [
+            asyncio.create_task(IncarnationMonitor(instance).run()),
+            asyncio.create_task(instance.engine.wait_for_exit()),
+        ]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+        for task in tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                task.result()
+        if time.monotonic() - started_at >= STABLE_UPTIME:
+            self._restart_backoff.reset()
+        if not instance.has_process():
+            has_answered = instance.state_file.current.incarnation is not None
+            log_directory = instance.engine.context.runtime_directory
+            self._exit_error = (
+                None if has_answered else f"the process exited during startup; see its log in {log_directory}"
+            )
+            if instance.engine.has_data_files():
+                instance.publish_observation(InstanceState.DOWN, error=self._exit_error)
+
+    async def _retire_instance(self, configuration: Configuration) -> None:
+        instance = self._instance
+        await instance.stop_process()
+        await self._export_errant_transactions(configuration)
+        state, held_set = InstanceState.STOPPED, instance.last_held_set
+        if configuration.lifecycle is Lifecycle.DELETED:
+            state, held_set = InstanceState.DELETED, EMPTY_GTID_SET
+            await instance.delete_files()
+            tombstone = replace(instance.state_file.current.configuration, cluster_secret="")
+            await instance.state_file.save(configuration=tombstone, port=0)
+        instance.publish_observation(state, confirmed_version=configuration.version, held_set=held_set)
+
+    async def _export_errant_transactions(self, configuration: Configuration) -> None:
+        instance, errant_set = self._instance, configuration.errant_set
+        state_file = instance.state_file
+        if errant_set <= state_file.current.exported_set or not instance.engine.has_data_files():
+            return
+        epoch, number = configuration.version
+        output_path = state_file.directory / f"errant-transactions-{epoch}-{number}"
+        await instance.engine.export_transactions(errant_set, output_path)
+        instance.add_notice("errant_export", f"exported errant transactions {errant_set} to {output_path}")
+        await state_file.save(exported_set=errant_set)
