@@ -1,25 +1,20 @@
 """Authenticated aiohttp client sessions."""
 
-import getpass
-import os
-
 import aiohttp
 
 from ackctl.transport.addresses import require_tls_beyond_loopback
-from ackctl.transport.server import USER_HEADER
+from ackctl.transport.headers import create_headers
 from ackctl.transport.settings import SecuritySettings, TlsSettings
 from ackctl.transport.tls import create_client_context
-from ackctl.transport.tokens import read_token
 
 
 def create_session(
     security: SecuritySettings, *, connect_timeout_seconds: float = 3.0
 ) -> aiohttp.ClientSession:
     """Return a session that sends the token. It has no total timeout, because streams are unbounded."""
-    headers = {"Authorization": f"Bearer {read_token(security.token_file)}", USER_HEADER: _get_user_name()}
     return aiohttp.ClientSession(
         connector=create_connector(security.tls),
-        headers=headers,
+        headers=create_headers(security),
         timeout=aiohttp.ClientTimeout(total=None, connect=connect_timeout_seconds),
     )
 
@@ -33,10 +28,3 @@ def get_base_url(address: str, tls: TlsSettings | None) -> str:
     """Return the URL of host:port, for HTTP and WebSocket. Refuse plaintext beyond loopback."""
     require_tls_beyond_loopback(address, tls)
     return f"{'https' if tls else 'http'}://{address}"
-
-
-def _get_user_name() -> str:
-    try:
-        return getpass.getuser()
-    except (KeyError, OSError):
-        return f"uid-{os.getuid()}"

@@ -9,12 +9,12 @@ from aiohttp.typedefs import Handler, Middleware
 from msgspec import Struct
 
 from ackctl.transport.addresses import format_address, parse_address, require_tls_beyond_loopback
+from ackctl.transport.headers import USER_HEADER
 from ackctl.transport.settings import SecuritySettings, SettingsError
 from ackctl.transport.tls import create_server_context
 from ackctl.transport.tokens import ensure_token
 
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
-USER_HEADER = "X-Ackctl-User"
 MAX_USER_LENGTH = 64
 READ_ONLY_METHODS = frozenset({hdrs.METH_GET, hdrs.METH_HEAD})
 

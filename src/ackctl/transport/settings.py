@@ -1,11 +1,12 @@
 """Security settings and the TOML settings loader."""
 
-import tomllib
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 from msgspec import Struct
+
+from ackctl.core.toml_tables import convert_table, parse_toml
+from ackctl.core.validation import ValidationError
 
 SettingsT = TypeVar("SettingsT")
 
@@ -36,9 +37,8 @@ class SecuritySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 def load_settings(path: Path | str, settings_type: type[SettingsT]) -> SettingsT:
     """Read a TOML file into settings_type, or raise SettingsError naming the file and the key."""
     try:
-        with open(path, "rb") as file:
-            return msgspec.convert(tomllib.load(file), settings_type)
+        return convert_table(parse_toml(Path(path).read_bytes()), settings_type, "settings")
     except OSError as error:
         raise SettingsError(f"{path}: cannot read settings: {error.strerror}") from error
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError, msgspec.ValidationError) as error:
+    except ValidationError as error:
         raise SettingsError(f"{path}: {error}") from error

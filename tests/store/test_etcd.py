@@ -1,0 +1,90 @@
+import asyncio
+import contextlib
+import signal
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+from msgspec.structs import replace
+
+from ackctl.store import StoreSettings, open_store
+from ackctl.store.interface import ABSENT, Delete, Put, StoreUnavailableError
+from ackctl.transport.settings import SettingsError
+from tests.support.etcd_cluster import EtcdCluster
+
+pytestmark = pytest.mark.etcd
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+async def test_requests_and_watches_leave_a_failed_member(
+    tmp_path, exit_stack, connect, create_mirror, signal_number
+):
+    cluster = exit_stack.enter_context(EtcdCluster(tmp_path, member_count=3))
+    store = await connect(cluster.settings)
+    mirror = await create_mirror(await connect(cluster.settings), "", {})
+    await store.compare_and_swap({}, [Put("a", b"1")])
+    await mirror.wait_for_values({"a": b"1"})
+    cluster.processes[0].send_signal(signal_number)
+    async with asyncio.timeout(60):
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await store.compare_and_swap({}, [Put("a", b"2")])
+                break
+    await mirror.wait_for_values({"a": b"2"})
+
+
+async def test_minority_answers_no_read(tmp_path, exit_stack, connect):
+    cluster = exit_stack.enter_context(EtcdCluster(tmp_path, member_count=3))
+    store = await connect(replace(cluster.settings, request_timeout_seconds=1))
+    for index in (1, 2):
+        cluster.processes[index].kill()
+        cluster.processes[index].wait()
+    with pytest.raises(StoreUnavailableError):
+        await store.read_key("a")
+
+
+async def test_watch_resynchronizes_after_compaction(tmp_path, exit_stack, connect, create_mirror):
+    cluster = exit_stack.enter_context(EtcdCluster(tmp_path))
+    store = await connect(cluster.settings)
+    await store.compare_and_swap({}, [Put("a", b"")])
+    mirror = await create_mirror(store, "", {"a": b""})
+    await store.compare_and_swap({}, [Delete("a")])
+    revision = await store.compare_and_swap({}, [Put("b", b"")])
+    async with aiohttp.ClientSession(raise_for_status=True) as session:
+        await session.post(
+            f"http://{cluster.settings.endpoints[0]}/v3/kv/compaction", json={"revision": revision}
+        )
+    await mirror.wait_for_values({"b": b""})
+    assert mirror.snapshot_count == 2
+
+
+async def test_mutual_tls_and_namespaces(tmp_path, exit_stack, connect):
+    cluster = exit_stack.enter_context(EtcdCluster(tmp_path, uses_tls=True))
+    assert await (await connect(cluster.settings)).compare_and_swap({}, [Put("a", b"")])
+    other_store = await connect(replace(cluster.settings, namespace="/other/"))
+    assert (await other_store.read_prefix("")).entries == ()
+    plaintext_store = await connect(replace(cluster.settings, tls=None, request_timeout_seconds=0.5))
+    with pytest.raises(StoreUnavailableError):
+        await plaintext_store.read_key("a")
+
+
+async def test_transaction_with_unknown_outcome_is_not_repeated(exit_stack, connect):
+    requests = []
+
+    async def report_timeout(request):
+        requests.append(request.path)
+        return web.json_response({"code": 14, "message": "etcdserver: request timed out"}, status=503)
+
+    application = web.Application()
+    application.router.add_post("/v3/kv/txn", report_timeout)
+    server = await exit_stack.enter_async_context(TestServer(application))
+    store = await connect(StoreSettings(kind="etcd", endpoints=(f"127.0.0.1:{server.port}",)))
+    with pytest.raises(StoreUnavailableError, match="request timed out"):
+        await store.compare_and_swap({"a": ABSENT}, [Put("a", b"")])
+    assert requests == ["/v3/kv/txn"]
+
+
+async def test_plaintext_beyond_loopback_is_refused_when_opening():
+    with pytest.raises(SettingsError, match="not loopback"):
+        await open_store(StoreSettings(kind="etcd", endpoints=("etcd.invalid:2379",)))
