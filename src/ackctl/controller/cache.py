@@ -1,0 +1,155 @@
+"""A copy of the whole store that follows one watch."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Mapping, Sequence
+from typing import Generic, TypeVar
+
+import msgspec
+
+from ackctl.controller import schema
+from ackctl.controller.event_log import EventLog
+from ackctl.controller.notifier import Notifier
+from ackctl.store.interface import (
+    ABSENT,
+    Changes,
+    Delete,
+    Entry,
+    Put,
+    Snapshot,
+    Store,
+    StoreError,
+    StoreUnavailableError,
+)
+
+MAX_CONCURRENT_TRANSACTIONS = 64
+"""Keeps the store's queue short, so that a lease renewal is not delayed by a large apply."""
+
+ValueT = TypeVar("ValueT", bound=schema.StoredValue)
+
+
+class Table(Generic[ValueT]):
+    """The decoded values under one key prefix, by the remainder of the key."""
+
+    def __init__(self, prefix: str, value_type: type[ValueT]) -> None:
+        self.prefix = prefix
+        self.values: dict[str, ValueT] = {}
+        self.listeners: list[Callable[[str], None]] = []
+        self._revisions: dict[str, int] = {}
+        self._decoder = msgspec.json.Decoder(value_type)
+
+    def get_revision(self, name: str) -> int:
+        return self._revisions.get(name, ABSENT)
+
+    def put_entry(self, entry: Entry, *, allows_older: bool = False) -> None:
+        name = entry.key.removeprefix(self.prefix)
+        revision = self.get_revision(name)
+        if entry.revision <= revision and not allows_older:
+            return
+        try:
+            value = self._decoder.decode(entry.value)
+        except msgspec.DecodeError as error:
+            raise StoreError(
+                f"key={entry.key} has a format that this version cannot read: {error}"
+            ) from error
+        self._revisions[name] = entry.revision
+        if value != self.values.get(name):
+            self.values[name] = value
+            self._notify_listeners(name)
+
+    def delete_key(self, key: str) -> None:
+        name = key.removeprefix(self.prefix)
+        if self.values.pop(name, None) is not None:
+            del self._revisions[name]
+            self._notify_listeners(name)
+
+    def _notify_listeners(self, name: str) -> None:
+        for listener in self.listeners:
+            listener(name)
+
+
+class StoreCache:
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.clusters = Table(schema.CLUSTER_PREFIX, schema.StoredCluster)
+        self.hosts = Table(schema.HOST_PREFIX, schema.StoredHost)
+        self.limits = Table(schema.LIMITS_KEY, schema.StoredLimits)
+        self.controllers = Table(schema.CONTROLLER_PREFIX, schema.StoredController)
+        self.requests = Table(schema.REQUEST_PREFIX, schema.StoredRequest)
+        self.events = EventLog()
+        self.revision = 0
+        """The copy includes every transaction up to this revision."""
+        self.updates = Notifier()
+        tables = (self.clusters, self.hosts, self.limits, self.controllers, self.requests)
+        self._tables = {table.prefix.rstrip("/"): table for table in tables}
+        self._transaction_limit = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
+
+    async def follow_store(self) -> None:
+        async with contextlib.aclosing(self.store.watch_prefix("")) as updates:
+            async for update in updates:
+                self._apply_update(update)
+                self.updates.notify_all()
+
+    async def catch_up(self, timeout: float) -> int:
+        """Wait until the copy has every transaction that committed before this call; return its revision."""
+        try:
+            async with asyncio.timeout(timeout):
+                head = await self.store.read_key(schema.HEAD_KEY)
+                revision = head.revision if head else 0
+                if await self.wait_for_revision(revision, timeout):
+                    return revision
+        except TimeoutError:
+            pass
+        raise StoreUnavailableError(f"the store gave no current state within timeout={timeout}s")
+
+    async def wait_for_revision(self, revision: int, timeout: float) -> bool:
+        return await self.updates.wait_until(lambda: self.revision >= revision, timeout)
+
+    async def refresh_key(self, key: str) -> None:
+        """Read one key without waiting for the watch."""
+        if entry := await self.store.read_key(key):
+            self._put_in_table(entry)
+
+    async def commit_transaction(
+        self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
+    ) -> bool:
+        """Compare and swap. Afterward the tables hold the written values, or else the conflicting ones."""
+        async with self._transaction_limit:
+            head = Put(schema.HEAD_KEY, b"")
+            revision = await self.store.compare_and_swap(expected_revisions, [*writes, head])
+            if revision is None:
+                for key in filter(self._find_table_name, expected_revisions):
+                    await self.refresh_key(key)
+                return False
+        for write in writes:
+            if isinstance(write, Put):
+                self._put_in_table(Entry(write.key, write.value, revision))
+        return True
+
+    def _find_table_name(self, key: str) -> str | None:
+        name = key.partition("/")[0]
+        return name if name in self._tables else None
+
+    def _put_in_table(self, entry: Entry, *, allows_older: bool = False) -> None:
+        if name := self._find_table_name(entry.key):
+            self._tables[name].put_entry(entry, allows_older=allows_older)
+
+    def _apply_update(self, update: Snapshot | Changes) -> None:
+        is_snapshot = isinstance(update, Snapshot)
+        if isinstance(update, Snapshot):
+            self.events.clear_entries()
+            cached_keys = {table.prefix + name for table in self._tables.values() for name in table.values}
+            deleted_keys = tuple(cached_keys - {entry.key for entry in update.entries})
+        else:
+            deleted_keys = update.deleted_keys
+        for entry in sorted(update.entries, key=lambda entry: entry.revision):
+            if entry.key.startswith(schema.EVENT_PREFIX):
+                self.events.add_entry(entry)
+            else:
+                self._put_in_table(entry, allows_older=is_snapshot)
+        for key in deleted_keys:
+            if name := self._find_table_name(key):
+                self._tables[name].delete_key(key)
+            else:
+                self.events.remove_entry(key)
+        self.revision = update.revision

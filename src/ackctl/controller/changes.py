@@ -1,0 +1,75 @@
+"""Change requests: validation of the whole request, then a dry run or the store transactions."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+from ackctl.api import types as api
+from ackctl.controller.cache import StoreCache
+from ackctl.controller.edits import (
+    create_apply_edits,
+    create_cluster_edits,
+    create_host_edits,
+    get_record_change,
+)
+from ackctl.controller.errors import RequestError
+from ackctl.controller.queries import QueryService
+from ackctl.controller.resources import FleetResources
+from ackctl.controller.schema import StoredCluster, StoredHost, StoredLimits
+from ackctl.controller.transactions import Edit, Transaction
+
+STORE_TIMEOUT = 5.0
+
+
+class ChangeService:
+    def __init__(self, cache: StoreCache, resources: FleetResources, queries: QueryService) -> None:
+        self._cache = cache
+        self._resources = resources
+        self._queries = queries
+
+    async def execute_change(self, path: str, request: api.Change, actor: str) -> api.ChangeResponse:
+        await self._cache.catch_up(STORE_TIMEOUT)
+        edits = await self._create_edits(path.rpartition("/")[2], request)
+        transaction = Transaction(self._cache, self._resources, request, actor, path)
+        transaction.validate_edits(edits)
+        if isinstance(request, api.ApplyRequest | api.ClusterChange) and request.dry_run:
+            return await self._preview_edits(transaction, edits)
+        # Hosts and limits come first, so that no cluster is placed among a part of the hosts.
+        results = await transaction.commit_edits([edit for edit in edits if edit.kind != "cluster"])
+        results += await transaction.commit_edits([edit for edit in edits if edit.kind == "cluster"])
+        return api.ChangeResponse(results=tuple(results))
+
+    async def _create_edits(self, command: str, request: api.Change) -> list[Edit]:
+        if isinstance(request, api.ApplyRequest):
+            return create_apply_edits(self._cache, request)
+        if isinstance(request, api.HostsRequest):
+            return create_host_edits(self._cache, command, request)
+        if isinstance(request, api.AdoptRequest):
+            raise RequestError("invalid", "no selected cluster needs adoption")
+        assert isinstance(request, api.ClusterChange)
+        change_record = get_record_change(self._cache, command, request)
+        return create_cluster_edits(self._cache, command, request, change_record)
+
+    async def _preview_edits(self, transaction: Transaction, edits: Sequence[Edit]) -> api.ChangeResponse:
+        from ackctl.controller.preview import preview_changes
+
+        existing_names = [
+            edit.name for edit in edits if edit.kind == "cluster" and edit.name in self._cache.clusters.values
+        ]
+        observations = await self._queries.collect_observations(existing_names)
+        if missing_names := sorted(set(existing_names) - observations.keys()):
+            raise RequestError("unavailable", f"the controller that owns {missing_names[0]} does not answer")
+        resources = self._resources.copy_resources()
+        records, results = [], []
+        for edit in edits:
+            value, _ = edit.compute_value()
+            results.append(transaction.create_result(edit, value))
+            if isinstance(value, StoredCluster):
+                records.append(value.record)
+                observations.setdefault(edit.name, {})
+            elif isinstance(value, StoredHost):
+                resources.hosts[edit.name] = value
+            elif isinstance(value, StoredLimits):
+                resources.limits = value.limits
+        plan = await asyncio.to_thread(preview_changes, records, observations, resources, time.time())
+        return api.ChangeResponse(results=tuple(results), plan=plan)

@@ -1,0 +1,81 @@
+"""Assembly and lifetime of a controller process."""
+
+import asyncio
+import contextlib
+import gc
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import structlog
+import uvloop
+
+from ackctl.controller.cache import StoreCache
+from ackctl.controller.changes import ChangeService
+from ackctl.controller.membership import Membership
+from ackctl.controller.queries import QueryService
+from ackctl.controller.retention import prune_periodically
+from ackctl.controller.server import create_api
+from ackctl.controller.settings import ControllerSettings
+from ackctl.controller.supervisor import Supervisor
+from ackctl.store import open_store
+from ackctl.transport.client import create_session
+from ackctl.transport.logs import configure_logging
+from ackctl.transport.server import start_server
+from ackctl.transport.settings import load_settings
+from ackctl.transport.tokens import ensure_token
+
+YOUNG_GENERATION_THRESHOLD = 50_000
+"""Reports and records are short-lived and acyclic, so frequent collections find nothing."""
+
+logger = structlog.get_logger()
+
+
+def run_controller(config_path: Path) -> None:
+    """Serve until SIGTERM or SIGINT. Raise SettingsError or StoreError if the controller cannot run."""
+    settings = load_settings(config_path, ControllerSettings)
+    configure_logging(settings.log_level)
+    gc.set_threshold(YOUNG_GENERATION_THRESHOLD)
+    uvloop.run(_serve_until_signal(settings))
+
+
+async def _serve_until_signal(settings: ControllerSettings) -> None:
+    task = asyncio.create_task(serve_controller(settings))
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    try:
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from None
+
+
+async def serve_controller(
+    settings: ControllerSettings, on_listening: Callable[[str], object] | None = None
+) -> None:
+    """Serve until cancelled. `on_listening` receives the bound address."""
+    security = settings.security
+    ensure_token(security.token_file)
+    async with contextlib.AsyncExitStack() as stack:
+        store = await open_store(settings.store)
+        stack.push_async_callback(store.close)
+        agent_session = await stack.enter_async_context(create_session(settings.agent_security or security))
+        peer_session = await stack.enter_async_context(create_session(security))
+        cache = StoreCache(store)
+        membership = Membership(cache, settings.name, settings.lease_ttl)
+        stack.push_async_callback(membership.revoke_lease)
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
+        supervisor = Supervisor(settings, cache, membership, agent_session, tasks)
+        queries = QueryService(cache, membership, supervisor, peer_session, security.tls)
+        changes = ChangeService(cache, supervisor.resources, queries)
+        application = create_api(security, queries, changes, lambda: membership.has_joined)
+        server = await start_server(application, settings.listen_address, security)
+        stack.push_async_callback(server.close)
+        membership.address = settings.advertised_address or server.address
+        tasks.create_task(cache.follow_store())
+        tasks.create_task(membership.keep_lease(supervisor.reaches_most_hosts))
+        tasks.create_task(prune_periodically(cache, membership, settings.max_event_batches))
+        logger.info("controller is listening", name=settings.name, address=server.address)
+        if on_listening:
+            on_listening(server.address)
+        await asyncio.Future()

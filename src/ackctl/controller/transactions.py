@@ -1,0 +1,148 @@
+"""Execution of an operator's request as one idempotent transaction for each cluster or host."""
+
+import asyncio
+import hashlib
+import random
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from ackctl.api.types import Change, ChangeResult
+from ackctl.controller.cache import StoreCache, Table
+from ackctl.controller.errors import RequestError
+from ackctl.controller.event_log import create_event_put
+from ackctl.controller.resources import FleetResources
+from ackctl.controller.schema import (
+    REQUEST_PREFIX,
+    NewEvent,
+    StoredCluster,
+    StoredRequest,
+    StoredValue,
+    create_put,
+)
+from ackctl.controller.writer import commit_cluster
+from ackctl.core.commands import CommandError
+from ackctl.core.validation import ValidationError
+from ackctl.store.interface import ABSENT, Put
+
+MAX_CONCURRENT_EDITS = 64
+MAX_ATTEMPT_COUNT = 100
+MAX_CONFLICT_DELAY = 0.05
+
+
+@dataclass(frozen=True)
+class Edit:
+    kind: Literal["cluster", "host", "limits"]
+    name: str
+    """The name in the cache's table."""
+    compute_value: Callable[[], tuple[StoredValue, NewEvent]]
+    """Derives the new value from the cache. It is called again after each conflict."""
+
+
+class Transaction:
+    def __init__(self, cache: StoreCache, resources: FleetResources, request: Change, actor: str, path: str):
+        self._cache = cache
+        self._resources = resources
+        self._idempotency_key = request.idempotency_key
+        self._actor = actor
+        encoded_request = msgspec.json.encode((path, request), order="sorted")
+        self._fingerprint = hashlib.sha256(encoded_request).hexdigest()[:32]
+
+    def validate_edits(self, edits: Sequence[Edit]) -> None:
+        """Raise an error with the problems of all edits, before any of them is stored."""
+        problems: list[str] = []
+        for edit in edits:
+            try:
+                if self._find_stored_result(edit) is None:
+                    edit.compute_value()
+            except (CommandError, ValidationError) as error:
+                problems.append(str(error))
+        if problems:
+            raise ValidationError(*problems)
+
+    def create_result(self, edit: Edit, value: StoredValue) -> ChangeResult:
+        previous = self._get_table(edit).values.get(edit.name)
+        return ChangeResult(
+            kind=edit.kind,
+            name=edit.name or edit.kind,
+            outcome="created" if previous is None else "unchanged" if value == previous else "changed",
+            generation=value.record.generation if isinstance(value, StoredCluster) else None,
+        )
+
+    async def commit_edits(self, edits: Sequence[Edit]) -> list[ChangeResult]:
+        results: dict[int, ChangeResult] = {}
+        remaining_edits = enumerate(edits)
+
+        async def commit_remaining_edits() -> None:
+            for index, edit in remaining_edits:
+                results[index] = await self._commit_edit(edit)
+
+        workers = [commit_remaining_edits() for _ in range(min(len(edits), MAX_CONCURRENT_EDITS))]
+        for error in await asyncio.gather(*workers, return_exceptions=True):
+            if isinstance(error, CommandError | ValidationError | RequestError) and results:
+                message = f"{error}; {len(results)} of {len(edits)} changes were stored before this conflict"
+                raise RequestError("conflict", message) from error
+            if error:
+                raise error
+        return [results[index] for index in range(len(edits))]
+
+    async def _commit_edit(self, edit: Edit) -> ChangeResult:
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if result := self._find_stored_result(edit):
+                return result
+            value, event = edit.compute_value()
+            result = self.create_result(edit, value)
+            if result.outcome == "unchanged" and self._idempotency_key is None:
+                return result
+            # An unchanged result is stored too: its delayed retry must not undo a later change.
+            if await self._commit_value(
+                edit, value, result, [] if result.outcome == "unchanged" else [event]
+            ):
+                return result
+            await asyncio.sleep(random.uniform(0, MAX_CONFLICT_DELAY))
+        raise RequestError("unavailable", f"{edit.kind} {edit.name}: {MAX_ATTEMPT_COUNT} attempts conflicted")
+
+    async def _commit_value(
+        self, edit: Edit, value: StoredValue, result: ChangeResult, events: list[NewEvent]
+    ) -> bool:
+        created_keys = {}
+        if self._idempotency_key is not None:
+            stored_request = StoredRequest(time=time.time(), fingerprint=self._fingerprint, result=result)
+            created_keys[REQUEST_PREFIX + self._get_request_name(edit)] = msgspec.json.encode(stored_request)
+            key_details = {"idempotency_key": self._idempotency_key}
+            events = [replace(event, details=event.details | key_details) for event in events]
+        if isinstance(value, StoredCluster):
+            return await commit_cluster(
+                self._cache, self._resources, value, self._actor, events, created_keys
+            )
+        table = self._get_table(edit)
+        key = table.prefix + edit.name
+        writes = [create_put(key, value), *(Put(*item) for item in created_keys.items())]
+        if events:
+            writes.append(create_event_put(None, self._actor, events))
+        expected_revisions = dict.fromkeys(created_keys, ABSENT) | {key: table.get_revision(edit.name)}
+        return await self._cache.commit_transaction(expected_revisions, writes)
+
+    def _get_table(self, edit: Edit) -> Table[Any]:
+        cache = self._cache
+        return (
+            cache.clusters if edit.kind == "cluster" else cache.hosts if edit.kind == "host" else cache.limits
+        )
+
+    def _get_request_name(self, edit: Edit) -> str:
+        return f"{self._idempotency_key}/{edit.kind}/{edit.name}"
+
+    def _find_stored_result(self, edit: Edit) -> ChangeResult | None:
+        if self._idempotency_key is None:
+            return None
+        stored = self._cache.requests.values.get(self._get_request_name(edit))
+        if stored and stored.fingerprint != self._fingerprint:
+            message = (
+                f"idempotency_key={self._idempotency_key} was used for a different request; use a new key"
+            )
+            raise RequestError("conflict", message)
+        return stored.result if stored else None
