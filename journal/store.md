@@ -1,0 +1,32 @@
+# The store: one key-value contract on SQLite and etcd
+
+**Problem.** Several controllers share state by compare-and-swap, and any of them can be killed or
+stopped at any instruction.
+
+## Who holds SQLite's write lock
+
+| Option | Outcome |
+|---|---|
+| The event loop | Rejected without building: each fsync stalls every cluster's task. |
+| A thread | Rejected without building: SIGSTOP inside a transaction blocks every other controller until SIGCONT, and the thread needs the GIL again after each statement while it holds the lock. |
+| A child process per controller | Chosen. It costs one interpreter start. A test stops a continuously writing client 30 times, and another client commits each time. |
+
+The child commits whatever has arrived on its pipe with one fsync. 4,000 concurrent transactions of 4 kB
+took 0.55 s in all (one run, shared 32-core machine). Reads stay on the event loop, since WAL readers wait
+for no writer.
+
+## Waking watches
+
+Polling `PRAGMA data_version` trades latency for idle CPU, inotify exists only on Linux, and Unix socket
+paths are limited to 108 bytes, which test directories exceed. Each open store therefore has a FIFO, and a
+0.5 s poll covers a writer that dies between its commit and its notification.
+
+## Restores
+
+A restored store reuses revision numbers, so "the revision went down" misses a restore that is followed
+by new writes. SQLite stores a random token with each revision; a watch whose (revision, token) is missing
+takes a new snapshot, which covers compaction with the same check. etcd has no such token, but a restore
+restarts its members, so its watches never resume: each reconnect costs one prefix read.
+
+A paused etcd member closes no connection. An idle watch probes its member once a second with a
+linearizable read.
