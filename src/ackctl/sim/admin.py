@@ -1,0 +1,206 @@
+"""The admin protocol: JSON lines with call IDs, so that one blocked call delays no other."""
+
+import asyncio
+import inspect
+from typing import Annotated, Any, cast
+
+import msgspec
+
+from ackctl.sim.clone import CloneRecipient, CloneStatus, read_stored_status
+from ackctl.sim.database import Database
+from ackctl.sim.peer import split_address
+from ackctl.sim.resp import MAX_REQUEST_SIZE, encode_error
+
+PositiveInteger = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
+Duration = Annotated[float, msgspec.Meta(ge=0)]
+
+
+class Call(msgspec.Struct):
+    id: int
+    method: str
+    arguments: dict[str, Any] = {}
+
+
+class Admin:
+    """Each public method is an admin call. Arguments are validated against its annotations."""
+
+    def __init__(self, database: Database) -> None:
+        self.agent_session: AdminSession | None = None
+        self._database = database
+        self._evidence = database.storage.evidence
+        self._recipient: CloneRecipient | None = None
+        self._stored_clone_status = read_stored_status(database.storage.directory)
+
+    def read_status(self) -> dict[str, object]:
+        database = self._database
+        storage, committer, receiver = database.storage, database.committer, database.receiver
+        return {
+            "incarnation": database.incarnation,
+            "held_set": storage.log.held.get_set(),
+            "applied_set": storage.table.applied.get_set(),
+            "purged_set": storage.log.purged_set,
+            "data_size": storage.bulk_size + storage.snapshot_size,
+            "is_gate_open": database.is_gate_open,
+            "is_read_only": database.is_read_only and not committer.waiting_groups,
+            "is_log_failed": storage.log.is_failed,
+            "ack_count": committer.effective_ack_count or None,
+            "ack_timeout": committer.ack_timeout,
+            "fallback_count": committer.fallback_count,
+            "allowed_replicas": database.source.allowed_replicas,
+            "connected_replicas": list(database.source.sessions),
+            "connected_acker_count": database.source.count_ackers(),
+            "has_waiting_commits": bool(committer.waiting_groups),
+            "ack_wait_count": committer.ack_wait_count,
+            "ack_wait_seconds": committer.ack_wait_seconds,
+            "retains_logs": storage.retains_logs,
+            "source_address": receiver.source_address,
+            "is_source_connected": receiver.is_connected,
+            "is_acking": receiver.is_acking,
+            "is_applier_running": True,
+            "replication_error": receiver.error,
+            "lag_seconds": receiver.get_lag(),
+        }
+
+    def set_gate(self, is_open: bool) -> None:
+        database = self._database
+        database.is_gate_open = is_open
+        if not is_open:
+            message = (
+                f"UNKNOWN the write gate closed ({database.describe_acks()}); the write may still commit"
+            )
+            database.committer.abandon_writers(encode_error(message))
+        self._evidence.write_event("gate_open", is_open)
+
+    async def set_read_only(self, is_read_only: bool) -> None:
+        """As in MySQL, becoming read-only blocks while a commit waits."""
+        self._database.is_read_only = is_read_only
+        self._evidence.write_event("read_only", is_read_only)
+        if is_read_only:
+            await self._database.committer.wait_for_commits()
+
+    def set_ack_count(self, ack_count: PositiveInteger | None) -> None:
+        self._database.committer.set_ack_count(ack_count)
+
+    def set_ack_timeout(self, seconds: Duration | None) -> None:
+        self._database.committer.set_ack_timeout(seconds)
+
+    def set_allowed_replicas(self, instances: frozenset[str]) -> None:
+        self._database.source.set_allowed_replicas(instances)
+        self._evidence.write_event("allowed_replicas", sorted(instances))
+
+    def set_source(self, address: str | None, acking: bool) -> None:
+        self._database.receiver.set_source(address, acking=acking)
+
+    def set_log_retention(self, retains_logs: bool) -> None:
+        self._database.storage.retains_logs = retains_logs
+        self._database.storage.start_maintenance()
+
+    def set_link_bandwidth(self, bandwidth: PositiveInteger) -> None:
+        self._database.link.bandwidth = bandwidth
+
+    async def write_marker(self) -> object:
+        if refusal := self._database.get_write_refusal(bypasses_gate=True):
+            raise ValueError(refusal)
+        return await self._database.committer.write_marker()
+
+    def start_clone(self, donor_address: str, rate_limit: PositiveInteger) -> None:
+        split_address(donor_address)
+        database, recipient = self._database, self._recipient
+        if recipient is not None:
+            if not recipient.is_closed and recipient.donor_address == donor_address:
+                recipient.set_rate(rate_limit)
+                return
+            recipient.close_connection("another clone was started")
+        self._recipient = CloneRecipient(
+            database.options, database.link, database.faults, donor_address, rate_limit
+        )
+
+    def set_clone_rate(self, rate_limit: PositiveInteger) -> None:
+        if self._recipient is not None:
+            self._recipient.set_rate(rate_limit)
+
+    def read_clone_status(self) -> CloneStatus | None:
+        return self._stored_clone_status if self._recipient is None else self._recipient.status
+
+    def set_faults(self, faults: dict[str, bool]) -> None:
+        database = self._database
+        known_names = database.faults.__struct_fields__
+        if unknown_names := faults.keys() - known_names:
+            raise ValueError(f"unknown faults {sorted(unknown_names)}; expected any of {known_names}")
+        for name, is_active in faults.items():
+            setattr(database.faults, name, is_active)
+        log = database.storage.log
+        if log.is_disk_full and not database.faults.full_disk:
+            log.is_failed = False
+        log.is_disk_full = database.faults.full_disk
+        database.receiver.applier.resume_applying()
+        if self._recipient is not None:
+            self._recipient.update_stall()
+
+
+_METHODS = {
+    name: method for name, method in vars(Admin).items() if inspect.isfunction(method) and name[0] != "_"
+}
+
+
+class AdminSession(asyncio.Protocol):
+    """An agent's session ends that of the previous agent, with its calls that have not started."""
+
+    def __init__(self, admin: Admin, *, is_agent: bool) -> None:
+        self._admin = admin
+        self._is_agent = is_agent
+        self._buffer = b""
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self._is_agent:
+            if self._admin.agent_session is not None:
+                self._admin.agent_session.end_session()
+            self._admin.agent_session = self
+        self._transport.write(b"+OK\r\n")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.end_session()
+
+    def end_session(self) -> None:
+        self._transport.close()
+        for task in self._tasks:
+            task.cancel()
+
+    def data_received(self, data: bytes) -> None:
+        *lines, self._buffer = (self._buffer + data).split(b"\n")
+        try:
+            if len(self._buffer) > MAX_REQUEST_SIZE:
+                raise ValueError(f"call exceeds {MAX_REQUEST_SIZE} bytes")
+            calls = [msgspec.json.decode(line, type=Call) for line in lines]
+        except (ValueError, RecursionError, msgspec.DecodeError) as error:
+            self._send_reply({"id": None, "error": f"malformed call: {error}"})
+            self.end_session()
+            return
+        for call in calls:
+            task = asyncio.create_task(self._run_call(call))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    async def _run_call(self, call: Call) -> None:
+        try:
+            result = self._invoke_method(call)
+            self._send_reply(
+                {"id": call.id, "result": await result if asyncio.iscoroutine(result) else result}
+            )
+        except (ValueError, OSError, msgspec.ValidationError) as error:
+            self._send_reply({"id": call.id, "error": str(error)})
+
+    def _invoke_method(self, call: Call) -> object:
+        if (method := _METHODS.get(call.method)) is None:
+            raise ValueError(f"unknown method {call.method!r}")
+        types = {name: annotation for name, annotation in method.__annotations__.items() if name != "return"}
+        if call.arguments.keys() != types.keys():
+            raise ValueError(f"{call.method} takes {sorted(types)}, got {sorted(call.arguments)}")
+        arguments = {name: msgspec.convert(value, types[name]) for name, value in call.arguments.items()}
+        return method(self._admin, **arguments)
+
+    def _send_reply(self, reply: dict[str, object]) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(msgspec.json.encode(reply) + b"\n")

@@ -1,0 +1,52 @@
+"""One run of an instance: its components, and who may read and write."""
+
+import uuid
+
+from ackctl.sim.commit import Committer
+from ackctl.sim.link import Link
+from ackctl.sim.options import Options
+from ackctl.sim.replica import Receiver
+from ackctl.sim.source import Source
+from ackctl.sim.storage import Storage
+from ackctl.sim.switches import Faults
+
+HEARTBEATS_PER_TIMEOUT = 3
+
+
+class Database:
+    """Starts fenced, with a new UUID: gate closed, read-only, no receiver and an empty allow list."""
+
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self.incarnation = str(uuid.uuid4())
+        self.is_gate_open = False
+        self.is_read_only = True
+        self.faults = Faults()
+        self.link = Link(options.link_bandwidth)
+        self.storage = Storage(options, self.incarnation)
+        self.committer = Committer(self.storage, self.faults, self.incarnation, options.ack_timeout)
+        heartbeat_interval = options.replication_timeout / HEARTBEATS_PER_TIMEOUT
+        self.source = Source(self.storage, self.committer, self.link, heartbeat_interval)
+        self.committer.send_record = self.source.send_records
+        self.receiver = Receiver(
+            options, self.storage, self.committer, self.link, self.faults, self.source.send_records
+        )
+
+    def describe_acks(self) -> str:
+        return f"required acks: {self.committer.ack_count or 0}, available acks: {self.source.count_ackers()}"
+
+    def get_write_refusal(self, *, bypasses_gate: bool = False) -> str | None:
+        if self.is_read_only:
+            return f"READONLY {self.options.instance} is not the primary; nothing was written"
+        if self.receiver.applier.is_behind:
+            return f"READONLY {self.options.instance} has transactions to apply; nothing was written"
+        if not (self.is_gate_open or bypasses_gate):
+            return f"NOREPLICAS the write gate is closed ({self.describe_acks()}); nothing was written"
+        return None
+
+    def get_read_refusal(self) -> str | None:
+        if self.is_gate_open:
+            return None
+        if self.is_read_only:
+            return f"LOADING {self.options.instance} is not serving clients"
+        return f"NOREPLICAS the write gate is closed ({self.describe_acks()})"

@@ -1,0 +1,100 @@
+"""Read an instance's files without its process."""
+
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from ackctl.core.gtid import GtidSet
+from ackctl.sim import files
+from ackctl.sim.evidence import Event
+from ackctl.sim.gtid_tracker import GtidTracker
+from ackctl.sim.log import LogReader, list_segments
+from ackctl.sim.records import Batch, Transaction, read_batches, read_file_header
+from ackctl.sim.storage import recover_data
+
+__all__ = [
+    "Batch",
+    "Contents",
+    "Event",
+    "RunEvidence",
+    "Transaction",
+    "export_transactions",
+    "read_contents",
+    "read_evidence",
+    "read_log",
+]
+
+
+class Contents(NamedTuple):
+    held_set: GtidSet
+    purged_set: GtidSet
+    rows: dict[bytes, bytes]
+
+
+@dataclass(frozen=True)
+class RunEvidence:
+    """What one incarnation logged. Times are `time.monotonic()` values."""
+
+    instance: str
+    incarnation: str
+    started_at: float
+    initial_set: GtidSet
+    """The cloned or recovered transactions with which the run started."""
+    events: list[Event]
+    log_path: Path
+
+    def read_batches(self) -> Iterator[Batch]:
+        with self.log_path.open("rb") as file:
+            read_file_header(file)
+            yield from read_batches(file)
+
+
+def read_log(data_directory: Path) -> Iterator[Batch]:
+    """Yield the batches that are not purged, in log order."""
+    return iter(LogReader(list_segments(data_directory)))
+
+
+def read_contents(data_directory: Path) -> Contents:
+    """Return what recovery would find. A purge during the call raises `OSError` or `FormatError`."""
+    table, segments, _, _ = recover_data(data_directory)
+    held_set = table.applied.get_set()
+    return Contents(held_set, segments[0].previous_set if segments else held_set, table.rows)
+
+
+def read_evidence(evidence_directory: Path, cluster: str) -> list[RunEvidence]:
+    """Return every run of the cluster's instances, ordered by start time."""
+    runs = []
+    for event_path in (evidence_directory / cluster).glob("*/*.events"):
+        whole_lines = event_path.read_bytes().split(b"\n")[:-1]
+        if not whole_lines:
+            continue
+        start, *events = (msgspec.json.decode(line, type=Event) for line in whole_lines)
+        log_path = event_path.with_suffix(".log")
+        with log_path.open("rb") as file:
+            initial_set = GtidSet.parse(read_file_header(file).gtid_set)
+        runs.append(
+            RunEvidence(log_path.parent.name, log_path.stem, start.time, initial_set, events, log_path)
+        )
+    return sorted(runs, key=lambda run: run.started_at)
+
+
+def export_transactions(data_directory: Path, gtid_set: GtidSet, output_path: Path) -> None:
+    """Write a header line, then a JSON line for each logged transaction in `gtid_set`, with base64 data."""
+    selected = GtidTracker(gtid_set)
+    origins = {origin for origin, _ in gtid_set.entries}
+    with output_path.open("wb") as file:
+        file.write(msgspec.json.encode({"format_version": 1, "gtid_set": str(gtid_set)}) + b"\n")
+        for batch in read_log(data_directory):
+            if batch.origin not in origins:
+                continue
+            for origin, number, key, value, _ in batch.iterate_transactions():
+                if selected.contains_gtid(origin, number):
+                    line = {"gtid": f"{origin}:{number}", "key": key, "value": value}
+                    file.write(msgspec.json.encode(line) + b"\n")
+        file.flush()
+        os.fsync(file.fileno())
+    files.sync_directory(output_path.parent)

@@ -1,0 +1,42 @@
+"""The option file of an instance, and the files of its runtime directory."""
+
+import hmac
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+OPTIONS_FILE = "sim.json"
+PID_FILE = "sim.pid"
+ERROR_LOG_FILE = "sim.log"
+SHUTDOWN_FILE = "sim.shutdown"
+"""Created when a graceful shutdown begins."""
+
+
+class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Sizes are bytes, rates bytes per second and durations seconds."""
+
+    format_version: Literal[1]
+    cluster: str
+    instance: str
+    data_directory: str
+    bind_host: str = "127.0.0.1"
+    port: int
+    admin_password: str
+    cluster_secret: str
+    data_size: int = 0
+    link_bandwidth: int = 1024**3
+    log_retention: int = 256 * 1024**2
+    sync_before_ack: bool = True
+    ack_timeout: float | None = 10.0
+    """Semi-sync falls back to async when a commit has waited this long. None never falls back."""
+    replication_timeout: float = 3.0
+    evidence_directory: str | None = None
+
+    def derive_password(self, account: str) -> bytes:
+        """Return the password of a replication or clone account of this cluster."""
+        return hmac.digest(self.cluster_secret.encode(), account.encode(), "sha256").hex().encode()
+
+
+def read_options(runtime_directory: Path) -> Options:
+    return msgspec.json.decode((runtime_directory / OPTIONS_FILE).read_bytes(), type=Options)

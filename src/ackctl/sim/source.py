@@ -1,0 +1,143 @@
+"""The sending side of replication: the allow list and one session for each replica."""
+
+import asyncio
+import logging
+
+from ackctl.core.gtid import GtidSet
+from ackctl.sim.commit import Committer
+from ackctl.sim.gtid_tracker import GtidTracker
+from ackctl.sim.link import Link
+from ackctl.sim.log import find_first_segment
+from ackctl.sim.peer import FrameKind, PeerConnection, encode_frame
+from ackctl.sim.records import BATCH_HEADER, RECORD_HEADER, FormatError
+from ackctl.sim.resp import ProtocolError
+from ackctl.sim.storage import Storage
+
+CATCH_UP_FRAME_SIZE = 32 * 1024
+HEARTBEAT_FRAME = encode_frame(FrameKind.HEARTBEAT)
+
+logger = logging.getLogger(__name__)
+
+
+class Source:
+    def __init__(self, storage: Storage, committer: Committer, link: Link, heartbeat_interval: float) -> None:
+        self.storage = storage
+        self.committer = committer
+        self.link = link
+        self.heartbeat_interval = heartbeat_interval
+        self.allowed_replicas: frozenset[str] = frozenset()
+        self.sessions: dict[str, ReplicaSession] = {}
+
+    def count_ackers(self) -> int:
+        return sum(session.is_acking for session in self.sessions.values())
+
+    def set_allowed_replicas(self, instances: frozenset[str]) -> None:
+        self.allowed_replicas = instances
+        for instance in self.sessions.keys() - instances:
+            self.sessions[instance].close_connection("the replica is no longer allowed")
+
+    def send_records(self, records: bytes) -> None:
+        """Send the records that were just appended to the log."""
+        if self.sessions:
+            position = self.storage.log.end_position
+            frame = encode_frame(FrameKind.RECORDS, position, records)
+            window_size = self.link.window_size
+            for session in self.sessions.values():
+                session.send_new_records(frame, position, window_size)
+
+
+class ReplicaSession(PeerConnection):
+    """Reads the log from disk while the replica is behind, then forwards each record as it is logged."""
+
+    max_body_size = 0
+
+    def __init__(
+        self, source: Source, instance: str, replica_set: GtidSet, position: int, *, is_acking: bool
+    ) -> None:
+        super().__init__(source.link)
+        self.position = position
+        self.is_acking = is_acking
+        self._source = source
+        self._instance = instance
+        self._replica_set = GtidTracker(replica_set)
+        self._catch_up_task: asyncio.Task[None] | None = None
+        self._heartbeat_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        if previous_session := self._source.sessions.get(self._instance):
+            previous_session.close_connection("the replica has reconnected")
+        self._source.sessions[self._instance] = self
+        self._source.storage.cursors.add(self)
+        self._send_heartbeat()
+        self._catch_up_task = asyncio.create_task(self._send_old_records())
+
+    def close_connection(self, reason: str) -> None:
+        if not self.is_closed:
+            logger.info("replica %s disconnected: %s", self._instance, reason)
+            del self._source.sessions[self._instance]
+            self._source.storage.cursors.discard(self)
+            if self._heartbeat_timer is not None:
+                self._heartbeat_timer.cancel()
+        super().close_connection(reason)
+
+    def handle_frame(self, kind: int, number: int, body: bytes) -> None:
+        if kind != FrameKind.ACK or not self.is_acking or number > self.position:
+            raise ProtocolError(f"unexpected frame: kind={kind}, position={number}, sent={self.position}")
+        self._source.committer.record_ack(self._instance, number)
+
+    def _send_heartbeat(self) -> None:
+        if not self.is_socket_full:
+            self.send_frame(HEARTBEAT_FRAME)
+        self._heartbeat_timer = asyncio.get_running_loop().call_later(
+            self._source.heartbeat_interval, self._send_heartbeat
+        )
+
+    def send_new_records(self, frame: bytes, position: int, window_size: int) -> None:
+        if self._catch_up_task is not None:
+            return
+        if self.is_socket_full or self.queued_size > window_size:
+            self._catch_up_task = asyncio.create_task(self._send_old_records())
+        else:
+            self.position = position
+            self.send_frame(frame)
+
+    def _is_missing(self, record: bytes) -> bool:
+        origin, first_number, _, _ = BATCH_HEADER.unpack_from(record, RECORD_HEADER.size)
+        return not self._replica_set.contains_gtid(origin.decode(), first_number)
+
+    async def _send_old_records(self) -> None:
+        """As in MySQL, a transaction that the replica already holds is skipped, and so is its ack."""
+        log = self._source.storage.log
+        try:
+            while self.position < log.end_position:
+                previous_end_position = log.end_position
+                await asyncio.sleep(0)
+                await self.wait_for_window(0)
+                # One frame is in flight, so it must outgrow what is logged during its transmission.
+                logged_size = log.end_position - previous_end_position
+                frame_size = max(CATCH_UP_FRAME_SIZE, min(2 * logged_size, self.link.window_size))
+                records, self.position = log.read_records(self.position, frame_size)
+                if body := b"".join([record for record in records if self._is_missing(record)]):
+                    kind = FrameKind.OLD_RECORDS if self.position < log.end_position else FrameKind.RECORDS
+                    self.send_frame(encode_frame(kind, self.position, body))
+        except (OSError, FormatError) as error:
+            self.close_connection(str(error))
+        else:
+            self._catch_up_task = None
+
+
+def open_replica_session(
+    source: Source, instance: str, replica_set: GtidSet, *, is_acking: bool
+) -> ReplicaSession | bytes:
+    """Return the session of an authenticated replica, or the frame that refuses it."""
+    if instance not in source.allowed_replicas:
+        return encode_frame(FrameKind.REFUSAL, body=f"the account of {instance} is locked".encode())
+    log = source.storage.log
+    index = find_first_segment(log.segments, replica_set)
+    if index is None:
+        reason = f"the source has purged required transactions: {log.purged_set - replica_set}"
+        return encode_frame(FrameKind.FATAL_ERROR, body=reason.encode())
+    is_current = log.held.get_set() <= replica_set
+    position = log.end_position if is_current else log.segments[index].start_position
+    return ReplicaSession(source, instance, replica_set, position, is_acking=is_acking)

@@ -1,0 +1,18 @@
+"""The faults that can be switched on in a running instance."""
+
+import msgspec
+
+
+class Faults(msgspec.Struct):
+    full_disk: bool = False
+    """Writes to the log and to a clone fail with ENOSPC."""
+    stall_applier: bool = False
+    """The replica receives and acks, but applies nothing."""
+    stall_receiver: bool = False
+    """The replica hears nothing from its source and cannot reconnect."""
+    lose_acks: bool = False
+    """The replica receives and applies, but its acks are dropped."""
+    stall_clone: bool = False
+    """A clone from or to this instance makes no progress."""
+    crash_before_send: bool = False
+    """The process kills itself after the next group is fsynced, before any replica receives it."""
