@@ -3,7 +3,7 @@
 import difflib
 import json
 import tomllib
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cache
 from typing import Any, TypeVar, cast
 
@@ -15,7 +15,7 @@ from ackctl.core.validation import ValidationError
 
 T = TypeVar("T")
 
-_get_type_info = cache(inspect.type_info)
+_get_type_info: Callable[[type], inspect.Type] = cache(inspect.type_info)
 
 
 def parse_toml(content: bytes) -> dict[str, Any]:

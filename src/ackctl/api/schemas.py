@@ -1,0 +1,115 @@
+"""The OpenAPI description of the API and the JSON Schema of the fleet file, generated from the types."""
+
+import ast
+import inspect
+from importlib.metadata import version
+from itertools import pairwise
+from typing import Any
+
+import msgspec
+
+from ackctl.api import types
+from ackctl.core import limits, spec
+from ackctl.core.fleet_file import FLEET_UNITS, Fleet
+from ackctl.core.validation import CLUSTER_NAME_PATTERN, HOST_NAME_PATTERN
+
+Schema = dict[str, Any]
+
+
+def create_openapi_document() -> Schema:
+    route_types = [t for route in types.ROUTES for t in (route.request_type, route.response_type)]
+    components = _create_components([*route_types, types.ErrorResponse], "#/components/schemas/{name}")
+    return {
+        "openapi": "3.1.0",
+        "info": {
+            "title": "ackctl controller API",
+            "version": version("ackctl"),
+            "description": types.__doc__,
+        },
+        "security": [{"token": []}],
+        "paths": {
+            route.path: {route.method.lower(): _create_operation(route, components)} for route in types.ROUTES
+        },
+        "components": {
+            "schemas": components,
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        },
+    }
+
+
+def _create_operation(route: types.Route[Any, Any], components: Schema) -> Schema:
+    def describe_body(body_type: type) -> Schema:
+        return {
+            "content": {
+                "application/json": {"schema": {"$ref": f"#/components/schemas/{body_type.__name__}"}}
+            }
+        }
+
+    operation: Schema = {
+        "operationId": route.path.rpartition("/")[2],
+        "summary": route.summary,
+        "responses": {"200": {"description": "Success", **describe_body(route.response_type)}}
+        | {
+            str(status): {"description": code, **describe_body(types.ErrorResponse)}
+            for code, status in types.ERROR_STATUSES.items()
+        },
+    }
+    if route.method == "POST":
+        return operation | {"requestBody": {"required": True, **describe_body(route.request_type)}}
+    fields = components[route.request_type.__name__]["properties"]
+    return operation | {
+        "parameters": [{"name": name, "in": "query", "schema": fields[name]} for name in fields]
+    }
+
+
+def create_fleet_schema() -> Schema:
+    """Describe keys and types. `ackctl validate` also checks the relations between values."""
+    definitions = _create_components([Fleet], "#/$defs/{name}")
+    for definition in definitions.values():
+        properties = definition["properties"]
+        for key in properties.keys() & FLEET_UNITS.keys():
+            description = {k: v for k, v in properties[key].items() if k == "description"}
+            properties[key] = description | {
+                "anyOf": [{"type": "string", "pattern": r"^\s*[0-9.]+\s*[A-Za-z]"}, {"const": 0}],
+                "examples": [FLEET_UNITS[key].example],
+            }
+    for name in ("SimSettings", "MysqlSettings", "ClusterSpec"):
+        # The engine tag is implied, and a cluster's required keys can come from `defaults`.
+        definitions[name].pop("required", None)
+    for key in ("replicas", "ack_count", "ack_floor"):
+        definitions["ClusterSpec"]["properties"][key] |= {"minimum": 1, "maximum": spec.MAX_REPLICA_COUNT}
+    root = definitions.pop("Fleet")
+    root["properties"]["defaults"] = {"$ref": "#/$defs/ClusterSpec"}
+    root["properties"]["clusters"]["propertyNames"] = {"pattern": f"^{CLUSTER_NAME_PATTERN}$"}
+    root["properties"]["hosts"]["propertyNames"] = {"pattern": f"^{HOST_NAME_PATTERN}$"}
+    return {
+        "$schema": "https://json-schema.org/draft/2020-12/schema",
+        **root,
+        "title": "ackctl fleet file",
+        "$defs": definitions,
+    }
+
+
+def _create_components(root_types: list[type], reference_template: str) -> Schema:
+    """Return a schema for each struct. Add the docstrings of fields, which msgspec cannot see."""
+    _, components = msgspec.json.schema_components(root_types, ref_template=reference_template)
+    docstrings: dict[str, dict[str, str]] = {}
+    for module in (spec, limits, types):
+        for node in ast.parse(inspect.getsource(module)).body:
+            if isinstance(node, ast.ClassDef):
+                inherited = (
+                    item for base in node.bases for item in docstrings.get(ast.unparse(base), {}).items()
+                )
+                docstrings[node.name] = dict(inherited) | _read_field_docstrings(node)
+    for name, component in components.items():
+        for field, docstring in docstrings.get(name, {}).items():
+            component["properties"][field]["description"] = docstring
+    return components
+
+
+def _read_field_docstrings(node: ast.ClassDef) -> dict[str, str]:
+    return {
+        ast.unparse(field.target): inspect.cleandoc(ast.literal_eval(docstring.value))
+        for field, docstring in pairwise(node.body)
+        if isinstance(field, ast.AnnAssign) and isinstance(docstring, ast.Expr)
+    }
