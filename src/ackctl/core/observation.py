@@ -63,7 +63,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     confirmed_version: Version | None = None
     """The version whose effect was read back. None after a restart, or while a setting has drifted."""
     incarnation: str | None = None
-    """Set in the states `running` and `unresponsive`. It is also the UUID of the GTIDs that this run writes."""
+    """Set in the states `running` and `unresponsive`. It is the UUID of the GTIDs that this run writes."""
     client_address: str = ""
     peer_address: str = ""
     held_set: GtidSet = EMPTY_GTID_SET
@@ -80,7 +80,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     notices: tuple[Notice, ...] = ()
     """The most recent ones, oldest first."""
     exposure: Exposure | None = None
-    """The most recent one. It outlives the incarnation, and is never reported later than the exit it explains."""
+    """The most recent one. It outlives the incarnation, and is reported no later than the exit."""
 
     # Replica
     is_source_connected: bool = False

@@ -53,6 +53,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     peer_address: str = ""
     failed_donors: tuple[str, ...] = ()
     """The donor of each failed clone attempt."""
+    clone_failed_at: float = 0.0
     is_caught_up: bool = False
     """The configured incarnation has applied, in time, a barrier written after it attached."""
     required_barrier: Version | None = None
@@ -104,7 +105,11 @@ class Durability(Struct, frozen=True, kw_only=True):
     """The members of `ack_set` that cannot ack once the primary confirms its recorded configuration."""
     passed_barrier: Version = INITIAL_VERSION
     is_exposed: bool = False
-    """The invariant may not hold, so only the primary's log is known to be complete until a barrier passes."""
+    """The invariant may not hold: until a barrier passes, only the primary's log is known complete."""
+
+    @property
+    def active_members(self) -> frozenset[Member]:
+        return self.ack_set - self.retiring
 
 
 class Failover(Struct, frozen=True, kw_only=True):
@@ -140,7 +145,7 @@ class ClusterRecord(Struct, frozen=True, kw_only=True):
     ack_count: int
     """K in the primary's recorded configuration."""
     established_ack_count: int
-    """The K to restore after a fall, without waiting for a resize."""
+    """The K to restore after a fall, without waiting for a resize. 0 until the first barrier passes."""
     durability: Durability
     barrier_requested_at: float = 0.0
     """When the primary's configuration last changed."""

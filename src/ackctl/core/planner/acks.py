@@ -1,0 +1,94 @@
+"""Rules 4 to 7: who acks, and how many acks a commit needs."""
+
+from ackctl.core.planner.decisions import Decisions, Timer, check_lag
+from ackctl.core.reasons import AwaitingBarrier, Blocked, TooFewCrossZoneReplicas, Wait
+from ackctl.core.record import InstanceRecord
+from ackctl.core.steps import (
+    DegradeAckCount,
+    LowerAckCount,
+    PassBarrier,
+    RaiseAckCount,
+    RestoreAckCount,
+    StartAcking,
+    StopAcking,
+)
+from ackctl.core.view import FAILURE_GRACE_PERIOD, ClusterView
+
+
+def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    if view.has_barrier_passed() or (barrier := view.get_barrier()) is None:
+        return
+    holder_count = sum(
+        view.is_acker(replica) and view.has_received(replica, barrier) for replica in view.replicas
+    )
+    if holder_count >= view.record.ack_count:
+        yield PassBarrier(primary.configuration.version, barrier)
+
+
+def plan_ackers(view: ClusterView) -> Decisions:
+    record = view.record
+    working_ackers = view.get_working_ackers()
+    joining_replicas = [
+        replica
+        for replica in view.get_attachable_replicas()
+        if not view.is_acker(replica)
+        and view.is_ack_eligible(replica)
+        and (observation := view.get_live_observation(replica))
+        and not observation.is_log_failed
+    ]
+    # Right after a promotion the replicas have nearly no lag, so all ack at once and none counts as lost.
+    rejoin_deadline = record.promoted_at + FAILURE_GRACE_PERIOD
+    is_rejoining = view.now < rejoin_deadline
+    if is_rejoining:
+        yield Timer(rejoin_deadline)
+    yield from _plan_degradation(view, len(working_ackers) + (len(joining_replicas) if is_rejoining else 0))
+
+    # Without a quorum no barrier commits, so a replica cannot catch up first; nor can it delay any write.
+    is_urgent = is_rejoining or len(working_ackers) < record.ack_count
+    for replica in joining_replicas:
+        is_current = replica.is_caught_up and view.get_problem(replica) is None
+        if replica.member and view.get_evidence(replica) and (is_urgent or is_current):
+            yield StartAcking(replica.member)
+
+    has_eligible_quorum = len(view.get_ready_ackers()) >= record.ack_count
+    for replica in view.replicas:
+        if not view.is_acker(replica):
+            continue
+        if view.has_acker_failed(replica) and len(working_ackers) >= record.ack_count:
+            yield StopAcking(replica.name, view.get_problem(replica) or "it has failed")
+        elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
+            yield StopAcking(replica.name, "it is in the primary's zone")
+
+
+def _plan_degradation(view: ClusterView, acker_count: int) -> Decisions:
+    record = view.record
+    reachable_count = max(acker_count, record.spec.ack_floor)
+    if record.established_ack_count and reachable_count < record.ack_count:
+        yield DegradeAckCount(reachable_count, acker_count)
+
+
+def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    record, spec = view.record, view.record.spec
+    if spec.ack_count < record.ack_count and not record.is_paused:
+        yield LowerAckCount(spec.ack_count)
+    ready_ackers = view.get_ready_ackers()
+    restored_count = min(record.established_ack_count, spec.ack_count, len(ready_ackers))
+    if restored_count > record.ack_count:
+        yield check_lag(view, ready_ackers, restored_count, spec.max_replica_lag) or RestoreAckCount(
+            restored_count
+        )
+
+    retained = view.get_retained_instances()
+    replicas = [instance for instance in retained if instance is not primary]
+    if len(retained) <= spec.replicas or record.is_paused:
+        return
+    eligible_count = sum(view.is_ack_eligible(replica) for replica in replicas)
+    if eligible_count < spec.ack_count and not primary.replacement_cause:
+        yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
+    elif record.ack_count < spec.ack_count <= eligible_count and all(map(view.is_ready, replicas)):
+        yield check_lag(view, replicas, len(replicas), spec.max_replica_lag) or RaiseAckCount(spec.ack_count)
+
+
+def plan_barrier_wait(view: ClusterView) -> Decisions:
+    if not view.has_barrier_passed():
+        yield Wait(AwaitingBarrier(view.record.ack_count))

@@ -1,0 +1,101 @@
+"""Decide which instances need a replacement, and add instances until the declared size is reached."""
+
+from ackctl.core.planner.decisions import Decisions, Timer
+from ackctl.core.reasons import Blocked, HostUnavailable, NoCapacity
+from ackctl.core.record import InstanceRecord, ReplacementCause
+from ackctl.core.resources import Resources
+from ackctl.core.steps import (
+    AddInstance,
+    CancelRemoval,
+    CancelReplacement,
+    DiscardInstance,
+    ScheduleReplacement,
+)
+from ackctl.core.view import ClusterView
+
+URGENT_REPLACEMENT_TIMEOUT = 10.0
+"""Replaces `replace_after` while writes are stopped, and for an instance that cannot be created."""
+MAX_CLONE_ATTEMPTS = 5
+
+VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAINED})
+
+
+def get_desired_size(view: ClusterView) -> int:
+    """Return the instance count, the primary included. Replicas are added once a primary exists."""
+    return view.record.spec.replicas + 1 if view.primary else 1
+
+
+def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
+    has_quorum = len(view.get_working_ackers()) >= view.record.ack_count
+    retained = view.get_retained_instances()
+    is_short = len(retained) < get_desired_size(view)
+    # A started clone is kept, so a replica that fails and returns repeatedly costs at most one.
+    can_cancel = is_short or any(not instance.has_data and not instance.clone_order for instance in retained)
+    for instance in view.instances:
+        cause, is_draining = instance.replacement_cause, resources.is_draining(instance.placement.host)
+        if instance.is_leaving:
+            is_usable = not instance.is_defective and view.get_live_observation(instance)
+            if is_usable and (not has_quorum or (is_short and cause is None)):
+                yield CancelRemoval(instance.name)
+        elif cause is None and is_draining:
+            yield ScheduleReplacement(instance.name, ReplacementCause.DRAINED)
+        elif cause is None and instance is not view.primary:
+            yield from _plan_loss(view, instance, resources, has_quorum)
+        elif cause is ReplacementCause.DRAINED and not is_draining:
+            yield CancelReplacement(instance.name)
+        elif (
+            cause is ReplacementCause.LOST
+            and can_cancel
+            and (instance is view.primary or view.is_ready(instance))
+        ):
+            yield CancelReplacement(instance.name)
+
+
+def _plan_loss(
+    view: ClusterView, instance: InstanceRecord, resources: Resources, has_quorum: bool
+) -> Decisions:
+    if not instance.has_data and len(instance.failed_donors) >= MAX_CLONE_ATTEMPTS:
+        yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED)
+    if instance.unhealthy_since is None:
+        return
+    timeout = view.record.spec.replace_after
+    has_failed_creation = not instance.has_data and instance.name in view.observations
+    blocks_writes = not has_quorum and view.get_live_observation(instance) is None
+    if has_failed_creation or blocks_writes:
+        deadline = instance.unhealthy_since + min(timeout, URGENT_REPLACEMENT_TIMEOUT)
+    else:
+        deadline = max(
+            instance.unhealthy_since + timeout, resources.get_rebuild_hold(instance.placement.host) or 0.0
+        )
+    if view.now < deadline:
+        yield Timer(deadline)
+    else:
+        cause = ReplacementCause.LOST if instance.has_data else ReplacementCause.PROVISIONING_FAILED
+        yield ScheduleReplacement(instance.name, cause)
+
+
+def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
+    record = view.record
+    if (missing_count := get_desired_size(view) - len(view.get_retained_instances())) > 0:
+        requested_host = next(filter(None, (instance.replacement_host for instance in view.instances)), None)
+        if placement := resources.choose_host(record, requested_host):
+            causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}
+            yield AddInstance(
+                f"{record.name}-{record.instance_count + 1}", placement, not causes <= VOLUNTARY_CAUSES
+            )
+        elif not _is_slot_pending(view):
+            yield Blocked(
+                HostUnavailable(record.name, requested_host) if requested_host else NoCapacity(missing_count)
+            )
+    # This follows the addition, so that the replacement avoids the host on which the creation failed.
+    for instance in view.instances:
+        if instance.replacement_cause and not instance.has_data:
+            yield DiscardInstance(instance.name)
+
+
+def _is_slot_pending(view: ClusterView) -> bool:
+    """Return whether a replacement in progress will free a host, as when several share one spare host."""
+    is_replacing = any(
+        instance.replacement_cause is ReplacementCause.REQUESTED for instance in view.instances
+    )
+    return is_replacing and sum(instance.holds_slot for instance in view.instances) > get_desired_size(view)

@@ -1,0 +1,141 @@
+"""Steps of failovers and switchovers."""
+
+from msgspec.structs import replace
+
+from ackctl.core import edits
+from ackctl.core.configuration import PrimaryRole, WriteMode
+from ackctl.core.gtid import GtidSet
+from ackctl.core.record import ClusterRecord, Durability, Failover, Member, Switchover
+from ackctl.core.steps.base import Step
+
+
+def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
+    role = PrimaryRole(
+        ack_count=record.ack_count,
+        commit_timeout=record.spec.commit_timeout,
+        allowed_replicas=frozenset(member.instance for member in record.durability.active_members),
+        retains_logs=True,
+        passed_barrier=record.durability.passed_barrier,
+    )
+    record = edits.configure_instance(record, name, role=role)
+    return replace(record, barrier_requested_at=now, failover=None, switchover=None)
+
+
+class StartFailover(Step, frozen=True):
+    cause: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, failover=Failover(started_at=now, cause=self.cause))
+
+    def describe(self) -> str:
+        return f"failover starts: {self.cause}"
+
+
+class FenceInstance(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return edits.fence_instance(record, self.instance)
+
+    def describe(self) -> str:
+        return f"fence {self.instance}"
+
+
+class AbortFailover(Step, frozen=True):
+    """Continue with the same primary incarnation and the same `ack_set`."""
+
+    instance: str
+    cause: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        for name, instance in record.instances.items():
+            if instance.member in record.durability.active_members:
+                record = edits.update_instance(record, name, unhealthy_since=None)
+            elif name != self.instance:
+                record = edits.detach_instance(record, name, now)
+        return _assign_primary_role(record, self.instance, now)
+
+    def describe(self) -> str:
+        return f"failover ends and {self.instance} stays primary: {self.cause}"
+
+
+class Promote(Step, frozen=True):
+    """The end of rules 9 and 11. `ack_set` and the allow list start empty."""
+
+    member: Member
+    held_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if record.primary:
+            record = edits.fence_instance(record, record.primary.instance)
+        for name in record.instances:
+            record = edits.update_instance(record, name, is_caught_up=False, required_barrier=None)
+        record = edits.update_instance(record, self.member.instance, is_leaving=False, unhealthy_since=None)
+        record = edits.issue_version(record)
+        durability = Durability(
+            min_ack_count=record.ack_count, checkpoint=self.held_set, passed_barrier=record.version
+        )
+        record = replace(record, primary=self.member, promoted_at=now, durability=durability)
+        return _assign_primary_role(record, self.member.instance, now)
+
+    def describe(self) -> str:
+        return f"promote {self.member.instance}, which holds {self.held_set}"
+
+
+class ResumePrimary(Promote, frozen=True):
+    """Too few ackers survived for rule 9, but every instance is back and none is ahead of the primary."""
+
+    def describe(self) -> str:
+        return (
+            f"{self.member.instance} resumes as primary: every instance is reachable, "
+            f"and it holds the checkpoint and all that the others hold"
+        )
+
+
+class PromoteWithDataLoss(Promote, frozen=True):
+    missing_instances: tuple[str, ...]
+    lost_set: GtidSet
+
+    def describe(self) -> str:
+        return (
+            f"promote {self.member.instance} with accepted data loss: "
+            f"it lacks {self.lost_set or 'no known GTID'}, and transactions after {self.held_set} "
+            f"that only {', '.join(self.missing_instances)} received are at risk"
+        )
+
+
+class StartSwitchover(Step, frozen=True):
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, switchover=Switchover(requested_at=now))
+
+    def describe(self) -> str:
+        return "switchover starts, because the primary is being replaced"
+
+
+class GateWrites(Step, frozen=True):
+    target: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = replace(record, switchover=Switchover(requested_at=now, target=self.target, gated_at=now))
+        return edits.configure_primary(record, now, write_mode=WriteMode.GATED)
+
+    def describe(self) -> str:
+        return f"close the write gate for the switchover to {self.target}"
+
+
+class MakePrimaryReadOnly(Step, frozen=True):
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return edits.configure_primary(record, now, write_mode=WriteMode.READ_ONLY)
+
+    def describe(self) -> str:
+        return "the target has applied the final barrier; make the primary read-only"
+
+
+class AbortSwitchover(Step, frozen=True):
+    cause: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return edits.configure_primary(replace(record, switchover=None), now, write_mode=WriteMode.WRITABLE)
+
+    def describe(self) -> str:
+        return f"switchover is rolled back: {self.cause}"

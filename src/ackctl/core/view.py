@@ -1,0 +1,172 @@
+"""A record joined with observations. It defines what counts as evidence (rule 2) and as healthy."""
+
+from collections.abc import Mapping
+
+from ackctl.core.configuration import Peer, ReplicaRole
+from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.core.observation import InstanceState, Observation
+from ackctl.core.record import ClusterRecord, InstanceRecord
+
+FAILURE_GRACE_PERIOD = 3.0
+"""Seconds for which a replica may be disconnected or unreachable before it counts as failed."""
+
+
+def get_peer(instance: InstanceRecord) -> Peer:
+    return Peer(instance.name, instance.peer_address, instance.placement.agent_address)
+
+
+class ClusterView:
+    def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation], now: float) -> None:
+        self.record = record
+        self.observations = observations
+        self.now = now
+        self.primary = record.primary_instance
+        self.active_members = record.durability.active_members
+        self.instances = [instance for instance in record.instances.values() if not instance.is_removed]
+        self.replicas = [instance for instance in self.instances if instance is not self.primary]
+        self.primary_observation = (
+            self.get_live_observation(self.primary) if self._is_primary_current() else None
+        )
+
+    def _is_primary_current(self) -> bool:
+        return self.primary is not None and self.primary.member == self.record.primary
+
+    def get_current_observation(self, instance: InstanceRecord) -> Observation | None:
+        """Return the observation if the agent made it after it had accepted the recorded configuration."""
+        observation = self.observations.get(instance.name)
+        is_current = observation and observation.accepted_version == instance.configuration.version
+        return observation if is_current else None
+
+    def get_live_observation(self, instance: InstanceRecord | None) -> Observation | None:
+        """Return the observation if it shows the recorded incarnation running, at any version."""
+        observation = self.observations.get(instance.name) if instance else None
+        if instance is None or observation is None or observation.state is not InstanceState.RUNNING:
+            return None
+        return observation if observation.incarnation == instance.configuration.incarnation else None
+
+    def get_evidence(self, instance: InstanceRecord | None) -> Observation | None:
+        """Return the observation if its incarnation and confirmed version both match the record."""
+        observation = self.get_live_observation(instance)
+        if instance is None or observation is None:
+            return None
+        return observation if observation.confirmed_version == instance.configuration.version else None
+
+    def get_barrier(self) -> GtidSet | None:
+        """Return the barrier that follows the primary's recorded configuration, once it is written."""
+        evidence = self.get_evidence(self.primary) if self.record.primary_role else None
+        return evidence.barrier_set if evidence else None
+
+    def has_received(self, instance: InstanceRecord, gtid_set: GtidSet) -> bool:
+        evidence = self.get_evidence(instance)
+        return evidence is not None and gtid_set <= evidence.held_set
+
+    def has_applied(self, instance: InstanceRecord, gtid_set: GtidSet) -> bool:
+        evidence = self.get_evidence(instance)
+        return evidence is not None and gtid_set <= evidence.applied_set
+
+    def has_barrier_passed(self) -> bool:
+        primary = self.primary
+        return primary is not None and self.record.durability.passed_barrier == primary.configuration.version
+
+    def get_errant_set(self, observation: Observation) -> GtidSet:
+        """Return what the instance holds outside the primary's history.
+
+        That history is the checkpoint, which includes all that the primary held at its promotion, plus all
+        GTIDs with the primary's UUID. The result is therefore independent of the order of observations.
+        """
+        if self.record.primary is None:
+            return EMPTY_GTID_SET
+        foreign_set = observation.held_set.exclude_uuid(self.record.primary.incarnation)
+        errant_set = foreign_set - self.record.durability.checkpoint if foreign_set else foreign_set
+        if errant_set and self.primary_observation:
+            return errant_set - self.primary_observation.held_set
+        return errant_set
+
+    def get_problem(self, instance: InstanceRecord) -> str | None:
+        """Return why the instance is unhealthy, or None."""
+        observation = self.observations.get(instance.name)
+        if observation is None:
+            return "its agent is unreachable"
+        if not instance.has_data:
+            return observation.error
+        detail = f" ({observation.error})" if observation.error else ""
+        if observation.state is not InstanceState.RUNNING:
+            return f"it is {observation.state}{detail}"
+        if observation.is_log_failed:
+            return "it cannot write its log"
+        if instance is self.primary or instance.is_leaving:
+            return None
+        if observation.is_applier_failed:
+            return f"its applier makes no progress{detail}"
+        return None if observation.is_source_connected else f"it is not connected to the primary{detail}"
+
+    def is_past_grace_period(self, instance: InstanceRecord) -> bool:
+        since = instance.unhealthy_since
+        return since is not None and self.now >= since + FAILURE_GRACE_PERIOD
+
+    def is_acker(self, instance: InstanceRecord) -> bool:
+        return instance.member in self.active_members
+
+    def has_acker_failed(self, instance: InstanceRecord) -> bool:
+        observation = self.observations.get(instance.name)
+        if observation is None:
+            # The instance outlives its agent, and the primary knows whether it still replicates.
+            primary = self.primary_observation
+            can_ack = (
+                primary is not None and primary.is_gate_open and instance.name in primary.connected_replicas
+            )
+        elif observation.state is InstanceState.DOWN and self.get_current_observation(instance):
+            return True
+        else:
+            is_live = self.get_live_observation(instance) is not None
+            can_ack = is_live and observation.is_source_connected and not observation.is_log_failed
+        return not can_ack and self.is_past_grace_period(instance)
+
+    def get_working_ackers(self) -> list[InstanceRecord]:
+        return [
+            replica
+            for replica in self.replicas
+            if self.is_acker(replica) and not self.has_acker_failed(replica)
+        ]
+
+    def is_ack_eligible(self, instance: InstanceRecord) -> bool:
+        if not self.record.spec.cross_zone_acks or self.primary is None:
+            return True
+        return instance.placement.zone != self.primary.placement.zone
+
+    def is_ready(self, replica: InstanceRecord) -> bool:
+        """Return whether the replica is healthy and caught up, and acks if it is eligible to."""
+        role = replica.configuration.role
+        return (
+            replica.is_caught_up
+            and isinstance(role, ReplicaRole)
+            and role.source is not None
+            and (role.acking or not self.is_ack_eligible(replica))
+            and self.get_evidence(replica) is not None
+            and self.get_problem(replica) is None
+        )
+
+    def get_ready_ackers(self) -> list[InstanceRecord]:
+        return [
+            replica
+            for replica in self.replicas
+            if self.is_acker(replica) and self.is_ack_eligible(replica) and self.is_ready(replica)
+        ]
+
+    def get_attachable_replicas(self) -> list[InstanceRecord]:
+        return [
+            replica
+            for replica in self.replicas
+            if replica.has_data and not replica.is_leaving and not replica.is_defective
+        ]
+
+    def get_retained_instances(self) -> list[InstanceRecord]:
+        """Return the instances, the primary included, that count toward the declared size."""
+        return [
+            instance
+            for instance in self.instances
+            if not instance.is_leaving and not instance.replacement_cause
+        ]
+
+    def get_donor_names(self) -> set[str]:
+        return {order.donor.instance for instance in self.instances if (order := instance.clone_order)}
