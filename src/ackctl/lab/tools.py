@@ -1,4 +1,4 @@
-"""Finds `mysqld` and `etcd`, and installs conda-forge's builds of them on request."""
+"""Finds external programs, and installs conda-forge's builds of them on request."""
 
 import asyncio
 import fcntl
@@ -10,9 +10,13 @@ from typing import Literal
 
 from ackctl.lab.errors import LabError
 
-Program = Literal["mysqld", "etcd"]
+Program = Literal["mysqld", "etcd", "promtool"]
 
-DEFAULT_PACKAGES: dict[Program, str] = {"mysqld": "mysql-server=8.4", "etcd": "etcd"}
+DEFAULT_PACKAGES: dict[Program, str] = {"mysqld": "mysql-8.4", "etcd": "etcd", "promtool": "prometheus"}
+PACKAGE_SPECS = {
+    "mysql-8.4": ["mysql-server 8.4.*", "mysql-client 8.4.*"],
+    "mysql-9": ["mysql-server 9.*", "mysql-client 9.*"],
+}
 
 
 def get_tools_directory() -> Path:
@@ -26,7 +30,7 @@ def get_tools_directory() -> Path:
 def find_program(program: Program) -> Path:
     """Return the program that ACKCTL_<PROGRAM> names, or the one on PATH, or else install one.
 
-    ACKCTL_<PROGRAM>_PACKAGE selects a conda-forge package instead of PATH, such as `mysql-server=9`.
+    ACKCTL_<PROGRAM>_PACKAGE selects a conda-forge package instead of PATH, such as `mysql-9`.
     """
     variable = f"ACKCTL_{program.upper()}"
     if configured_path := os.environ.get(variable):
@@ -41,7 +45,7 @@ def find_program(program: Program) -> Path:
 
 def install_package(package: str) -> Path:
     """Install a conda-forge package once, also under concurrent calls, and return its prefix."""
-    prefix = get_tools_directory() / package.replace("=", "-")
+    prefix = get_tools_directory() / package
     completion_marker = prefix / ".installed"
     if completion_marker.exists():
         return prefix
@@ -54,12 +58,14 @@ def install_package(package: str) -> Path:
 
     async def solve_and_install() -> None:
         records = await rattler.solve(
-            ["conda-forge"], [package], virtual_packages=rattler.VirtualPackage.detect()
+            ["conda-forge"],
+            PACKAGE_SPECS.get(package, [package]),
+            virtual_packages=rattler.VirtualPackage.detect(),
         )
         await rattler.install(records, target_prefix=prefix, show_progress=False)
 
     prefix.parent.mkdir(parents=True, exist_ok=True)
-    with (prefix.parent / "install.lock").open("w") as lock_file:
+    with (prefix.parent / ".lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not completion_marker.exists():
             # A thread has no running event loop, so asynchronous callers work too.

@@ -1,0 +1,1 @@
+"""Seeded random scenarios, and their concurrent execution."""

@@ -1,0 +1,183 @@
+"""Generates the scenario of a seed.
+
+A scenario stays within the promises: it loses the data of at most one copy at a time, while no other copy
+restarts, and only after the cluster has recovered from earlier faults. Every cluster must therefore keep
+each acknowledged write and become ready without an operator.
+"""
+
+import random
+from typing import Any
+
+from ackctl.core.spec import EngineName
+from ackctl.lab.toml_writer import format_toml
+
+Table = dict[str, Any]
+
+CLUSTER = "orders"
+HOST_COUNT = 8
+MAX_REPLICAS: dict[EngineName, int] = {"sim": 5, "mysql": 4}
+MAX_ACK_COUNTS: dict[EngineName, int] = {"sim": 3, "mysql": 2}
+RECOVERY_TIMEOUTS: dict[EngineName, str] = {"sim": "90s", "mysql": "240s"}
+EVENT_TIMEOUTS: dict[EngineName, str] = {"sim": "4s", "mysql": "20s"}
+
+INSTANCE_TARGETS = ("primary", "primary", "acker", "acker", "replica", "donor", "recipient")
+GROWTH_EVENTS = ("add_instance", "start_clone", "finish_provisioning", "start_acking")
+REMOVAL_EVENTS = ("begin_removal", "stop_acking", "stop_instance")
+SWITCHOVER_EVENTS = ("start_switchover", "gate_writes", "make_primary_read_only", "promote")
+
+
+def generate_scenario(seed: int, engine: EngineName, round_count: int = 3) -> str:
+    """Return the text of a scenario file. Equal arguments give an equal text."""
+    return format_toml(ScenarioGenerator(seed, engine).generate_document(round_count))
+
+
+def format_seconds(seconds: float) -> str:
+    return f"{seconds:.3f}s"
+
+
+class ScenarioGenerator:
+    def __init__(self, seed: int, engine: EngineName) -> None:
+        self._seed = seed
+        self._engine = engine
+        self._random = random.Random(f"{engine}-{seed}")
+        self._store = self._random.choice(("sqlite", "sqlite", "sqlite", "etcd"))
+        self._counts = self._draw_counts()
+
+    def generate_document(self, round_count: int) -> Table:
+        choose = self._random.choice
+        cluster = {
+            "engine": self._engine,
+            **self._counts,
+            "max_clone_rate": "2MiB/s" if self._engine == "sim" else "32MiB/s",
+            "removal_retention": choose(("0s", "1s", "1h")),
+            "replace_after": choose(("5s", "10m")) if self._engine == "sim" else choose(("20s", "10m")),
+            "clone_stall_timeout": "4s" if self._engine == "sim" else "20s",
+            "sim": {
+                "data_size": "2MiB",
+                "link_bandwidth": "16MiB/s",
+                "log_retention": choose(("256KiB", "256MiB")),
+                "sync_before_ack": choose((True, False)),
+            },
+        }
+        return {
+            "seed": self._seed,
+            "timeout": RECOVERY_TIMEOUTS[self._engine],
+            "local": {"host_count": HOST_COUNT, "controller_count": choose((1, 2)), "store": self._store},
+            "traffic": {"rate": choose((300, 2000)) if self._engine == "sim" else 150},
+            "limits": {"mass_failure_grace": "10s"},
+            "clusters": {CLUSTER: cluster},
+            "steps": [step for _ in range(round_count) for step in self._generate_round()],
+        }
+
+    def _draw_counts(self) -> Table:
+        replicas = self._random.choice((1, 2, *range(2, MAX_REPLICAS[self._engine] + 1)))
+        ack_count = self._random.randint(1, min(replicas, MAX_ACK_COUNTS[self._engine]))
+        return {"replicas": replicas, "ack_count": ack_count, "ack_floor": self._random.randint(1, ack_count)}
+
+    def _generate_round(self) -> list[Table]:
+        kind = self._random.choices(("crash", "data_loss", "store_restore"), weights=(12, 6, 1))[0]
+        if kind == "store_restore":
+            return self._generate_store_restore()
+        action, events = self._draw_action()
+        steps = [action]
+        faults = [self._draw_fault(may_restart=kind == "crash") for _ in range(self._random.randint(1, 3))]
+        if kind == "data_loss":
+            preparation, fault = self._draw_data_loss()
+            steps = [self._wait_for("stable"), *preparation, action]
+            faults = [fault, *faults[1:]]
+        for index, fault in enumerate(faults):
+            steps.append(self._schedule_fault(fault, events if index == 0 else ("start_failover", "promote")))
+        if self._random.random() < 0.2:
+            steps.insert(len(steps) - self._random.randint(0, 1), self._draw_action()[0])
+        steps.append({"wait": "healed"})
+        if kind == "data_loss":
+            # The controller needs `host_timeout` to notice a silent loss.
+            steps.append({"delay": "3s", **self._wait_for("stable")})
+        return steps
+
+    def _generate_store_restore(self) -> list[Table]:
+        """The spec stays the same, because the restore would undo a change without telling the checker."""
+        command = self._random.choice((["switchover", CLUSTER], ["replace", CLUSTER, "{replica}"]))
+        return [
+            self._wait_for("ready"),
+            {"fault": {"kind": "back_up_store"}},
+            {"command": command, "is_optional": True, **self._wait_for("ready")},
+            {"fault": {"kind": "restore_store"}, "duration": "3s", "wait": "healed"},
+            self._wait_for("ready"),
+        ]
+
+    def _wait_for(self, condition: str) -> Table:
+        return {"wait": condition, "timeout": RECOVERY_TIMEOUTS[self._engine]}
+
+    def _draw_action(self) -> tuple[Table, tuple[str, ...]]:
+        """Return a step, and events that it is likely to cause."""
+        kind = self._random.choices(("resize", "replace", "switchover"), weights=(6, 3, 1))[0]
+        if kind == "switchover":
+            return {"command": ["switchover", CLUSTER], "is_optional": True}, SWITCHOVER_EVENTS
+        if kind == "replace":
+            target = self._random.choice(("primary", "acker"))
+            events = GROWTH_EVENTS + REMOVAL_EVENTS + (SWITCHOVER_EVENTS if target == "primary" else ())
+            return {"command": ["replace", CLUSTER, f"{{{target}}}"], "is_optional": True}, events
+        previous, self._counts = self._counts, self._draw_counts()
+        events = GROWTH_EVENTS if self._counts["replicas"] > previous["replicas"] else ()
+        events += REMOVAL_EVENTS if self._counts["replicas"] < previous["replicas"] else ()
+        events += ("raise_ack_count",) if self._counts["ack_count"] > previous["ack_count"] else ()
+        events += ("lower_ack_count",) if self._counts["ack_count"] < previous["ack_count"] else ()
+        return {"resize": self._counts}, events
+
+    def _schedule_fault(self, fault: Table, events: tuple[str, ...]) -> Table:
+        duration = self._random.choice((0.05, 0.5, 2.0, 4.0, 7.0)) * self._random.uniform(0.5, 1.2)
+        step: Table = {"fault": fault, "duration": format_seconds(duration), "is_optional": True}
+        if events and self._random.random() < (0.4 if "start_failover" in events else 0.7):
+            timeout = "4s" if "start_failover" in events else EVENT_TIMEOUTS[self._engine]
+            return {"on_event": self._random.choice(events), "timeout": timeout, **step}
+        return {"delay": format_seconds(self._random.expovariate(1.5)), **step}
+
+    def _draw_data_loss(self) -> tuple[list[Table], Table]:
+        """Return the steps that prepare the fault, and the fault."""
+        target = self._random.choice(("primary", "primary", "acker", "replica"))
+        kind = self._random.choice(("wipe", "destroy", "restore_disk"))
+        if kind != "restore_disk":
+            return [], {"kind": kind, "target": target}
+        snapshot = {"kind": "snapshot_disk", "target": self._random.choice((target, f"host:{target}"))}
+        return [{"fault": snapshot, "is_optional": True}, {"delay": "1s", **self._wait_for("stable")}], {
+            "kind": kind
+        }
+
+    def _draw_fault(self, *, may_restart: bool) -> Table:
+        choose = self._random.choice
+        instance = choose(INSTANCE_TARGETS)
+        controller = choose(("owner", "controllers"))
+        link = {
+            "target": choose((instance, instance, instance, "ackers", controller)),
+            "peers": choose((None, None, "controllers", "instances")),
+        }
+        directed_link = {**link, "direction": choose(("both", "both", "outbound", "inbound"))}
+        faults: list[Table] = [
+            {"kind": "partition", **directed_link},
+            {"kind": "partition", "target": instance},
+            {"kind": "delay", **directed_link, "latency": choose(("20ms", "300ms", "1500ms"))},
+            {"kind": "limit_bandwidth", **directed_link, "bandwidth": choose(("10kB/s", "200kB/s"))},
+            {"kind": choose(("hold", "half_open", "reset")), **link},
+            {"kind": "pause", "target": choose((instance, f"agent:{instance}", f"host:{instance}"))},
+            {"kind": choose(("kill", "pause", "terminate")), "target": controller},
+            {"kind": choose(("kill", "terminate")), "target": f"agent:{instance}"},
+            {"kind": "stall_applier", "target": choose(("acker", "ackers"))},
+            {
+                "kind": "clock_skew",
+                "target": choose((controller, "agents")),
+                "offset": choose(("-1h", "-5s", "1h")),
+            },
+            choose(({"kind": "store_down"}, {"kind": "fail_provisioning"})),
+        ]
+        if self._store == "etcd":
+            faults.append({"kind": choose(("kill", "pause")), "target": "store"})
+        if may_restart:
+            faults += [
+                {"kind": "kill", "target": "primary"},
+                {"kind": "kill", "target": choose((instance, f"host:{instance}"))},
+                {"kind": "power_loss", "target": choose((instance, f"host:{instance}"))},
+                {"kind": "power_loss", "target": choose(("host:primary", "ackers", "host:instances"))},
+                {"kind": "full_disk", "target": choose((instance, instance, f"host:{instance}"))},
+            ]
+        return choose(faults)

@@ -1,0 +1,59 @@
+"""Faults on the real processes, disks and connections of a local fleet. docs/lab.md lists the targets."""
+
+from ackctl.lab.faults.base import ActiveFault, Fault, FaultInjector
+from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, SnapshotDisk, Wipe
+from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
+from ackctl.lab.faults.process import ClockSkew, FailProvisioning, Kill, Pause, StallApplier, Terminate
+from ackctl.lab.faults.store import BackUpStore, RestoreStore, StoreDown
+
+AnyFault = (
+    Kill
+    | Terminate
+    | Pause
+    | StallApplier
+    | FailProvisioning
+    | ClockSkew
+    | PowerLoss
+    | Wipe
+    | Destroy
+    | SnapshotDisk
+    | RestoreDisk
+    | FullDisk
+    | Partition
+    | Delay
+    | LimitBandwidth
+    | Hold
+    | HalfOpen
+    | Reset
+    | StoreDown
+    | BackUpStore
+    | RestoreStore
+)
+
+__all__ = [
+    "ActiveFault",
+    "AnyFault",
+    "BackUpStore",
+    "ClockSkew",
+    "Delay",
+    "Destroy",
+    "FailProvisioning",
+    "Fault",
+    "FaultInjector",
+    "FullDisk",
+    "HalfOpen",
+    "Hold",
+    "Kill",
+    "LimitBandwidth",
+    "Partition",
+    "Pause",
+    "PowerLoss",
+    "Reset",
+    "RestoreDisk",
+    "RestoreStore",
+    "SnapshotDisk",
+    "StallApplier",
+    "StoreDown",
+    "Terminate",
+    "Wipe",
+]

@@ -1,0 +1,135 @@
+"""The faults whose mechanism depends on the database engine."""
+
+import asyncio
+import contextlib
+import os
+import resource
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from typing import Any
+
+import psutil
+
+from ackctl.lab.errors import LabError
+from ackctl.lab.faults.base import repeat_in_background
+from ackctl.lab.local.instance_files import LocalInstance
+from ackctl.lab.waiting import wait_until
+from ackctl.sim import faults as sim_faults
+
+SESSION_TIMEOUT = 10.0
+
+
+@contextlib.contextmanager
+def deny_file_writes(find_process: Callable[[], psutil.Process | None]) -> Iterator[None]:
+    """Make every write to a regular file fail, with a file size limit of zero."""
+
+    def set_size_limit(size: int | None) -> None:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process := find_process():
+                _, hard_limit = process.rlimit(resource.RLIMIT_FSIZE)
+                process.rlimit(resource.RLIMIT_FSIZE, (hard_limit if size is None else size, hard_limit))
+
+    try:
+        with repeat_in_background(lambda: set_size_limit(0)):
+            yield
+    finally:
+        set_size_limit(None)
+
+
+class EngineHooks(ABC):
+    def __init__(self, instance: LocalInstance) -> None:
+        self.instance = instance
+
+    @abstractmethod
+    def drop_unsynced_data(self) -> None:
+        """The process must have exited."""
+
+    @abstractmethod
+    def fill_disk(self) -> AbstractContextManager[None]: ...
+
+    @abstractmethod
+    def stall_applier(self) -> AbstractContextManager[None]: ...
+
+
+class SimHooks(EngineHooks):
+    def drop_unsynced_data(self) -> None:
+        sim_faults.drop_unsynced_data(self.instance.data_directory)
+
+    def fill_disk(self) -> AbstractContextManager[None]:
+        return self._enable_switch("full_disk")
+
+    def stall_applier(self) -> AbstractContextManager[None]:
+        return self._enable_switch("stall_applier")
+
+    @contextlib.contextmanager
+    def _enable_switch(self, name: str) -> Iterator[None]:
+        """A restart clears the switch, so it is set again in each new process."""
+        switched_process: psutil.Process | None = None
+
+        def set_switch(is_enabled: bool) -> bool:
+            try:
+                sim_faults.set_faults(self.instance.runtime_directory, **{name: is_enabled})
+            except OSError:
+                return False
+            return True
+
+        def enable_in_new_process() -> None:
+            nonlocal switched_process
+            process = self.instance.find_process()
+            if process and process != switched_process and set_switch(True):
+                switched_process = process
+
+        try:
+            with repeat_in_background(enable_in_new_process):
+                yield
+        finally:
+            wait_until(
+                lambda: not self.instance.find_process() or set_switch(False),
+                f"{self.instance.name} to clear {name}",
+            )
+
+
+class MysqlHooks(EngineHooks):
+    def drop_unsynced_data(self) -> None:
+        """MySQL fsyncs its binary log and redo log at commit, but not the relay log that its acks cover."""
+        relay_logs = sorted(self.instance.data_directory.glob("*relay*.[0-9][0-9][0-9][0-9][0-9][0-9]"))
+        if relay_logs:
+            os.truncate(relay_logs[-1], relay_logs[-1].stat().st_size // 2)
+
+    def fill_disk(self) -> AbstractContextManager[None]:
+        return deny_file_writes(self.instance.find_process)
+
+    @contextlib.contextmanager
+    def stall_applier(self) -> Iterator[None]:
+        """The agent would restart a stopped applier, so a global read lock blocks it instead."""
+        from asyncmy.errors import MySQLError
+
+        from ackctl.agent.engines.mysql import connect_as_root
+
+        async def acquire_read_lock() -> Any:
+            async with asyncio.timeout(SESSION_TIMEOUT):
+                connection: Any = await connect_as_root(self.instance.runtime_directory)
+                await connection.query("FLUSH TABLES WITH READ LOCK")
+                return connection
+
+        # A thread of its own lets asynchronous callers, and any thread that heals, use the event loop.
+        with ThreadPoolExecutor(1) as executor:
+            loop = asyncio.new_event_loop()
+            try:
+                try:
+                    connection = executor.submit(loop.run_until_complete, acquire_read_lock()).result()
+                except (OSError, MySQLError) as error:
+                    raise LabError(f"cannot stall the applier of {self.instance.name}: {error!r}") from error
+                try:
+                    yield
+                finally:
+                    connection.close()
+            finally:
+                executor.submit(loop.run_until_complete, asyncio.sleep(0.01)).result()
+                loop.close()
+
+
+def get_engine_hooks(instance: LocalInstance) -> EngineHooks:
+    return SimHooks(instance) if instance.engine == "sim" else MysqlHooks(instance)

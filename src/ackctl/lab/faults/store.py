@@ -1,0 +1,70 @@
+"""Faults of the controllers' store as a whole. `Kill` and `Pause` reach single etcd members."""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+from typing import ClassVar
+
+from ackctl.lab.faults.base import Fault, FaultInjector
+from ackctl.lab.faults.targets import NoTargetError, Targets
+from ackctl.lab.fleet import DEFAULT_TIMEOUT, LocalFleet
+
+
+class StoreFault(Fault, frozen=True):
+    needs_target: ClassVar[bool] = False
+
+    def select_targets(self, injector: FaultInjector, cluster: str | None) -> Targets:
+        return Targets(tuple(injector.fleet.layout.get_nodes("store")))
+
+
+def get_backup_path(fleet: LocalFleet) -> Path:
+    return fleet.directory / "store.backup"
+
+
+def run_store_command(fleet: LocalFleet, command: str) -> None:
+    config_path = fleet.launcher.get_config_path(fleet.layout.get_nodes("controller")[0])
+    fleet.run_command("store", command, str(get_backup_path(fleet)), "--config", str(config_path))
+
+
+class StoreDown(StoreFault, frozen=True):
+    """Every etcd member is killed, or another process holds SQLite's write lock."""
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        if targets.nodes:
+            with injector.restart_nodes_afterward(targets):
+                injector.fleet.kill_nodes(targets.nodes)
+                yield
+            return
+        path = injector.fleet.launcher.sqlite_path
+        connection = sqlite3.connect(path, DEFAULT_TIMEOUT, isolation_level=None, check_same_thread=False)
+        with contextlib.closing(connection):
+            connection.execute("BEGIN EXCLUSIVE")
+            yield
+
+
+class BackUpStore(StoreFault, frozen=True):
+    """Take the backup for `RestoreStore`."""
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        get_backup_path(injector.fleet).unlink(missing_ok=True)
+        run_store_command(injector.fleet, "backup")
+        yield
+
+
+class RestoreStore(StoreFault, frozen=True):
+    """Kill the controllers, restore the last backup and restart them. Healing adopts every cluster again."""
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        fleet = injector.fleet
+        if not get_backup_path(fleet).exists():
+            raise NoTargetError("restore_store needs an earlier back_up_store")
+        controllers = Targets(tuple(fleet.layout.get_nodes("controller")))
+        with injector.restart_nodes_afterward(controllers):
+            fleet.kill_nodes(controllers.nodes)
+            run_store_command(fleet, "restore")
+        yield
+        fleet.run_command("adopt", "*")

@@ -1,0 +1,1 @@
+"""The parts of a local fleet: its layout, settings files and processes."""

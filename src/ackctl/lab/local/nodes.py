@@ -1,0 +1,156 @@
+"""The files and the command line of each controller, agent and store member."""
+
+import http.client
+import os
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from ackctl.api.client import ClientSettings, MysqlAccount
+from ackctl.lab.local.launcher import write_clock_offset
+from ackctl.lab.local.layout import Layout, Node
+from ackctl.lab.local.mysql import get_bootstrap_path
+from ackctl.lab.local.processes import find_spawned_process, spawn_process
+from ackctl.lab.toml_writer import format_toml
+from ackctl.lab.tools import find_program
+from ackctl.store.settings import StoreSettings
+from ackctl.transport.settings import SecuritySettings
+from ackctl.transport.tokens import ensure_token
+
+ACKCTL_COMMAND = (sys.executable, "-m", "ackctl")
+
+
+def write_toml_file(path: Path, document: Any) -> None:
+    temporary_path = path.with_suffix(".tmp")
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+        file.write(format_toml(msgspec.to_builtins(document)))
+    temporary_path.replace(path)
+
+
+@dataclass(frozen=True)
+class NodeLauncher:
+    directory: Path
+    layout: Layout
+
+    @property
+    def client_config_path(self) -> Path:
+        return self.directory / "client.toml"
+
+    @property
+    def sqlite_path(self) -> Path:
+        return self.directory / "store" / "ackctl.db"
+
+    @property
+    def evidence_directory(self) -> Path:
+        return self.directory / "evidence"
+
+    @property
+    def security(self) -> SecuritySettings:
+        return SecuritySettings(token_file=str(self.directory / "operator.token"))
+
+    def get_node_directory(self, node: Node) -> Path:
+        return self.directory / "nodes" / node.name
+
+    def get_data_directory(self, node: Node) -> Path:
+        return self.get_node_directory(node) / "state"
+
+    def get_config_path(self, node: Node) -> Path:
+        return self.get_node_directory(node) / "settings.toml"
+
+    def get_log_path(self, node: Node) -> Path:
+        return self.get_node_directory(node) / "output.log"
+
+    def get_clock_offset_path(self, node: Node) -> Path:
+        return self.get_node_directory(node) / "clock_offset"
+
+    def find_process(self, node: Node) -> psutil.Process | None:
+        return find_spawned_process(self.get_node_directory(node) / "pid")
+
+    def write_client_settings(self, mysql_account: MysqlAccount | None) -> None:
+        controllers = tuple(node.address for node in self.layout.get_nodes("controller"))
+        settings = ClientSettings(controllers=controllers, security=self.security, mysql=mysql_account)
+        write_toml_file(self.client_config_path, settings)
+
+    def spawn_node(self, node: Node) -> psutil.Process:
+        ensure_token(self.security.token_file)
+        self.get_data_directory(node).mkdir(mode=0o700, parents=True, exist_ok=True)
+        if node.kind == "store":
+            arguments = self._get_etcd_arguments(node)
+        else:
+            config_path = self.get_config_path(node)
+            write_toml_file(config_path, self._get_settings(node))
+            arguments = [*self._get_ackctl_command(node), node.kind, "--config", str(config_path)]
+        records_evidence = self.layout.options.records_evidence
+        environment = (
+            {"ACKCTL_SIM_EVIDENCE_DIRECTORY": str(self.evidence_directory)} if records_evidence else {}
+        )
+        return spawn_process(
+            arguments, self.get_log_path(node), self.get_node_directory(node) / "pid", environment
+        )
+
+    def is_serving(self, node: Node) -> bool:
+        connection = http.client.HTTPConnection(node.host, node.port, timeout=2)
+        try:
+            if node.kind == "store":
+                # An etcd member answers requests only with a quorum, which may need other members to start.
+                connection.connect()
+                return True
+            connection.request("GET", "/healthz")
+            return connection.getresponse().status == http.HTTPStatus.OK
+        except (OSError, http.client.HTTPException):
+            return False
+        finally:
+            connection.close()
+
+    def get_store_settings(self) -> StoreSettings:
+        if members := self.layout.get_nodes("store"):
+            return StoreSettings(kind="etcd", endpoints=tuple(member.address for member in members))
+        self.sqlite_path.parent.mkdir(mode=0o700, exist_ok=True)
+        return StoreSettings(path=str(self.sqlite_path))
+
+    def _get_ackctl_command(self, node: Node) -> tuple[str, ...]:
+        if not self.layout.options.injects_faults:
+            return ACKCTL_COMMAND
+        offset_path = self.get_clock_offset_path(node)
+        if not offset_path.exists():
+            write_clock_offset(offset_path, 0.0)
+        return (sys.executable, "-m", "ackctl.lab.local.launcher", str(offset_path))
+
+    def _get_settings(self, node: Node) -> dict[str, Any]:
+        peer_host_map = {
+            target.host: self.layout.get_proxy_host(node, target)
+            for target in self.layout.get_proxied_targets(node)
+        }
+        settings = {"listen_address": node.address, "security": self.security, "peer_host_map": peer_host_map}
+        if node.kind == "controller":
+            return settings | {"name": node.name, "store": self.get_store_settings()}
+        return settings | {
+            "state_directory": str(self.get_data_directory(node)),
+            "bind_host": node.host,
+            "port_range": (node.first_extra_port, node.ports[-1]),
+            "mysqld_path": self.layout.mysqld_path,
+            "mysql_bootstrap_file": self.layout.mysqld_path and str(get_bootstrap_path(self.directory)),
+        }
+
+    def _get_etcd_arguments(self, node: Node) -> list[str]:
+        peer_urls = {
+            member.name: f"http://{member.host}:{member.first_extra_port}"
+            for member in self.layout.get_nodes("store")
+        }
+        options = {
+            "name": node.name,
+            "data-dir": str(self.get_data_directory(node)),
+            "listen-client-urls": f"http://{node.address}",
+            "advertise-client-urls": f"http://{node.address}",
+            "listen-peer-urls": peer_urls[node.name],
+            "initial-advertise-peer-urls": peer_urls[node.name],
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+            "auto-compaction-mode": "revision",
+            "auto-compaction-retention": "10000",
+            "log-level": "warn",
+        }
+        return [str(find_program("etcd")), *(f"--{name}={value}" for name, value in options.items())]

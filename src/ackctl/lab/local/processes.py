@@ -1,0 +1,85 @@
+"""Detached processes that PID files identify."""
+
+import contextlib
+import os
+import signal
+import sys
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+
+import psutil
+
+from ackctl.lab.waiting import wait_until
+
+
+def get_start_time(process: psutil.Process) -> float:
+    """Return the start in seconds after boot, which a change of the wall clock does not affect."""
+    return process.create_time() - psutil.boot_time() if sys.platform == "linux" else process.create_time()
+
+
+def spawn_process(
+    arguments: Sequence[str], log_path: Path, pid_path: Path, environment: Mapping[str, str]
+) -> psutil.Process:
+    pid = os.posix_spawn(
+        arguments[0],
+        list(arguments),
+        {**os.environ, **environment},
+        setsid=True,
+        file_actions=[
+            (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+            (os.POSIX_SPAWN_OPEN, 1, str(log_path), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600),
+            (os.POSIX_SPAWN_DUP2, 1, 2),
+        ],
+    )
+    process = psutil.Process(pid)
+    temporary_path = pid_path.with_suffix(".tmp")
+    temporary_path.write_text(f"{pid} {get_start_time(process)}\n")
+    temporary_path.replace(pid_path)
+    return process
+
+
+def find_spawned_process(pid_path: Path) -> psutil.Process | None:
+    """Return the live process that `spawn_process` recorded. A reused PID does not match."""
+    try:
+        pid, start_time = pid_path.read_text().split()
+        process = psutil.Process(int(pid))
+        is_same_process = abs(get_start_time(process) - float(start_time)) < 1.5
+    except (FileNotFoundError, psutil.Error):
+        return None
+    return process if is_same_process and is_process_alive(process) else None
+
+
+def is_process_alive(process: psutil.Process) -> bool:
+    try:
+        if not process.is_running():
+            return False
+        # The main thread becomes a zombie while other threads still hold the sockets and file locks.
+        if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+            return True
+        os.waitpid(process.pid, os.WNOHANG)
+    except (psutil.NoSuchProcess, ChildProcessError, ProcessLookupError):
+        pass
+    return False
+
+
+def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signals) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+def kill_processes(processes: Sequence[psutil.Process]) -> None:
+    """Send SIGKILL and return when every process has exited."""
+    send_signal(processes, signal.SIGKILL)
+    wait_until(
+        lambda: not any([is_process_alive(process) for process in processes]),  # noqa: C419 (reaps all)
+        lambda: f"the exit of PIDs {[process.pid for process in processes if is_process_alive(process)]}",
+        interval=0.005,
+    )
+
+
+def list_descendants(process: psutil.Process) -> list[psutil.Process]:
+    try:
+        return process.children(recursive=True)
+    except psutil.NoSuchProcess:
+        return []

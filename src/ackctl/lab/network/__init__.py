@@ -1,0 +1,1 @@
+"""Network faults without privileges: a TCP proxy between every pair of nodes."""
