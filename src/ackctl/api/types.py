@@ -46,7 +46,7 @@ class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 class Selection(Request, frozen=True, kw_only=True):
     clusters: tuple[str, ...] = ()
-    """Names or shell patterns. Without `clusters` and `labels`, a query selects all and a change is invalid."""
+    """Names or shell patterns. Without `clusters` and `labels`, a query selects every cluster."""
     labels: tuple[str, ...] = ()
     """`key=value` pairs, all of which must match."""
 
@@ -57,7 +57,7 @@ class WaitRequest(Selection, frozen=True, kw_only=True):
 
 class EventsRequest(Request, frozen=True, kw_only=True):
     cluster: str | None = None
-    after: Annotated[int, Meta(ge=0, lt=2**63)] | None = None
+    after: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     """The `cursor` of the previous response. None returns the most recent `limit` events."""
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 1000
     timeout: PollTimeout = 0.0
@@ -84,7 +84,7 @@ class HostsRequest(Change, frozen=True, kw_only=True):
 
 class ClusterChange(Change, frozen=True, kw_only=True):
     clusters: tuple[str, ...] = ()
-    """As in `Selection`."""
+    """As in `Selection`, but either `clusters` or `labels` is required."""
     labels: tuple[str, ...] = ()
     expected_generation: int | None = None
     dry_run: bool = False

@@ -5,12 +5,15 @@ import time
 from collections.abc import Sequence
 
 from ackctl.api import types as api
+from ackctl.controller.agents import AgentClient
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.edits import (
+    create_adoption_edits,
     create_apply_edits,
     create_cluster_edits,
     create_host_edits,
     get_record_change,
+    validate_apply,
 )
 from ackctl.controller.errors import RequestError
 from ackctl.controller.queries import QueryService
@@ -19,13 +22,18 @@ from ackctl.controller.schema import StoredCluster, StoredHost, StoredLimits
 from ackctl.controller.transactions import Edit, Transaction
 
 STORE_TIMEOUT = 5.0
+APPLY_INVENTORY_TIMEOUT = 1.5
+ADOPTION_INVENTORY_TIMEOUT = 5.0
 
 
 class ChangeService:
-    def __init__(self, cache: StoreCache, resources: FleetResources, queries: QueryService) -> None:
+    def __init__(
+        self, cache: StoreCache, resources: FleetResources, queries: QueryService, agents: AgentClient
+    ) -> None:
         self._cache = cache
         self._resources = resources
         self._queries = queries
+        self._agents = agents
 
     async def execute_change(self, path: str, request: api.Change, actor: str) -> api.ChangeResponse:
         await self._cache.catch_up(STORE_TIMEOUT)
@@ -41,11 +49,22 @@ class ChangeService:
 
     async def _create_edits(self, command: str, request: api.Change) -> list[Edit]:
         if isinstance(request, api.ApplyRequest):
-            return create_apply_edits(self._cache, request)
+            # A cluster that the store lacks may exist on the agents, after a loss or a restore of the store.
+            hosts = {}
+            if request.clusters.keys() - self._cache.clusters.values.keys():
+                hosts = self._resources.hosts | {
+                    name: StoredHost(spec=spec) for name, spec in request.hosts.items()
+                }
+            validate_apply(self._cache, request)
+            inventory = await self._agents.read_inventory(hosts, APPLY_INVENTORY_TIMEOUT)
+            return create_apply_edits(self._cache, request, inventory)
         if isinstance(request, api.HostsRequest):
             return create_host_edits(self._cache, command, request)
         if isinstance(request, api.AdoptRequest):
-            raise RequestError("invalid", "no selected cluster needs adoption")
+            inventory = await self._agents.read_inventory(
+                dict(self._resources.hosts), ADOPTION_INVENTORY_TIMEOUT
+            )
+            return create_adoption_edits(self._cache, request, inventory)
         assert isinstance(request, api.ClusterChange)
         change_record = get_record_change(self._cache, command, request)
         return create_cluster_edits(self._cache, command, request, change_record)

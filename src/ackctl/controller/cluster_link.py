@@ -21,10 +21,8 @@ class ClusterLink:
         self._sent_watches: dict[str, object] = {}
 
     def update_subscriptions(self, record: ClusterRecord | None) -> None:
-        """Subscribe at the hosts of `record`, or at every host while the cluster awaits adoption."""
+        """Subscribe at the hosts of `record`."""
         hosts = {instance.placement.host for instance in record.instances.values()} if record else set()
-        if record and record.needs_adoption:
-            hosts = set(self._all_streams)
         for host, stream in list(self._streams.items()):
             if host not in hosts or self._all_streams.get(host) is not stream:
                 self._streams.pop(host).unsubscribe_cluster(self._cluster)
@@ -55,7 +53,8 @@ class ClusterLink:
         """
         primary = observations.get(record.primary.instance) if record.primary else None
         now = time.monotonic()
-        sent_configurations, sent_watches = {}, {}
+        sent_configurations: dict[str, tuple[object, float]] = {}
+        sent_watches: dict[str, object] = {}
         for name, instance in record.instances.items():
             stream = self._streams.get(instance.placement.host)
             if stream is None or not stream.has_reported(self._cluster):

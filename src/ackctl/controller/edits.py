@@ -9,12 +9,14 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.api import types as api
+from ackctl.controller.agents import FleetInventory
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.errors import RequestError
 from ackctl.controller.schema import NewEvent, StoredCluster, StoredHost, StoredLimits
 from ackctl.controller.selection import create_not_found_error, select_clusters
 from ackctl.controller.transactions import Edit
 from ackctl.core import commands
+from ackctl.core.adoption import adopt_cluster, is_adoption_required
 from ackctl.core.record import ClusterRecord
 from ackctl.core.spec import ClusterSpec, HostSpec
 from ackctl.core.validation import ValidationError, validate_cluster, validate_fleet
@@ -22,7 +24,7 @@ from ackctl.core.validation import ValidationError, validate_cluster, validate_f
 RecordChange = Callable[[ClusterRecord], ClusterRecord]
 
 
-def create_apply_edits(cache: StoreCache, request: api.ApplyRequest) -> list[Edit]:
+def validate_apply(cache: StoreCache, request: api.ApplyRequest) -> None:
     validate_fleet(
         {name: host.spec for name, host in cache.hosts.values.items()} | request.hosts, request.clusters
     )
@@ -31,11 +33,14 @@ def create_apply_edits(cache: StoreCache, request: api.ApplyRequest) -> list[Edi
             f"expected_generations names {sorted(unknown_names)}, which are not in clusters"
         )
 
+
+def create_apply_edits(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> list[Edit]:
     def declare_cluster(name: str, spec: ClusterSpec) -> tuple[StoredCluster, NewEvent]:
         cluster = cache.clusters.values.get(name)
         _check_generation(name, cluster, request.expected_generations.get(name))
         if cluster is None:
-            cluster = StoredCluster(record=commands.create_record(name, spec, secrets.token_hex(32)))
+            record = commands.create_record(name, spec, secrets.token_hex(32))
+            cluster = StoredCluster(record=replace(record, needs_adoption=inventory.has_cluster(name)))
         else:
             cluster = replace(cluster, record=commands.declare_spec(cluster.record, spec))
         return cluster, _create_command_event("apply", cluster.record, {})
@@ -98,6 +103,18 @@ def create_cluster_edits(
     return [Edit("cluster", name, functools.partial(change_cluster, name)) for name in names]
 
 
+def create_adoption_edits(
+    cache: StoreCache, request: api.AdoptRequest, inventory: FleetInventory
+) -> list[Edit]:
+    def adopt_if_required(record: ClusterRecord) -> ClusterRecord:
+        cluster_inventory = inventory.get_inventory(record.name)
+        if not is_adoption_required(record, cluster_inventory):
+            return record
+        return adopt_cluster(record, cluster_inventory, time.time())
+
+    return create_cluster_edits(cache, "adopt", request, adopt_if_required)
+
+
 def get_record_change(cache: StoreCache, command: str, request: api.ClusterChange) -> RecordChange:
     match request:
         case api.ResizeRequest():
@@ -156,6 +173,6 @@ def _format(values: dict[str, object]) -> str:
 def _create_command_event(command: str, record: ClusterRecord, arguments: dict[str, object]) -> NewEvent:
     spec = record.spec
     details = arguments | {"generation": record.generation}
-    if command in ("apply", "resize", "cancel"):
+    if command in ("apply", "resize", "cancel", "adopt"):
         details |= {"replicas": spec.replicas, "ack_count": spec.ack_count, "ack_floor": spec.ack_floor}
     return NewEvent(command, f"{command}: {_format(details)}", details)

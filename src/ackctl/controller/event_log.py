@@ -62,7 +62,7 @@ class EventLog:
         return list(itertools.islice(self._entries, max(0, len(self._entries) - max_batch_count)))
 
     def read_events(self, cluster: str | None, after: int | None, limit: int) -> list[Event]:
-        """Return the first `limit` events that follow the sequence `after`, or the last ones if it is None."""
+        """Return the first `limit` events after the sequence `after`, or the last ones if it is None."""
         entries = self._iterate_backward(cluster, (after or 0) // MAX_BATCH_SIZE)
         if after is None:
             newest_first = (event for entry in entries for event in reversed(_decode_events(entry)))

@@ -15,7 +15,6 @@ from ackctl.transport.settings import SettingsError
 
 MIN_RECONNECT_DELAY = 0.05
 MAX_RECONNECT_DELAY = 0.5
-MAX_FRAME_SIZE = 64 * 1024**2
 
 _DECODER = msgspec.msgpack.Decoder(Report)
 logger = structlog.get_logger()

@@ -10,6 +10,7 @@ from pathlib import Path
 import structlog
 import uvloop
 
+from ackctl.controller.agents import AgentClient
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.changes import ChangeService
 from ackctl.controller.membership import Membership
@@ -61,13 +62,14 @@ async def serve_controller(
         stack.push_async_callback(store.close)
         agent_session = await stack.enter_async_context(create_session(settings.agent_security or security))
         peer_session = await stack.enter_async_context(create_session(security))
+        agents = AgentClient(settings, agent_session)
         cache = StoreCache(store)
         membership = Membership(cache, settings.name, settings.lease_ttl)
         stack.push_async_callback(membership.revoke_lease)
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
-        supervisor = Supervisor(settings, cache, membership, agent_session, tasks)
+        supervisor = Supervisor(settings, cache, membership, agents, tasks)
         queries = QueryService(cache, membership, supervisor, peer_session, security.tls)
-        changes = ChangeService(cache, supervisor.resources, queries)
+        changes = ChangeService(cache, supervisor.resources, queries, agents)
         application = create_api(security, queries, changes, lambda: membership.has_joined)
         server = await start_server(application, settings.listen_address, security)
         stack.push_async_callback(server.close)

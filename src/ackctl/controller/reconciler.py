@@ -196,7 +196,7 @@ class Reconciler:
         return None
 
     def _has_unverified_version(self, observations: Mapping[str, Observation]) -> bool:
-        """Whether an agent is ahead of the cached record, which the planner would take for a restored store."""
+        """Whether an agent is ahead of the cached record, which the planner would take for a restore."""
         known_version = max(self._get_cluster().record.version, self._verified_version)
         return any(observation.accepted_version > known_version for observation in observations.values())
 

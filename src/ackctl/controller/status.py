@@ -38,7 +38,7 @@ def assess_progress(
     record: ClusterRecord, observations: Mapping[str, Observation], progress: Progress
 ) -> Assessment:
     """Assess the stored `record`. It is not ready while `progress` holds steps that are not stored yet."""
-    state = get_cluster_state(progress.record, observations, progress.outcome).value
+    state: ClusterStateName = get_cluster_state(progress.record, observations, progress.outcome).value
     if state == "ready" and progress.steps:
         return assess_unobserved(record, progress.steps[0].describe())._replace(reason_code=STEP_CODE)
     reason = progress.outcome.reason

@@ -5,25 +5,22 @@ import functools
 import operator
 import time
 
-import aiohttp
-
+from ackctl.controller.agents import AgentClient
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.claims import SLOT_POOL
 from ackctl.controller.clock import RunningClock
-from ackctl.controller.host_stream import MAX_FRAME_SIZE, HostStream
+from ackctl.controller.host_stream import HostStream
 from ackctl.controller.membership import Membership
 from ackctl.controller.reconciler import Reconciler, ReconcilerContext
 from ackctl.controller.resources import FleetResources
 from ackctl.controller.settings import ControllerSettings
 from ackctl.core.limits import FleetLimits
 from ackctl.core.observation import Observation
-from ackctl.transport.client import get_base_url
 
 ROUTINE_OBSERVATION_DELAY = 1.0
 """How long a ready cluster may ignore reports in which only positions and rates have changed."""
 RESOURCE_CHANGE_DELAY = 0.005
 """Combines the changes of one watch update into one scan of the waiting clusters."""
-SOCKET_CLOSE_TIMEOUT = 0.1
 
 _ROUTINE_FIELDS = {
     *("held_set", "applied_set", "purged_set", "data_size"),
@@ -38,7 +35,7 @@ class Supervisor:
         settings: ControllerSettings,
         cache: StoreCache,
         membership: Membership,
-        agent_session: aiohttp.ClientSession,
+        agents: AgentClient,
         task_group: asyncio.TaskGroup,
     ) -> None:
         self.resources = FleetResources()
@@ -50,7 +47,7 @@ class Supervisor:
         self._settings = settings
         self._cache = cache
         self._membership = membership
-        self._agent_session = agent_session
+        self._agents = agents
         self._task_group = task_group
         self._reconciler_tasks: dict[str, asyncio.Task[None]] = {}
         self._stream_tasks: dict[str, asyncio.Task[None]] = {}
@@ -128,7 +125,7 @@ class Supervisor:
             self._pending_hosts.discard(name)
             self.resources.unreachable_since.pop(name, None)
         if host and name not in self.streams:
-            connect = functools.partial(self._connect_agent, host.spec.address)
+            connect = functools.partial(self._agents.open_stream, host.spec.address)
             stream = HostStream(name, connect, self.context.clock, self._settings.host_timeout, self)
             self.streams[name] = stream
             self._pending_hosts.add(name)
@@ -166,10 +163,3 @@ class Supervisor:
                         reconciler.schedule_pass()
             # With a long queue, scans take at most a tenth of the controller's time.
             await asyncio.sleep(9 * min(time.monotonic() - started_at, 0.05))
-
-    async def _connect_agent(self, address: str) -> aiohttp.ClientWebSocketResponse[bool]:
-        security = self._settings.agent_security or self._settings.security
-        url = f"{get_base_url(self._settings.translate_address(address), security.tls)}/v1/stream"
-        return await self._agent_session.ws_connect(
-            url, max_msg_size=MAX_FRAME_SIZE, timeout=aiohttp.ClientWSTimeout(ws_close=SOCKET_CLOSE_TIMEOUT)
-        )

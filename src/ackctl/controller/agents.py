@@ -1,0 +1,78 @@
+"""Connections to the agents."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Mapping
+
+import aiohttp
+import msgspec
+
+from ackctl.controller.schema import StoredHost
+from ackctl.controller.settings import ControllerSettings
+from ackctl.core.adoption import Inventory, InventoryEntry
+from ackctl.core.record import Placement
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError
+
+MAX_FRAME_SIZE = 64 * 1024**2
+SOCKET_CLOSE_TIMEOUT = 0.1
+
+
+class FleetInventory:
+    """The instances that the agents hold, whatever the store says."""
+
+    def __init__(self, hosts: Mapping[str, StoredHost], entries: Mapping[str, list[InventoryEntry]]) -> None:
+        self._placements = {
+            name: Placement(name, host.spec.zone, host.spec.address) for name, host in hosts.items()
+        }
+        self._lost_hosts = {name for name, host in hosts.items() if host.is_cordoned}
+        self._answering_hosts = list(entries)
+        self._entries: defaultdict[str, dict[str, list[InventoryEntry]]] = defaultdict(dict)
+        for host, host_entries in entries.items():
+            for entry in host_entries:
+                self._entries[entry.configuration.cluster].setdefault(host, []).append(entry)
+
+    def has_cluster(self, cluster: str) -> bool:
+        return cluster in self._entries
+
+    def get_inventory(self, cluster: str) -> Inventory:
+        entries = self._entries.get(cluster, {})
+        answers = {host: entries.get(host, []) for host in self._answering_hosts}
+        return Inventory(self._placements, answers, self._lost_hosts)
+
+
+class AgentClient:
+    def __init__(self, settings: ControllerSettings, session: aiohttp.ClientSession) -> None:
+        self._settings = settings
+        self._session = session
+
+    async def open_stream(self, address: str) -> aiohttp.ClientWebSocketResponse[bool]:
+        return await self._session.ws_connect(
+            self._get_url(address, "/v1/stream"),
+            max_msg_size=MAX_FRAME_SIZE,
+            timeout=aiohttp.ClientWSTimeout(ws_close=SOCKET_CLOSE_TIMEOUT),
+        )
+
+    async def read_inventory(self, hosts: Mapping[str, StoredHost], timeout: float) -> FleetInventory:
+        answers = await asyncio.gather(
+            *(self._read_entries(host.spec.address, timeout) for host in hosts.values())
+        )
+        entries = {name: answer for name, answer in zip(hosts, answers, strict=True) if answer is not None}
+        return FleetInventory(hosts, entries)
+
+    async def _read_entries(self, address: str, timeout: float) -> list[InventoryEntry] | None:
+        try:
+            # The entries hold secrets, and only a POST requires the operator role.
+            async with (
+                asyncio.timeout(timeout),
+                self._session.post(self._get_url(address, "/v1/inventory")) as response,
+            ):
+                response.raise_for_status()
+                body = await response.read()
+            return msgspec.json.decode(body, type=list[InventoryEntry])
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError):
+            return None
+
+    def _get_url(self, address: str, path: str) -> str:
+        security = self._settings.agent_security or self._settings.security
+        return get_base_url(self._settings.translate_address(address), security.tls) + path

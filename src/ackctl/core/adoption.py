@@ -1,0 +1,292 @@
+"""Rebuild a cluster's record from the configurations that its agents hold, in a new epoch.
+
+The stored record is outdated, so its `ack_set` proves nothing. The adopted record claims the least that is
+certain: it is exposed, `min_ack_count` is 1, and every replica that the primary admitted is in `ack_set`.
+The planner then deletes nothing, and fails over only with the primary's log, until a barrier passes.
+"""
+
+from collections.abc import Collection, Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from ackctl.core import edits
+from ackctl.core.commands import CommandError
+from ackctl.core.configuration import (
+    FENCED_ROLE,
+    INITIAL_VERSION,
+    CloneOrder,
+    Configuration,
+    Lifecycle,
+    PrimaryRole,
+    ReplicaRole,
+    Version,
+    WriteMode,
+)
+from ackctl.core.gtid import EMPTY_GTID_SET
+from ackctl.core.observation import InstanceState, Observation
+from ackctl.core.record import (
+    ClusterRecord,
+    Durability,
+    Failover,
+    InstanceRecord,
+    Member,
+    Placement,
+    ReplacementCause,
+)
+from ackctl.core.spec import MAX_REPLICA_COUNT, ClusterSpec
+
+UNKNOWN_INCARNATION = "unknown"
+SKIPPED_NAME_COUNT = 1000
+"""An unreachable host can hold instances that were created after the backup. Their names are not reused."""
+
+
+class InventoryEntry(Struct, frozen=True):
+    """What an agent holds for one instance, also a deleted one. It includes the cluster's secret."""
+
+    configuration: Configuration
+    observation: Observation
+
+    @property
+    def is_running(self) -> bool:
+        return self.observation.state is InstanceState.RUNNING
+
+    @property
+    def is_role_in_effect(self) -> bool:
+        return self.is_running and self.observation.incarnation == self.configuration.incarnation
+
+    @property
+    def source_name(self) -> str | None:
+        role = self.configuration.role
+        return role.source.instance if isinstance(role, ReplicaRole) and role.source else None
+
+
+class Inventory(Struct, frozen=True):
+    placements: Mapping[str, Placement]
+    """Every registered host."""
+    entries: Mapping[str, Collection[InventoryEntry]]
+    """The cluster's instances on each host that answered."""
+    lost_hosts: Collection[str] = ()
+    """The hosts that an operator has given up by cordoning them."""
+
+
+def is_adoption_required(record: ClusterRecord, inventory: Inventory) -> bool:
+    def get_recorded_version(name: str) -> Version:
+        return record.instances[name].configuration.version if name in record.instances else record.version
+
+    return record.needs_adoption or any(
+        entry.configuration.version > get_recorded_version(entry.configuration.instance)
+        for entries in inventory.entries.values()
+        for entry in entries
+    )
+
+
+def adopt_cluster(record: ClusterRecord, inventory: Inventory, now: float) -> ClusterRecord:
+    """Return the adopted record, or raise `CommandError` if `inventory` does not identify the primary."""
+    return _Adoption(record, inventory, now).create_record()
+
+
+class _Adoption:
+    def __init__(self, record: ClusterRecord, inventory: Inventory, now: float) -> None:
+        self.record, self.inventory, self.now = record, inventory, now
+        self.silent_hosts = inventory.placements.keys() - inventory.entries.keys()
+        self.entries: dict[str, InventoryEntry] = {}
+        self.instances = {
+            name: _fence_instance(instance)
+            for name, instance in record.instances.items()
+            if instance.placement.host in self.silent_hosts
+        }
+        for host, entries in inventory.entries.items():
+            for entry in entries:
+                self._add_entry(inventory.placements[host], entry)
+        self.copies = {
+            name: entry
+            for name, entry in self.entries.items()
+            if self.instances[name].has_data and not self.instances[name].is_removed
+        }
+
+    def _add_entry(self, placement: Placement, entry: InventoryEntry) -> None:
+        configuration, name = entry.configuration, entry.configuration.instance
+        if configuration.lifecycle is Lifecycle.DELETED:
+            return
+        if name in self.entries:
+            raise CommandError(
+                f"{self.record.name}: hosts {self.instances[name].placement.host} and {placement.host} "
+                f"both have an instance {name}; remove the one that is not part of the cluster"
+            )
+        order = configuration.provisioning
+        is_stopped = configuration.lifecycle is Lifecycle.STOPPED
+        self.entries[name] = entry
+        self.instances[name] = InstanceRecord(
+            placement=placement,
+            configuration=replace(configuration, role=FENCED_ROLE),
+            has_data=order is None and entry.observation.state is not InstanceState.PROVISIONING,
+            peer_address=entry.observation.peer_address,
+            failed_donors=(order.donor.instance,) * (order.attempt - 1)
+            if isinstance(order, CloneOrder)
+            else (),
+            replacement_cause=ReplacementCause.ERRANT if configuration.errant_set else None,
+            is_leaving=is_stopped,
+            stopped_at=self.now if is_stopped else None,
+            notice_sequence=max((notice.sequence for notice in entry.observation.notices), default=0),
+        )
+
+    def create_record(self) -> ClusterRecord:
+        configurations = [
+            entry.configuration for entries in self.inventory.entries.values() for entry in entries
+        ]
+        # The clock keeps the epoch above one that only an unreachable host has seen.
+        epochs = (
+            self.record.version.epoch,
+            *(configuration.version.epoch for configuration in configurations),
+        )
+        numbers = (configuration.instance.rpartition("-")[2] for configuration in configurations)
+        instance_count = max((self.record.instance_count, *map(int, filter(str.isdecimal, numbers))))
+        secrets = (entry.configuration.cluster_secret for entry in self.entries.values())
+        record = replace(
+            self.record,
+            version=Version(max(max(epochs) + 1, int(self.now)), 0),
+            generation=self.record.generation + 1,
+            previous_spec=None,
+            cluster_secret=next(secrets, self.record.cluster_secret),
+            instance_count=instance_count + (SKIPPED_NAME_COUNT if self.silent_hosts else 0),
+            barrier_requested_at=self.now,
+            failover=None,
+            switchover=None,
+            needs_adoption=False,
+        )
+        if self.copies:
+            record = self._adopt_primary(record)
+        elif record.primary:
+            raise CommandError(f"{record.name}: no reachable agent has a copy of this cluster")
+        else:
+            self._require_complete_inventory()
+        record = replace(record, instances=self.instances)
+        for name in self.instances:
+            record = edits.configure_instance(record, name, cluster_secret=record.cluster_secret)
+        return record
+
+    def _adopt_primary(self, record: ClusterRecord) -> ClusterRecord:
+        name = self._find_primary_name()
+        entry = self.copies.get(name)
+        role = entry.configuration.role if entry else None
+        followers = {other: copy for other, copy in self.copies.items() if copy.source_name == name}
+        incarnation = UNKNOWN_INCARNATION
+        ack_count, ackers, admitted_names = record.spec.ack_count, frozenset[Member](), frozenset({name})
+        passed_barrier, is_serving = INITIAL_VERSION, False
+        if entry and isinstance(role, PrimaryRole):
+            incarnation, is_serving = str(entry.configuration.incarnation), entry.is_role_in_effect
+            ack_count, passed_barrier = role.ack_count, role.passed_barrier
+            if is_serving:
+                admitted_names = role.allowed_replicas
+                ackers = self._keep_ackers(name, role, followers)
+            # Rule 9 fences all but fewer than K ackers, so K attached ones exclude a later failover.
+            if len(ackers) < ack_count or role.write_mode is not WriteMode.WRITABLE:
+                self._require_complete_inventory()
+        else:
+            self._require_complete_inventory()
+        if name not in self.instances:
+            self.instances[name] = self._create_missing_primary(name, followers)
+
+        checkpoint = EMPTY_GTID_SET
+        for holder in filter(None, (entry, *(() if is_serving else followers.values()))):
+            checkpoint |= holder.observation.held_set.exclude_uuid(incarnation)
+        unverified_names = admitted_names - {acker.instance for acker in ackers}
+        retiring = frozenset(Member(other, UNKNOWN_INCARNATION) for other in unverified_names)
+        cause = "the adopted cluster has no serving primary"
+        return replace(
+            record,
+            spec=self._adopt_spec(ack_count),
+            primary=Member(name, incarnation),
+            ack_count=ack_count,
+            established_ack_count=ack_count,
+            durability=Durability(
+                ack_set=ackers | retiring,
+                retiring=retiring,
+                min_ack_count=1,
+                checkpoint=checkpoint,
+                passed_barrier=passed_barrier,
+                is_exposed=True,
+            ),
+            failover=None if is_serving else Failover(started_at=self.now, cause=cause),
+        )
+
+    def _find_primary_name(self) -> str:
+        """Return the primary of the newest configuration that names one, or else the most advanced copy."""
+        named_primaries = [
+            (entry.configuration.version, entry.source_name or name)
+            for name, entry in self.copies.items()
+            if entry.configuration.role != FENCED_ROLE
+        ]
+        if named_primaries:
+            return max(named_primaries)[1]
+        return max(
+            self.copies,
+            key=lambda name: (
+                not self.instances[name].is_defective,
+                len(self.copies[name].observation.held_set),
+            ),
+        )
+
+    def _keep_ackers(
+        self, primary: str, role: PrimaryRole, followers: Mapping[str, InventoryEntry]
+    ) -> frozenset[Member]:
+        """Leave the roles of the primary and its ackers in effect, so that no write fails."""
+        ackers = set()
+        for name, entry in followers.items():
+            replica_role = entry.configuration.role
+            is_acking = isinstance(replica_role, ReplicaRole) and replica_role.acking
+            if is_acking and entry.is_role_in_effect and name in role.allowed_replicas:
+                is_caught_up = isinstance(replica_role, ReplicaRole) and replica_role.serving
+                self.instances[name] = replace(
+                    self.instances[name], configuration=entry.configuration, is_caught_up=is_caught_up
+                )
+                ackers.add(Member(name, str(entry.configuration.incarnation)))
+        allowed_replicas = frozenset(acker.instance for acker in ackers)
+        role = replace(
+            role, allowed_replicas=allowed_replicas, write_mode=WriteMode.WRITABLE, retains_logs=True
+        )
+        instance = self.instances[primary]
+        self.instances[primary] = replace(instance, configuration=replace(instance.configuration, role=role))
+        return frozenset(ackers)
+
+    def _create_missing_primary(self, name: str, followers: Mapping[str, InventoryEntry]) -> InstanceRecord:
+        configuration = next(iter(followers.values())).configuration
+        assert isinstance(configuration.role, ReplicaRole) and configuration.role.source
+        source = configuration.role.source
+        for placement in self.inventory.placements.values():
+            if placement.agent_address == source.agent_address:
+                configuration = replace(configuration, instance=name, incarnation=None, role=FENCED_ROLE)
+                return InstanceRecord(placement=placement, configuration=configuration, has_data=True)
+        raise CommandError(
+            f"{self.record.name}: no host has address={source.agent_address}, on which the primary {name} "
+            "ran; apply the fleet file with that host, then adopt again"
+        )
+
+    def _require_complete_inventory(self) -> None:
+        """Without a primary that provably serves, any host or stopped process can hide a newer state."""
+        stopped_copies = (name for name, entry in self.copies.items() if not entry.is_running)
+        hosts = self.silent_hosts | {self.instances[name].placement.host for name in stopped_copies}
+        has_running_copy = any(entry.is_running for entry in self.copies.values())
+        if has_running_copy or not self.copies:
+            hosts -= set(self.inventory.lost_hosts)
+        if hosts:
+            raise CommandError(
+                f"{self.record.name}: no primary with its ackers was found, and the agents or instances on "
+                f"{', '.join(sorted(hosts))} do not answer; bring them back, or cordon those that are lost"
+            )
+
+    def _adopt_spec(self, ack_count: int) -> ClusterSpec:
+        """An outdated spec must neither remove a replica nor lower K, nor a floor that was raised since."""
+        spec = self.record.spec
+        instance_count = sum(self.instances[name].holds_slot for name in self.entries)
+        replicas = max(spec.replicas, ack_count, min(instance_count - 1, MAX_REPLICA_COUNT))
+        if ack_count > spec.ack_count:
+            spec = replace(spec, ack_count=ack_count, ack_floor=ack_count)
+        return replace(spec, replicas=replicas)
+
+
+def _fence_instance(instance: InstanceRecord) -> InstanceRecord:
+    """The backup's decision to stop or delete an instance stands. All else about it is void."""
+    configuration = replace(instance.configuration, role=FENCED_ROLE, provisioning=None)
+    return replace(instance, configuration=configuration, is_caught_up=False, required_barrier=None)
