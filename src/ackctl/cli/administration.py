@@ -1,40 +1,58 @@
 """Commands that run daemons and manage their files. Each imports its implementation when it runs."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import timedelta
-from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
 
+import click
 import msgspec
-import typer
 
-certificates_app = typer.Typer(no_args_is_help=True, help="Create the certificates for mutual TLS.")
-store_app = typer.Typer(no_args_is_help=True, help="Back up and restore the controllers' store.")
+from ackctl.cli import render
+from ackctl.cli.errors import CommandFailedError
+from ackctl.cli.options import PATH
+from ackctl.store.interface import StoreError
 
-ControllerConfig = Annotated[Path, typer.Option("--config", metavar="FILE", help="Controller settings.")]
-AuthorityDirectory = Annotated[
-    Path, typer.Option("--dir", metavar="DIR", help="The directory of the certificate authority.")
-]
+_controller_config_option = click.option(
+    "--config", type=PATH, required=True, metavar="FILE", help="Controller settings."
+)
+_authority_option = click.option(
+    "--dir",
+    "directory",
+    type=PATH,
+    required=True,
+    metavar="DIR",
+    help="The directory of the certificate authority.",
+)
 
 
-class SchemaName(StrEnum):
-    FLEET = "fleet"
-    OPENAPI = "openapi"
+@contextmanager
+def _report_store_errors() -> Iterator[None]:
+    try:
+        yield
+    except StoreError as error:
+        raise CommandFailedError(str(error)) from error
 
 
-def start_controller(config: ControllerConfig) -> None:
+@click.command("controller")
+@_controller_config_option
+def start_controller(config: Path) -> None:
     """Run a controller in the foreground."""
     from ackctl.controller.main import run_controller
 
-    run_controller(config)
+    with _report_store_errors():
+        run_controller(config)
 
 
-def start_agent(
-    config: Annotated[Path, typer.Option(metavar="FILE", help="Agent settings.")],
-    stops_instances: Annotated[
-        bool, typer.Option("--stop-instances", help="Close each write gate, stop the instances and exit.")
-    ] = False,
-) -> None:
+@click.command("agent")
+@click.option("--config", type=PATH, required=True, metavar="FILE", help="Agent settings.")
+@click.option(
+    "--stop-instances",
+    "stops_instances",
+    is_flag=True,
+    help="For a host shutdown, after the agent has exited: close each write gate and stop the instances.",
+)
+def start_agent(config: Path, stops_instances: bool) -> None:
     """Run this host's agent in the foreground."""
     from ackctl.agent.main import run_agent, stop_instances
 
@@ -44,36 +62,62 @@ def start_agent(
         run_agent(config)
 
 
-def print_schema(name: Annotated[SchemaName, typer.Argument(metavar="fleet|openapi")]) -> None:
+@click.command("schema")
+@click.argument("name", type=click.Choice(["fleet", "openapi"]))
+def print_schema(name: str) -> None:
     """Print the JSON Schema of the fleet file, or the OpenAPI description of the API."""
     from ackctl.api.schemas import create_fleet_schema, create_openapi_document
 
-    document = create_fleet_schema() if name is SchemaName.FLEET else create_openapi_document()
-    typer.echo(msgspec.json.format(msgspec.json.encode(document)).decode())
+    document = create_fleet_schema() if name == "fleet" else create_openapi_document()
+    click.echo(msgspec.json.format(render.format_json(document)))
 
 
-@certificates_app.command("init")
-def initialize_authority(directory: AuthorityDirectory) -> None:
+@click.command("completion")
+@click.argument("shell", type=click.Choice(["bash", "zsh", "fish"]))
+@click.pass_context
+def print_completion_script(context: click.Context, shell: str) -> None:
+    """Print a shell completion script. In ~/.bashrc: eval "$(ackctl completion bash)"."""
+    from click.shell_completion import shell_complete
+
+    shell_complete(context.find_root().command, {}, "ackctl", "_ACKCTL_COMPLETE", f"{shell}_source")
+
+
+@click.group("certificates")
+def certificates_group() -> None:
+    """Create the certificates for mutual TLS."""
+
+
+@certificates_group.command("init")
+@_authority_option
+def initialize_authority(directory: Path) -> None:
     """Create a certificate authority: ca.pem and ca.key."""
     from ackctl.transport.certificates import create_authority
 
-    typer.echo(f"created {create_authority(directory)}; keep ca.key off the database hosts")
+    click.echo(f"created {create_authority(directory)}; keep ca.key off the database hosts")
 
 
-@certificates_app.command("issue")
-def create_certificate(
-    name: Annotated[str, typer.Argument(metavar="NAME", help="The holder's identity in the event log.")],
-    directory: AuthorityDirectory,
-    hosts: Annotated[
-        list[str] | None,
-        typer.Option("--host", metavar="HOST", help="A DNS name or IP address of a server. Repeatable."),
-    ] = None,
-    days: Annotated[int, typer.Option(min=1, max=3650, help="The validity period.")] = 825,
-) -> None:
-    """Create NAME.pem and NAME.key, and print their settings. Without --host they are for a client only."""
+@certificates_group.command("issue")
+@click.argument("name")
+@_authority_option
+@click.option(
+    "--host", "hosts", multiple=True, metavar="HOST", help="A server's DNS name or IP address. Repeatable."
+)
+@click.option(
+    "--days", type=click.IntRange(1, 3650), default=825, show_default=True, help="The validity period."
+)
+def create_certificate(name: str, directory: Path, hosts: tuple[str, ...], days: int) -> None:
+    """Create NAME.pem and NAME.key, and print their settings.
+
+    NAME is the holder's identity in the event log. Without --host the certificate is for a client only.
+    """
     from ackctl.transport.certificates import issue_certificate
 
-    tls = issue_certificate(directory, name, hosts or (), timedelta(days=days))
-    typer.echo("[security.tls]")
+    tls = issue_certificate(directory, name, hosts, timedelta(days=days))
+    click.echo("[security.tls]")
     for key, value in msgspec.structs.asdict(tls).items():
-        typer.echo(f"{key} = {msgspec.json.encode(value).decode()}")
+        click.echo(f"{key} = {render.format_json(value)}")
+
+
+@click.group("store")
+def store_group() -> None:
+    """Back up and restore the controllers' store."""

@@ -1,11 +1,11 @@
-"""Commands that change clusters."""
+"""Commands that change clusters. Except for those of `submit_change`, an option is a field of the request."""
 
 import sys
-from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Any
 
-import typer
+import click
+import msgspec
 
 from ackctl.api import types
 from ackctl.cli import options, render
@@ -14,70 +14,96 @@ from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
 from ackctl.core.fleet_file import Fleet, parse_fleet_file
 from ackctl.core.validation import ValidationError
 
-ChangeT = TypeVar("ChangeT", bound=types.ApplyRequest | types.ClusterChange)
+_fleet_file_argument = click.argument("fleet_file", type=options.PATH, metavar="FLEET.toml")
+_dry_run_option = click.option("--dry-run", is_flag=True, help="Print the plan and change nothing.")
+_generation_option = click.option(
+    "--expected-generation", type=int, metavar="N", help="Fail unless the cluster has this generation."
+)
+_request_options = options.combine_decorators(
+    options.idempotency_option, options.json_option, options.config_option
+)
+change_options = options.combine_decorators(
+    _dry_run_option, options.verbose_option, options.wait_options, _generation_option, _request_options
+)
 
 
 def read_fleet_file(path: Path) -> Fleet:
+    """Read `path`, or stdin if it is `-`."""
     try:
         return parse_fleet_file(sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes())
     except OSError as error:
         raise ValidationError(f"{path}: cannot read the fleet file: {error.strerror}") from error
 
 
-def validate_fleet_file(fleet_file: options.FleetFile, as_json: options.Json = False) -> None:
+def submit_change(
+    route: types.Route[Any, types.ChangeResponse],
+    *,
+    config: Path | None,
+    as_json: bool,
+    verbose: bool = False,
+    wait: bool = False,
+    timeout: float | None = None,
+    **fields: Any,
+) -> list[types.ClusterStatus]:
+    """Send a request with `fields` and print the result. Return the clusters that `wait` found ready."""
+    options.check_wait_options(wait, timeout)
+    client = options.create_client(config)
+    response = client.call(route, route.request_type(**fields))
+    click.echo(render.format_json(response) if as_json else render.format_change(response, verbose))
+    if response.plan and any(cluster.blocked_reason for cluster in response.plan.clusters):
+        sys.exit(EXIT_FAILED)
+    generations = {
+        result.name: result.generation or 0 for result in response.results if result.kind == "cluster"
+    }
+    if fields.get("dry_run") or not (wait and generations):
+        return []
+    ready = wait_until_ready(client, WaitTarget(generations=generations), timeout)
+    click.echo(format_completion(ready, generations), err=as_json)
+    return ready
+
+
+@click.command("validate")
+@_fleet_file_argument
+@options.json_option
+def validate_fleet_file(fleet_file: Path, as_json: bool) -> None:
     """Check a fleet file without a controller. --json prints it with defaults and units resolved."""
     fleet = read_fleet_file(fleet_file)
     counts = (
         render.format_count(len(fleet.hosts), "host"),
         render.format_count(len(fleet.clusters), "cluster"),
     )
-    typer.echo(render.format_json(fleet) if as_json else f"valid: {', '.join(counts)}")
+    click.echo(render.format_json(fleet) if as_json else f"valid: {', '.join(counts)}")
 
 
-def plan_fleet(
-    fleet_file: options.FleetFile,
-    as_json: options.Json = False,
-    verbose: Annotated[
-        bool, typer.Option("--verbose", "-v", help="List steps for many clusters too.")
-    ] = False,
-    config: options.Config = None,
-) -> None:
+@click.command("plan")
+@_fleet_file_argument
+@options.verbose_option
+@options.json_option
+@options.config_option
+def plan_fleet(fleet_file: Path, **arguments: Any) -> None:
     """Show the steps, hosts, time estimate and tolerated failures of an apply. Change nothing."""
-    fleet = read_fleet_file(fleet_file)
-    request = types.ApplyRequest(
-        hosts=fleet.hosts, clusters=fleet.clusters, limits=fleet.limits, dry_run=True
+    submit_change(
+        types.APPLY, dry_run=True, **msgspec.structs.asdict(read_fleet_file(fleet_file)), **arguments
     )
-    _print_response(options.create_client(config).call(types.APPLY, request), as_json, verbose)
 
 
-def apply_fleet(
-    fleet_file: options.FleetFile,
-    dry_run: options.DryRun = False,
-    wait: options.Wait = False,
-    timeout: options.Timeout = None,
-    expected_generations: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--expected-generation",
-            metavar="CLUSTER=N",
-            help="Fail unless the cluster has this generation; 0 means that it does not exist.",
-        ),
-    ] = None,
-    idempotency_key: options.IdempotencyKey = None,
-    as_json: options.Json = False,
-    config: options.Config = None,
-) -> None:
+@click.command("apply")
+@_fleet_file_argument
+@_dry_run_option
+@options.verbose_option
+@options.wait_options
+@click.option(
+    "--expected-generation",
+    multiple=True,
+    metavar="CLUSTER=N",
+    help="Fail unless the cluster has this generation; 0 means that it does not exist. Repeatable.",
+)
+@_request_options
+def apply_fleet(fleet_file: Path, expected_generation: tuple[str, ...], **arguments: Any) -> None:
     """Declare the hosts and clusters of a fleet file. A cluster that is not in the file is left alone."""
     fleet = read_fleet_file(fleet_file)
-    request = types.ApplyRequest(
-        hosts=fleet.hosts,
-        clusters=fleet.clusters,
-        limits=fleet.limits,
-        expected_generations=dict(_parse_generation(text, fleet) for text in expected_generations or ()),
-        dry_run=dry_run,
-        idempotency_key=idempotency_key,
-    )
-    _submit_change(config, types.APPLY, request, as_json, wait, timeout)
+    generations = dict(_parse_generation(text, fleet) for text in expected_generation)
+    submit_change(types.APPLY, expected_generations=generations, **msgspec.structs.asdict(fleet), **arguments)
 
 
 def _parse_generation(text: str, fleet: Fleet) -> tuple[str, int]:
@@ -91,213 +117,92 @@ def _parse_generation(text: str, fleet: Fleet) -> tuple[str, int]:
     return name, int(generation)
 
 
-def resize_clusters(
-    clusters: options.Clusters = None,
-    labels: options.Labels = None,
-    replicas: Annotated[int | None, typer.Option(metavar="N", help="Replicas, without the primary.")] = None,
-    ack_count: Annotated[int | None, typer.Option(metavar="K", help="Acks that each commit needs.")] = None,
-    ack_floor: Annotated[int | None, typer.Option(metavar="F", help="The lowest K during failures.")] = None,
-    remove: Annotated[
-        list[str] | None, typer.Option(metavar="INSTANCE", help="Shrink by this instance. Repeatable.")
-    ] = None,
-    dry_run: options.DryRun = False,
-    wait: options.Wait = False,
-    timeout: options.Timeout = None,
-    expected_generation: options.ExpectedGeneration = None,
-    idempotency_key: options.IdempotencyKey = None,
-    as_json: options.Json = False,
-    config: options.Config = None,
-) -> None:
+@click.command("resize")
+@options.selection_options
+@click.option("--replicas", type=int, metavar="N", help="Replicas, without the primary.")
+@click.option("--ack-count", type=int, metavar="K", help="Acks that each commit needs.")
+@click.option("--ack-floor", type=int, metavar="F", help="The lowest K while replicas are failed.")
+@click.option("--remove", multiple=True, metavar="INSTANCE", help="Shrink by this instance. Repeatable.")
+@change_options
+def resize_clusters(**arguments: Any) -> None:
     """Change the replica count, the ack count or its floor."""
-    if replicas is None and ack_count is None and ack_floor is None and not remove:
+    if all(arguments[name] in (None, ()) for name in ("replicas", "ack_count", "ack_floor", "remove")):
         raise ValidationError(
             "resize needs at least one of --replicas, --ack-count, --ack-floor and --remove"
         )
-    request = types.ResizeRequest(
-        clusters=tuple(clusters or ()),
-        labels=tuple(labels or ()),
-        replicas=replicas,
-        ack_count=ack_count,
-        ack_floor=ack_floor,
-        remove=tuple(remove or ()),
-        dry_run=dry_run,
-        expected_generation=expected_generation,
-        idempotency_key=idempotency_key,
-    )
-    _submit_change(config, types.RESIZE, request, as_json, wait, timeout)
+    submit_change(types.RESIZE, **arguments)
 
 
-def replace_instance(
-    cluster: options.Cluster,
-    instance: Annotated[str, typer.Argument(metavar="INSTANCE")],
-    to_host: Annotated[str | None, typer.Option(metavar="HOST", help="The host of the new instance.")] = None,
-    dry_run: options.DryRun = False,
-    wait: options.Wait = False,
-    timeout: options.Timeout = None,
-    expected_generation: options.ExpectedGeneration = None,
-    idempotency_key: options.IdempotencyKey = None,
-    as_json: options.Json = False,
-    config: options.Config = None,
-) -> None:
+@click.command("replace")
+@options.cluster_argument
+@click.argument("instance")
+@click.option("--to-host", metavar="HOST", help="The host of the new instance.")
+@change_options
+def replace_instance(cluster: str, **arguments: Any) -> None:
     """Add a new instance, then remove this one. Replacing the primary includes a switchover."""
-    request = types.ReplaceRequest(
-        clusters=(cluster,),
-        instance=instance,
-        to_host=to_host,
-        dry_run=dry_run,
-        expected_generation=expected_generation,
-        idempotency_key=idempotency_key,
-    )
-    _submit_change(config, types.REPLACE, request, as_json, wait, timeout)
+    submit_change(types.REPLACE, clusters=(cluster,), **arguments)
 
 
-def request_switchover(
-    cluster: options.Cluster,
-    target: Annotated[str | None, typer.Option("--to", metavar="INSTANCE", help="The new primary.")] = None,
-    dry_run: options.DryRun = False,
-    wait: options.Wait = False,
-    timeout: options.Timeout = None,
-    expected_generation: options.ExpectedGeneration = None,
-    idempotency_key: options.IdempotencyKey = None,
-    as_json: options.Json = False,
-    config: options.Config = None,
-) -> None:
+@click.command("switchover")
+@options.cluster_argument
+@click.option(
+    "--to", "target", metavar="INSTANCE", help="The new primary. The default is a replica without lag."
+)
+@change_options
+def request_switchover(cluster: str, target: str | None, **arguments: Any) -> None:
     """Promote a caught-up replica while the primary is healthy. Writes stall briefly."""
-    request = types.SwitchoverRequest(
-        clusters=(cluster,),
-        target=target,
-        dry_run=dry_run,
-        expected_generation=expected_generation,
-        idempotency_key=idempotency_key,
-    )
-    selection = types.Selection(clusters=(cluster,))
-    before = options.create_client(config).call(types.STATUS, selection).clusters if wait else ()
-    old_primaries = {status.name: status.primary for status in before}
-    for status in _submit_change(config, types.SWITCHOVER, request, as_json, wait, timeout):
+    old_primaries = {}
+    if arguments["wait"]:
+        response = options.create_client(arguments["config"]).call(
+            types.STATUS, types.Selection(clusters=(cluster,))
+        )
+        old_primaries = {status.name: status.primary for status in response.clusters}
+    for status in submit_change(types.SWITCHOVER, clusters=(cluster,), target=target, **arguments):
         # A switchover that was rolled back also ends in the state `ready`.
-        if status.primary != target if target else status.primary == old_primaries[status.name]:
+        if status.primary != target if target else status.primary == old_primaries.get(status.name):
             raise CommandFailedError(
                 f"{status.name}: the switchover did not complete and the primary is {status.primary}; "
                 f"see: ackctl events {status.name}"
             )
 
 
-def order_failover(
-    cluster: options.Cluster,
-    accept_data_loss: Annotated[
-        bool,
-        typer.Option("--accept-data-loss", help="Promote even if acknowledged writes may be missing."),
-    ] = False,
-    dry_run: options.DryRun = False,
-    wait: options.Wait = False,
-    timeout: options.Timeout = None,
-    expected_generation: options.ExpectedGeneration = None,
-    idempotency_key: options.IdempotencyKey = None,
-    as_json: options.Json = False,
-    config: options.Config = None,
-) -> None:
-    """Fence the cluster and promote the instance that holds every acknowledged write."""
-    request = types.FailoverRequest(
-        clusters=(cluster,),
-        accept_data_loss=accept_data_loss,
-        dry_run=dry_run,
-        expected_generation=expected_generation,
-        idempotency_key=idempotency_key,
-    )
-    _submit_change(config, types.FAILOVER, request, as_json, wait, timeout)
+@click.command("failover")
+@options.cluster_argument
+@click.option("--accept-data-loss", is_flag=True, help="Promote even if acknowledged writes may be missing.")
+@change_options
+def order_failover(cluster: str, **arguments: Any) -> None:
+    """Fence the cluster and promote an instance that holds every acknowledged write."""
+    submit_change(types.FAILOVER, clusters=(cluster,), **arguments)
 
 
-def _create_command(
-    route: types.Route[types.ClusterChange, types.ChangeResponse], summary: str
-) -> Callable[..., None]:
-    """Return a command for a change that has no parameter beyond the selection."""
-
-    def change_clusters(
-        clusters: options.Clusters = None,
-        labels: options.Labels = None,
-        dry_run: options.DryRun = False,
-        wait: options.Wait = False,
-        timeout: options.Timeout = None,
-        expected_generation: options.ExpectedGeneration = None,
-        idempotency_key: options.IdempotencyKey = None,
-        as_json: options.Json = False,
-        config: options.Config = None,
-    ) -> None:
-        request = types.ClusterChange(
-            clusters=tuple(clusters or ()),
-            labels=tuple(labels or ()),
-            dry_run=dry_run,
-            expected_generation=expected_generation,
-            idempotency_key=idempotency_key,
-        )
-        # A pause is complete when it is stored.
-        _submit_change(config, route, request, as_json, wait and route is not types.PAUSE, timeout)
-
-    change_clusters.__doc__ = summary
-    return change_clusters
+@click.command("pause")
+@options.selection_options
+@_generation_option
+@_request_options
+def pause_clusters(**arguments: Any) -> None:
+    """Hold resize steps, new clones and deletions. Failover and the K policy still run."""
+    submit_change(types.PAUSE, **arguments)
 
 
-pause_clusters = _create_command(
-    types.PAUSE, "Hold resize steps, new clones and deletions. Failover still runs."
-)
-resume_clusters = _create_command(types.RESUME, "Continue paused clusters.")
-cancel_resizes = _create_command(types.CANCEL, "Declare the previous spec again.")
+@click.command("resume")
+@options.selection_options
+@change_options
+def resume_clusters(**arguments: Any) -> None:
+    """Continue paused clusters."""
+    submit_change(types.RESUME, **arguments)
 
 
-def adopt_clusters(
-    clusters: options.Clusters = None,
-    labels: options.Labels = None,
-    dry_run: options.DryRun = False,
-    wait: options.Wait = False,
-    timeout: options.Timeout = None,
-    expected_generation: options.ExpectedGeneration = None,
-    idempotency_key: options.IdempotencyKey = None,
-    as_json: options.Json = False,
-    config: options.Config = None,
-) -> None:
+@click.command("cancel")
+@options.selection_options
+@change_options
+def cancel_resizes(**arguments: Any) -> None:
+    """Declare the previous spec again."""
+    submit_change(types.CANCEL, **arguments)
+
+
+@click.command("adopt")
+@options.selection_options
+@change_options
+def adopt_clusters(**arguments: Any) -> None:
     """Take control of running clusters again after a restore of the store."""
-    request = types.AdoptRequest(
-        clusters=tuple(clusters or ()),
-        labels=tuple(labels or ()),
-        dry_run=dry_run,
-        expected_generation=expected_generation,
-        idempotency_key=idempotency_key,
-    )
-    _submit_change(config, types.ADOPT, request, as_json, wait, timeout)
-
-
-def _submit_change(
-    config: Path | None,
-    route: types.Route[ChangeT, types.ChangeResponse],
-    request: ChangeT,
-    as_json: bool,
-    wait: bool,
-    timeout: float | None,
-) -> list[types.ClusterStatus]:
-    """Return the clusters that became ready; none without `wait`."""
-    if timeout is not None and not wait:
-        raise ValidationError("--timeout needs --wait")
-    client = options.create_client(config)
-    response = client.call(route, request)
-    _print_response(response, as_json, is_detailed=False)
-    generations = {
-        result.name: result.generation or 0 for result in response.results if result.kind == "cluster"
-    }
-    if request.dry_run or not (wait and generations):
-        return []
-    ready = wait_until_ready(client, WaitTarget(generations=generations), timeout)
-    typer.echo(format_completion(ready, generations), err=as_json)
-    return ready
-
-
-def _print_response(response: types.ChangeResponse, as_json: bool, is_detailed: bool) -> None:
-    if as_json:
-        typer.echo(render.format_json(response))
-    elif response.plan:
-        if others := [r for r in response.results if r.kind != "cluster" and r.outcome != "unchanged"]:
-            typer.echo(f"{render.format_results(others, verb='would be ')}\n")
-        typer.echo(render.format_plan(response.plan, is_detailed))
-    else:
-        typer.echo(render.format_results(response.results))
-    if response.plan and any(cluster.blocked_reason for cluster in response.plan.clusters):
-        raise typer.Exit(EXIT_FAILED)
+    submit_change(types.ADOPT, **arguments)

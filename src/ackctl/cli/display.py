@@ -1,10 +1,11 @@
 """Output that changes over time."""
 
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-import typer
+import click
 
 LOG_INTERVAL = 5.0
 
@@ -18,7 +19,7 @@ def open_display(*, is_progress: bool) -> Iterator[Display]:
 
     Progress goes to stderr and is erased from a terminal at the end.
     """
-    if not typer.get_text_stream("stderr" if is_progress else "stdout").isatty():
+    if not (sys.stderr if is_progress else sys.stdout).isatty():
         yield _LogDisplay(is_progress)
         return
     from rich.console import Console
@@ -39,5 +40,5 @@ class _LogDisplay:
     def __call__(self, text: str, key: object) -> None:
         now = time.monotonic()
         if text != self._text and (key != self._key or now - self._printed_at >= LOG_INTERVAL):
-            typer.echo(text, err=self._uses_stderr)
+            click.echo(text, err=self._uses_stderr)
             self._text, self._key, self._printed_at = text, key, now

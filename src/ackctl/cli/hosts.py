@@ -1,48 +1,56 @@
 """Commands that show and change hosts."""
 
-from typing import Annotated
+from pathlib import Path
 
-import typer
+import click
 
 from ackctl.api import types
 from ackctl.api.client import Client
 from ackctl.cli import options, render
 from ackctl.cli.waiting import WaitTarget, wait_until_ready
-from ackctl.core.validation import ValidationError
 
-Hosts = Annotated[list[str], typer.Argument(metavar="HOST...")]
+_host_options = options.combine_decorators(
+    click.argument("hosts", nargs=-1, required=True, metavar="HOST..."),
+    options.idempotency_option,
+    options.config_option,
+)
 
 
-def show_hosts(as_json: options.Json = False, config: options.Config = None) -> None:
+@click.command("hosts")
+@options.json_option
+@options.config_option
+def show_hosts(as_json: bool, config: Path | None) -> None:
     """Show hosts with their slots and instances, the controllers and the clone queue."""
     fleet = options.create_client(config).call(types.FLEET, types.Request())
-    typer.echo(render.format_json(fleet) if as_json else render.format_fleet(fleet))
+    click.echo(render.format_json(fleet) if as_json else render.format_fleet(fleet))
 
 
-def cordon_hosts(
-    hosts: Hosts, idempotency_key: options.IdempotencyKey = None, config: options.Config = None
-) -> None:
+@click.command("cordon")
+@_host_options
+def cordon_hosts(hosts: tuple[str, ...], idempotency_key: str | None, config: Path | None) -> None:
     """Keep new instances off hosts."""
     _change_hosts(options.create_client(config), types.CORDON, hosts, idempotency_key)
 
 
-def uncordon_hosts(
-    hosts: Hosts, idempotency_key: options.IdempotencyKey = None, config: options.Config = None
-) -> None:
+@click.command("uncordon")
+@_host_options
+def uncordon_hosts(hosts: tuple[str, ...], idempotency_key: str | None, config: Path | None) -> None:
     """End a cordon or a drain."""
     _change_hosts(options.create_client(config), types.UNCORDON, hosts, idempotency_key)
 
 
+@click.command("drain")
+@options.wait_options
+@_host_options
 def drain_hosts(
-    hosts: Hosts,
-    wait: options.Wait = False,
-    timeout: options.Timeout = None,
-    idempotency_key: options.IdempotencyKey = None,
-    config: options.Config = None,
+    hosts: tuple[str, ...],
+    wait: bool,
+    timeout: float | None,
+    idempotency_key: str | None,
+    config: Path | None,
 ) -> None:
     """Cordon hosts and replace every instance on them, primaries included."""
-    if timeout is not None and not wait:
-        raise ValidationError("--timeout needs --wait")
+    options.check_wait_options(wait, timeout)
     client = options.create_client(config)
 
     def get_clusters() -> set[str]:
@@ -57,14 +65,14 @@ def drain_hosts(
                 generations=dict.fromkeys(clusters, 0), is_complete=lambda: not get_clusters()
             )
             wait_until_ready(client, target, timeout)
-        typer.echo(f"drained: {', '.join(hosts)}")
+        click.echo(f"drained: {', '.join(hosts)}")
 
 
 def _change_hosts(
     client: Client,
     route: types.Route[types.HostsRequest, types.ChangeResponse],
-    hosts: list[str],
+    hosts: tuple[str, ...],
     idempotency_key: str | None,
 ) -> None:
-    response = client.call(route, types.HostsRequest(hosts=tuple(hosts), idempotency_key=idempotency_key))
-    typer.echo(render.format_results(response.results))
+    response = client.call(route, types.HostsRequest(hosts=hosts, idempotency_key=idempotency_key))
+    click.echo(render.format_change(response))

@@ -3,107 +3,119 @@
 import importlib
 import os
 import sys
-from collections.abc import Callable, Sequence
-from pathlib import Path
-from typing import Annotated
+from typing import Any
 
-import typer
+import click
 
 from ackctl.api.client import CONFIG_VARIABLE, ApiError
-from ackctl.cli import administration, changes, hosts, queries
 from ackctl.cli.errors import EXIT_FAILED, EXIT_INVALID_INPUT, CommandFailedError
 from ackctl.core.validation import ValidationError
 from ackctl.transport.settings import SettingsError
 
-_COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
+_SECTIONS = {
     "Inspect": {
-        "status": queries.show_status,
-        "events": queries.show_events,
-        "wait": queries.wait_for_clusters,
-        "hosts": hosts.show_hosts,
-        "plan": changes.plan_fleet,
-        "validate": changes.validate_fleet_file,
+        "status": "queries.show_status",
+        "events": "queries.show_events",
+        "wait": "queries.wait_for_clusters",
+        "hosts": "hosts.show_hosts",
+        "validate": "changes.validate_fleet_file",
+        "plan": "changes.plan_fleet",
     },
     "Change clusters": {
-        "apply": changes.apply_fleet,
-        "resize": changes.resize_clusters,
-        "replace": changes.replace_instance,
-        "switchover": changes.request_switchover,
-        "failover": changes.order_failover,
-        "pause": changes.pause_clusters,
-        "resume": changes.resume_clusters,
-        "cancel": changes.cancel_resizes,
-        "adopt": changes.adopt_clusters,
+        "apply": "changes.apply_fleet",
+        "resize": "changes.resize_clusters",
+        "replace": "changes.replace_instance",
+        "switchover": "changes.request_switchover",
+        "failover": "changes.order_failover",
+        "pause": "changes.pause_clusters",
+        "resume": "changes.resume_clusters",
+        "cancel": "changes.cancel_resizes",
+        "adopt": "changes.adopt_clusters",
     },
     "Change hosts": {
-        "cordon": hosts.cordon_hosts,
-        "uncordon": hosts.uncordon_hosts,
-        "drain": hosts.drain_hosts,
+        "cordon": "hosts.cordon_hosts",
+        "uncordon": "hosts.uncordon_hosts",
+        "drain": "hosts.drain_hosts",
     },
     "Administer": {
-        "controller": administration.start_controller,
-        "agent": administration.start_agent,
-        "schema": administration.print_schema,
+        "controller": "administration.start_controller",
+        "agent": "administration.start_agent",
+        "certificates": "administration.certificates_group",
+        "store": "administration.store_group",
+        "schema": "administration.print_schema",
+        "completion": "administration.print_completion_script",
     },
+    "Test": {"local": "local.app", "lab": "lab.app"},
 }
-_LAZY_GROUPS = {
-    "local": "Run a whole fleet on this machine.",
-    "lab": "Run scenarios with traffic and faults, and check the history.",
-}
-"""The module `ackctl.cli.<name>` is imported only if the arguments name it, because it is slow to import."""
+_COMMAND_PATHS = {name: path for commands in _SECTIONS.values() for name, path in commands.items()}
 
 
-def _print_version(is_requested: bool) -> None:
-    if is_requested:
-        from importlib.metadata import version
+class _LazyGroup(click.Group):
+    """Imports only the module of the invoked command, which keeps startup short."""
 
-        typer.echo(f"ackctl {version('ackctl')}")
-        raise typer.Exit
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_COMMAND_PATHS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _COMMAND_PATHS:
+            return None
+        module, _, attribute = _COMMAND_PATHS[cmd_name].partition(".")
+        command = getattr(importlib.import_module(f"ackctl.cli.{module}"), attribute)
+        return command if isinstance(command, click.Command) else _wrap_typer_app(cmd_name, command)
+
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        if args[0] not in _COMMAND_PATHS and not ctx.resilient_parsing:
+            raise click.NoSuchCommand(args[0], possibilities=list(_COMMAND_PATHS), ctx=ctx)
+        return super().resolve_command(ctx, args)
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for title, names in _SECTIONS.items():
+            commands = ((name, self.get_command(ctx, name)) for name in names)
+            with formatter.section(title):
+                formatter.write_dl(
+                    [
+                        (name.ljust(12), command.get_short_help_str(90))
+                        for name, command in commands
+                        if command
+                    ]
+                )
 
 
-def _read_global_options(
-    config: Annotated[
-        Path | None, typer.Option(metavar="FILE", help=f"Client settings. Overrides {CONFIG_VARIABLE}.")
-    ] = None,
-    _version: Annotated[
-        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
-    ] = False,
-) -> None:
+def _wrap_typer_app(name: str, app: Any) -> click.Command:
+    @click.command(
+        name, help=app.info.help, add_help_option=False, context_settings={"ignore_unknown_options": True}
+    )
+    @click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+    def run_app(arguments: tuple[str, ...]) -> None:
+        app(list(arguments), prog_name=f"ackctl {name}")
+
+    return run_app
+
+
+@click.group(
+    cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110}
+)
+@click.option(
+    "--config", type=click.Path(), metavar="FILE", help=f"Client settings. Overrides {CONFIG_VARIABLE}."
+)
+@click.version_option(package_name="ackctl", message="%(prog)s %(version)s")
+def root_group(config: str | None) -> None:
     """Resize semi-synchronous database clusters while they take writes.
 
     Exit codes: 0 done; 1 failed, blocked or timed out; 2 invalid input.
     """
     if config:
-        os.environ[CONFIG_VARIABLE] = str(config)
+        os.environ[CONFIG_VARIABLE] = config
 
 
-def create_app(arguments: Sequence[str]) -> typer.Typer:
-    # Plain tracebacks omit local variables, which can hold secrets.
-    app = typer.Typer(
-        callback=_read_global_options,
-        no_args_is_help=True,
-        pretty_exceptions_enable=False,
-        context_settings={"help_option_names": ["-h", "--help"]},
-    )
-    for panel, commands in _COMMANDS.items():
-        for name, function in commands.items():
-            app.command(name, rich_help_panel=panel)(function)
-    app.add_typer(administration.certificates_app, name="certificates", rich_help_panel="Administer")
-    app.add_typer(administration.store_app, name="store", rich_help_panel="Administer")
-    is_completing = "_ACKCTL_COMPLETE" in os.environ
-    for name, summary in _LAZY_GROUPS.items():
-        is_needed = is_completing or name in arguments
-        group = importlib.import_module(f"ackctl.cli.{name}").app if is_needed else typer.Typer()
-        app.add_typer(group, name=name, help=summary, rich_help_panel="Test")
-    return app
-
-
-def main() -> None:
+def main(arguments: list[str] | None = None) -> None:
     try:
-        create_app(sys.argv[1:])(prog_name="ackctl")
+        root_group(arguments, prog_name="ackctl")
     except (ValidationError, SettingsError, ApiError, CommandFailedError) as error:
         for line in str(error).splitlines():
-            typer.echo(f"{typer.style('error:', fg='red')} {line}", err=True)
+            click.echo(f"{click.style('error:', fg='red')} {line}", err=True)
         sys.exit(_get_exit_code(error))
 
 

@@ -1,9 +1,9 @@
 """Commands that read the state of clusters."""
 
 import time
-from typing import Annotated
+from pathlib import Path
 
-import typer
+import click
 
 from ackctl.api import types
 from ackctl.api.client import ApiError, Client
@@ -13,50 +13,57 @@ from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
 
 WATCH_INTERVAL = 1.0
 FOLLOW_TIMEOUT = 10.0
+MAX_EXPANDED_CLUSTERS = 3
 
 
+@click.command("status")
+@options.selection_options
+@click.option("--watch", is_flag=True, help="Refresh every second. With --json, print one object per line.")
+@options.verbose_option
+@options.json_option
+@options.config_option
 def show_status(
-    clusters: options.Clusters = None,
-    labels: options.Labels = None,
-    as_json: options.Json = False,
-    watch: Annotated[bool, typer.Option("--watch", help="Refresh every second.")] = False,
-    verbose: Annotated[
-        bool, typer.Option("--verbose", "-v", help="List instances for many clusters too.")
-    ] = False,
-    config: options.Config = None,
+    clusters: tuple[str, ...],
+    labels: tuple[str, ...],
+    watch: bool,
+    verbose: bool,
+    as_json: bool,
+    config: Path | None,
 ) -> None:
     """Show clusters, problems first: state, cause, next action, lag, acks and clone progress."""
     client = options.create_client(config)
-    selection = types.Selection(clusters=tuple(clusters or ()), labels=tuple(labels or ()))
+    selection = types.Selection(clusters=clusters, labels=labels)
 
     def format_response(response: types.StatusResponse) -> str:
         if as_json:
             return render.format_json(response)
-        return render.format_status(response.clusters, verbose or len(response.clusters) <= 3)
+        return render.format_status(
+            response.clusters, verbose or len(response.clusters) <= MAX_EXPANDED_CLUSTERS
+        )
 
-    response = client.call(types.STATUS, selection)
+    text = format_response(client.call(types.STATUS, selection))
     if not watch:
-        typer.echo(format_response(response))
+        click.echo(text)
         return
     with open_display(is_progress=False) as display:
         while True:
             if as_json:
-                typer.echo(format_response(response))
+                click.echo(text)
             else:
-                display(text := format_response(response), text)
+                display(text, text)
             time.sleep(WATCH_INTERVAL)
-            response = _call_until_available(client, types.STATUS, selection)
+            text = format_response(_call_until_available(client, types.STATUS, selection))
 
 
-def show_events(
-    cluster: Annotated[
-        str | None, typer.Argument(metavar="CLUSTER", autocompletion=options.complete_cluster_name)
-    ] = None,
-    as_json: options.Json = False,
-    follow: Annotated[bool, typer.Option("--follow", "-f", help="Print new events as they occur.")] = False,
-    limit: Annotated[int, typer.Option(min=1, max=10_000, help="The number of recent events.")] = 1000,
-    config: options.Config = None,
-) -> None:
+@click.command("events")
+@click.argument("cluster", required=False, shell_complete=options.complete_cluster_name)
+@click.option("--follow", "-f", is_flag=True, help="Print new events as they occur.")
+@click.option(
+    "--limit", type=click.IntRange(1, 10_000), default=1000, metavar="N", help="The number of recent events."
+)
+@options.json_option
+@options.config_option
+def show_events(cluster: str | None, follow: bool, limit: int, as_json: bool, config: Path | None) -> None:
     """Show the event log: each step, who ordered it, and the proof for each removal.
 
     --json prints one object with the key "events". With --follow it prints one event per line.
@@ -64,27 +71,27 @@ def show_events(
     client = options.create_client(config)
     response = client.call(types.EVENTS, types.EventsRequest(cluster=cluster, limit=limit))
     if as_json and not follow:
-        typer.echo(render.format_json(response))
+        click.echo(render.format_json(response))
         return
     while True:
         for event in response.events:
-            typer.echo(render.format_json(event) if as_json else render.format_event(event))
+            click.echo(render.format_json(event) if as_json else render.format_event(event))
         if not follow:
             return
         request = types.EventsRequest(cluster=cluster, after=response.cursor, timeout=FOLLOW_TIMEOUT)
         response = _call_until_available(client, types.EVENTS, request)
 
 
+@click.command("wait")
+@options.selection_options
+@options.timeout_option
+@options.config_option
 def wait_for_clusters(
-    clusters: options.Clusters = None,
-    labels: options.Labels = None,
-    timeout: options.Timeout = None,
-    config: options.Config = None,
+    clusters: tuple[str, ...], labels: tuple[str, ...], timeout: float | None, config: Path | None
 ) -> None:
     """Wait until clusters are ready. Exit with code 1 if the rest stay blocked or paused."""
-    selection = types.Selection(clusters=tuple(clusters or ()), labels=tuple(labels or ()))
-    ready = wait_until_ready(options.create_client(config), WaitTarget(selection=selection), timeout)
-    typer.echo(format_completion(ready, {}))
+    target = WaitTarget(selection=types.Selection(clusters=clusters, labels=labels))
+    click.echo(format_completion(wait_until_ready(options.create_client(config), target, timeout), {}))
 
 
 def _call_until_available(
@@ -96,5 +103,5 @@ def _call_until_available(
         except ApiError as error:
             if error.code != "unavailable":
                 raise
-            typer.echo(f"warning: the output is stale; {error}", err=True)
+            click.echo(f"warning: the output is stale; {error}", err=True)
             time.sleep(WATCH_INTERVAL)

@@ -1,14 +1,15 @@
-"""Text for API responses. `typer.echo` removes the colors when the output is not a terminal."""
+"""Text for API responses. `click.echo` removes the colors when the output is not a terminal."""
 
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 
+import click
 import msgspec
-import typer
 
 from ackctl.api.types import (
+    ChangeResponse,
     ChangeResult,
     CloneStatus,
     ClusterPlan,
@@ -152,11 +153,11 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
 
 
 def _format_state(state: str) -> str:
-    return typer.style(state, fg=_STATE_COLORS[state])
+    return click.style(state, fg=_STATE_COLORS[state])
 
 
 def _format_gate(cluster: ClusterStatus) -> str:
-    return {True: "accepted", False: typer.style("refused", fg="red"), None: "unknown"}[cluster.is_gate_open]
+    return {True: "accepted", False: click.style("refused", fg="red"), None: "unknown"}[cluster.is_gate_open]
 
 
 def _format_toward(current: int, declared: int) -> str:
@@ -168,7 +169,15 @@ def format_event(event: Event) -> str:
     return f"{time}  {event.cluster or '-'}  {event.kind}  {event.message}  [{event.actor}]"
 
 
-def format_results(results: Sequence[ChangeResult], verb: str = "") -> str:
+def format_change(response: ChangeResponse, is_detailed: bool = False) -> str:
+    if response.plan is None:
+        return _format_results(response.results)
+    others = [r for r in response.results if r.kind != "cluster" and r.outcome != "unchanged"]
+    prefix = _format_results(others, verb="would be ") + "\n\n" if others else ""
+    return prefix + _format_plan(response.plan, is_detailed)
+
+
+def _format_results(results: Sequence[ChangeResult], verb: str = "") -> str:
     if not results:
         return "nothing is declared"
     if len(results) > MAX_DETAILED_CLUSTERS:
@@ -185,7 +194,7 @@ def format_results(results: Sequence[ChangeResult], verb: str = "") -> str:
     )
 
 
-def format_plan(plan: FleetPlan, is_detailed: bool) -> str:
+def _format_plan(plan: FleetPlan, is_detailed: bool) -> str:
     affected = [cluster for cluster in plan.clusters if cluster.steps or cluster.blocked_reason]
     sections: list[str] = []
     if is_detailed or len(affected) <= MAX_DETAILED_CLUSTERS:
@@ -209,7 +218,7 @@ def format_plan(plan: FleetPlan, is_detailed: bool) -> str:
         for warning in cluster.warnings:
             names_by_warning.setdefault(warning, []).append(cluster.cluster)
     lines = [
-        f"{typer.style('warning:', fg='yellow')} {format_names(names)}: {warning}"
+        f"{click.style('warning:', fg='yellow')} {format_names(names)}: {warning}"
         for warning, names in names_by_warning.items()
     ]
     blocked = [cluster for cluster in affected if cluster.blocked_reason]
@@ -231,7 +240,7 @@ def _format_estimate(seconds: float) -> str:
 
 
 def _format_cluster_plan(plan: ClusterPlan) -> str:
-    lines = [typer.style(plan.cluster, bold=True)]
+    lines = [click.style(plan.cluster, bold=True)]
     lines += (f"  {number:>2}. {step.description}" for number, step in enumerate(plan.steps, start=1))
     if plan.hosts:
         lines.append(f"  new instances on: {', '.join(plan.hosts)}")
@@ -269,7 +278,7 @@ def format_fleet(fleet: FleetResponse) -> str:
 
 
 def _format_host_state(host: HostStatus) -> str:
-    state = "reachable" if host.is_reachable else typer.style("unreachable", fg="red")
+    state = "reachable" if host.is_reachable else click.style("unreachable", fg="red")
     if host.is_draining:
         return f"{state},{'draining' if host.instances else 'drained'}"
     return f"{state},cordoned" if host.is_cordoned else state

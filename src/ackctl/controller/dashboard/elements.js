@@ -1,0 +1,46 @@
+// DOM construction and formatting. Text from the API only ever becomes text nodes.
+
+const SVG_TAGS = new Set(["svg", "path", "line", "text", "circle"]);
+
+export function createElement(tag, attributes = {}, ...children) {
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat().filter((child) => child || child === 0));
+  return element;
+}
+
+// Replaces only the children that differ, so that text selection and focus survive a refresh.
+export function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.children[index];
+    if (!current) parent.append(child);
+    else if (!current.isEqualNode(child)) current.replaceWith(child);
+  });
+  while (parent.children.length > children.length) parent.lastElementChild.remove();
+}
+
+export function createBadge(state, text = state) {
+  return createElement("span", { class: `badge ${state}` }, text);
+}
+
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatDuration(seconds) {
+  if (seconds < 1) return `${Number((seconds * 1000).toPrecision(3))} ms`;
+  if (seconds < 120) return `${Number(seconds.toPrecision(3))} s`;
+  const minutes = Math.round(seconds / 60);
+  return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+export function formatSize(bytes) {
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+}
+
+export function formatTime(epochSeconds) {
+  return new Date(epochSeconds * 1000).toISOString().slice(11, 19);
+}
