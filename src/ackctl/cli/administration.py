@@ -121,3 +121,29 @@ def create_certificate(name: str, directory: Path, hosts: tuple[str, ...], days:
 @click.group("store")
 def store_group() -> None:
     """Back up and restore the controllers' store."""
+
+
+@store_group.command("backup")
+@click.argument("backup_file", type=PATH, metavar="FILE")
+@_controller_config_option
+def create_backup(backup_file: Path, config: Path) -> None:
+    """Write a consistent snapshot to a new file. It contains secrets and has mode 0600."""
+    from ackctl.controller.backup import back_up_store
+
+    with _report_store_errors():
+        cluster_count = back_up_store(config, backup_file)
+    click.echo(f"wrote {render.format_count(cluster_count, 'cluster')} to {backup_file}")
+
+
+@store_group.command("restore")
+@click.argument("backup_file", type=PATH, metavar="FILE")
+@_controller_config_option
+@click.option("--overwrite", "overwrites", is_flag=True, help="Replace the clusters that the store holds.")
+def restore_backup(backup_file: Path, config: Path, overwrites: bool) -> None:
+    """Load a backup while every controller is stopped. The databases keep running."""
+    from ackctl.controller.backup import restore_store
+
+    with _report_store_errors():
+        cluster_count = restore_store(config, backup_file, overwrites=overwrites)
+    click.echo(f"restored {render.format_count(cluster_count, 'cluster')}")
+    click.echo("start the controllers, then run: ackctl adopt '*' --wait")

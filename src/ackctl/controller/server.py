@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from ackctl.api import types as api
+from ackctl.controller import dashboard, metrics
 from ackctl.controller.changes import ChangeService
 from ackctl.controller.errors import RequestError
 from ackctl.controller.queries import OWNED_OBSERVATIONS, OWNED_STATUS, QueryService
@@ -58,6 +59,8 @@ def create_api(
     for route in routes.values():
         application.router.add_route(route.method, route.path, handle_request)
     application.router.add_get(HEALTH_PATH, check_health)
+    metrics.add_routes(application, queries)
+    dashboard.add_routes(application)
     return application
 
 

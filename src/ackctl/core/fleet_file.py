@@ -48,7 +48,7 @@ def convert_fleet(document: Mapping[str, Any]) -> Fleet:
     """Like `parse_fleet_file`, for tables that are embedded in another document."""
     tables = convert_table(dict(document), _FleetTables, "fleet file", FLEET_UNITS)
     # A problem in `defaults` is reported once, instead of once for each cluster.
-    convert_table(_REQUIRED_PLACEHOLDERS | tables.defaults, ClusterSpec, "defaults", FLEET_UNITS)
+    _convert_cluster(_REQUIRED_PLACEHOLDERS | tables.defaults, "defaults")
     fleet = Fleet(limits=tables.limits)
     problems: list[str] = []
     for name, table in tables.hosts.items():
@@ -57,11 +57,8 @@ def convert_fleet(document: Mapping[str, Any]) -> Fleet:
         except ValidationError as error:
             problems += error.problems
     for name, table in tables.clusters.items():
-        settings = _merge_tables(tables.defaults, table)
-        floor = settings.get("ack_floor")
-        settings.setdefault("ack_count", floor if type(floor) is int else 1)
         try:
-            fleet.clusters[name] = convert_table(settings, ClusterSpec, name, FLEET_UNITS)
+            fleet.clusters[name] = _convert_cluster(_merge_tables(tables.defaults, table), name)
         except ValidationError as error:
             problems += error.problems
     try:
@@ -71,6 +68,18 @@ def convert_fleet(document: Mapping[str, Any]) -> Fleet:
     if problems:
         raise ValidationError(*problems)
     return fleet
+
+
+def _convert_cluster(settings: dict[str, Any], location: str) -> ClusterSpec:
+    floor = settings.get("ack_floor")
+    settings = {"ack_count": floor if type(floor) is int else 1} | settings
+    match settings:
+        case {"mysql": {"options": dict(options)}}:
+            texts = {
+                name: str(value).lower() for name, value in options.items() if isinstance(value, int | float)
+            }
+            settings = _merge_tables(settings, {"mysql": {"options": texts}})
+    return convert_table(settings, ClusterSpec, location, FLEET_UNITS)
 
 
 def _merge_tables(defaults: Mapping[str, Any], overrides: Mapping[str, Any]) -> dict[str, Any]:

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
+from ackctl.core.mysql_options import validate_mysql_options
 from ackctl.core.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
 
 CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
@@ -32,13 +33,16 @@ class ValidationError(ValueError):
 
 
 class EngineCapabilities(Struct, frozen=True):
+    provisioning_seconds: float
+    """The typical duration of creating an instance, without the copy of its data. Only estimates use it."""
     max_ack_count: int = MAX_REPLICA_COUNT
     max_ack_count_reason: str = ""
 
 
 ENGINE_CAPABILITIES: dict[EngineName, EngineCapabilities] = {
-    "sim": EngineCapabilities(),
+    "sim": EngineCapabilities(provisioning_seconds=0.3),
     "mysql": EngineCapabilities(
+        provisioning_seconds=10.0,
         max_ack_count=2,
         max_ack_count_reason="above it, MySQL can report success with too few acks (Bug #109829)",
     ),
@@ -94,6 +98,10 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
     yield from _check_range("sim.data_size", spec.sim.data_size, 0, _MAX_BYTES, "B")
     yield from _check_range("sim.link_bandwidth", spec.sim.link_bandwidth, 1000, _MAX_BYTES, "B/s")
     yield from _check_range("sim.log_retention", spec.sim.log_retention, 0, _MAX_BYTES, "B")
+    try:
+        validate_mysql_options(spec.mysql.options)
+    except ValueError as error:
+        yield str(error)
     if len(spec.labels) > MAX_LABEL_COUNT:
         yield f"labels has {len(spec.labels)} entries; the maximum is {MAX_LABEL_COUNT}"
     for key, value in spec.labels.items():

@@ -1,0 +1,80 @@
+"""Dry runs: the real planner, placement and clone budgets, driven by modeled agents in virtual time."""
+
+import heapq
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from ackctl.api.types import FleetPlan
+from ackctl.controller.preview.cluster_run import ClusterRun
+from ackctl.controller.resources import FleetResources
+from ackctl.core.observation import Observation
+from ackctl.core.record import ClusterRecord
+
+_BUDGET_WARNING = "clusters outside this plan hold its clone budgets; the estimate excludes the wait for them"
+
+
+def preview_changes(
+    records: Sequence[ClusterRecord],
+    observations: Mapping[str, Mapping[str, Observation]],
+    resources: FleetResources,
+    now: float,
+) -> FleetPlan:
+    """Plan `records` together, assuming that no instance fails or recovers. This modifies `resources`."""
+    runs = {record.name: ClusterRun(record, observations.get(record.name, {}), now) for record in records}
+    pending = runs
+    while pending:
+        step_count = sum(run.step_count for run in pending.values())
+        now = _run_until_idle(pending, runs, resources, now)
+        has_progressed = step_count < sum(run.step_count for run in pending.values())
+        # A cluster that found no host tries again, since others may have released slots.
+        pending = {name: run for name, run in runs.items() if not run.is_complete}
+        if has_progressed:
+            continue
+        if not resources.queue:
+            break
+        for clone in resources.queue:
+            runs[clone.cluster].add_warning(_BUDGET_WARNING)
+        _double_clone_budgets(resources)
+    plans = tuple(run.create_plan(resources) for run in runs.values())
+    return FleetPlan(
+        clusters=plans, estimated_seconds=max((plan.estimated_seconds for plan in plans), default=0.0)
+    )
+
+
+def _run_until_idle(
+    pending: Mapping[str, ClusterRun], runs: Mapping[str, ClusterRun], resources: FleetResources, now: float
+) -> float:
+    """Advance `pending`, and each cluster whose queued clone becomes admissible. Return the virtual time."""
+    wakeups = sorted((now, name) for name in pending)
+    scheduled_times = dict.fromkeys(pending, now)
+
+    def schedule_run(name: str, time: float) -> None:
+        if time < scheduled_times.get(name, float("inf")):
+            scheduled_times[name] = time
+            heapq.heappush(wakeups, (time, name))
+
+    while wakeups:
+        time, name = heapq.heappop(wakeups)
+        if scheduled_times.get(name) != time:
+            continue
+        del scheduled_times[name]
+        now, run = time, runs[name]
+        claims = resources.ledger.get_claims(name)
+        if (next_time := run.advance_cluster(resources, now)) is not None:
+            schedule_run(name, next_time)
+        if claims - resources.ledger.get_claims(name):
+            for admissible_name in resources.find_admissible_clusters(runs.__contains__):
+                schedule_run(admissible_name, now)
+    return now
+
+
+def _double_clone_budgets(resources: FleetResources) -> None:
+    """Stand in for the end of the clones of other clusters, which the dry run does not advance."""
+    limits = resources.limits
+    resources.limits = replace(
+        limits,
+        clones_per_host=2 * limits.clones_per_host,
+        clones_per_zone=2 * limits.clones_per_zone,
+        clones_per_fleet=2 * limits.clones_per_fleet,
+    )

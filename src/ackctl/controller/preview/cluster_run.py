@@ -1,0 +1,125 @@
+"""The dry run of one cluster, and the plan that it yields."""
+
+from collections.abc import Iterator, Mapping
+
+from ackctl.api.types import ClusterPlan, PlannedStep
+from ackctl.controller.preview.agents import ModeledAgents
+from ackctl.controller.resources import FleetResources, RecordingResources
+from ackctl.core import steps
+from ackctl.core.guard import UnsafeStepError
+from ackctl.core.observation import Observation
+from ackctl.core.planner import advance_record
+from ackctl.core.reasons import Converged, Paused, Reason
+from ackctl.core.record import ClusterRecord
+from ackctl.core.units import format_duration
+from ackctl.core.view import ClusterView
+
+ROUND_TRIP_SECONDS = 0.03
+"""From one store transaction to the reports that confirm its configurations."""
+MAX_STEP_COUNT = 2000
+
+
+class ClusterRun:
+    def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation], now: float) -> None:
+        self.step_count = 0
+        self._record = record
+        self._agents = ModeledAgents(record, observations)
+        self._started_at = self._last_step_at = now
+        self._reported_steps: list[steps.Step] = []
+        self._min_ack_count = record.durability.min_ack_count
+        self._reason: Reason | None = None
+        self._error: str | None = None
+        self._warnings: dict[str, None] = {}
+
+    @property
+    def is_complete(self) -> bool:
+        return self._error is not None or isinstance(self._reason, Converged)
+
+    def add_warning(self, warning: str) -> None:
+        self._warnings[warning] = None
+
+    def advance_cluster(self, resources: FleetResources, now: float) -> float | None:
+        """Take the steps that are possible at `now`. Return the time at which more may be possible."""
+        recording = RecordingResources(resources, now)
+        observations = self._agents.create_observations(self._record, now)
+        try:
+            progress = advance_record(self._record, observations, now, recording)
+        except UnsafeStepError as error:
+            self._error = str(error)
+        if self.step_count > MAX_STEP_COUNT:
+            self._error = f"the dry run did not finish within {MAX_STEP_COUNT} steps"
+        if self._error:
+            resources.set_queued_clones(self._record.name, ())
+            return None
+        self._record, self._reason = progress.record, progress.outcome.reason
+        resources.set_queued_clones(self._record.name, recording.get_queued_clones(self._record))
+        if progress.steps:
+            resources.put_record(self._record)
+            self.step_count += len(progress.steps)
+            self._reported_steps += (step for step in progress.steps if step.is_reported)
+            self._min_ack_count = min(self._min_ack_count, self._record.durability.min_ack_count)
+            self._last_step_at = now
+        if self.is_complete:
+            return None
+        if progress.steps:
+            return now + ROUND_TRIP_SECONDS
+        times = (self._agents.get_next_completion(now), progress.outcome.until)
+        return min((time for time in times if time is not None and time > now), default=None)
+
+    def create_plan(self, resources: FleetResources) -> ClusterPlan:
+        clones = [step for step in self._reported_steps if isinstance(step, steps.StartClone)]
+        return ClusterPlan(
+            cluster=self._record.name,
+            steps=tuple(
+                PlannedStep(kind=step.kind, description=self._describe_step(step))
+                for step in self._reported_steps
+            ),
+            hosts=tuple(
+                step.placement.host for step in self._reported_steps if isinstance(step, steps.AddInstance)
+            ),
+            donors=tuple(dict.fromkeys(step.order.donor.instance for step in clones)),
+            clone_count=len(clones),
+            estimated_seconds=self._last_step_at - self._started_at,
+            # A write is on the primary and on K replicas, so it survives the loss of any K copies.
+            tolerated_failures=self._min_ack_count,
+            warnings=(*self._warnings, *self._find_warnings(resources)),
+            blocked_reason=self._error or self._describe_block(),
+        )
+
+    def _describe_block(self) -> str | None:
+        if self._reason is None or isinstance(self._reason, Converged | Paused):
+            return None
+        next_action = self._reason.next_action
+        return self._reason.describe() + (f"; next action: {next_action}" if next_action else "")
+
+    def _describe_step(self, step: steps.Step) -> str:
+        """Replace the descriptions that would show modeled GTIDs."""
+        match step:
+            case steps.StopInstance(instance=name, proof=proof):
+                retention = format_duration(self._record.spec.removal_retention)
+                return (
+                    f"stop {name} once a later barrier is applied on {', '.join(proof.holders)}; "
+                    f"keep its data for {retention}"
+                )
+            case steps.DeleteInstance(instance=name):
+                return f"prove the removal again and delete the data of {name}"
+            case steps.PromoteWithDataLoss(member=member, missing_instances=names):
+                return f"promote {member.instance}; writes that only {', '.join(names)} received are LOST"
+            case steps.Promote(member=member):
+                return f"promote {member.instance}"
+        return step.describe()
+
+    def _find_warnings(self, resources: FleetResources) -> Iterator[str]:
+        record, spec = self._record, self._record.spec
+        if record.is_paused:
+            yield "paused; no resize step runs until `ackctl resume`"
+        if not isinstance(self._reason, Converged):
+            return
+        view = ClusterView(record, {}, self._last_step_at)
+        if sum(map(view.is_ack_eligible, view.replicas)) <= spec.ack_count:
+            effect = (
+                "stops writes" if spec.ack_floor == spec.ack_count else "stalls writes until K is lowered"
+            )
+            yield f"ack_count={spec.ack_count} leaves no spare acker; one failed replica {effect}"
+        if resources.choose_host(record, None) is None:
+            yield "no spare host has a free slot; a lost member cannot be replaced"
