@@ -1,0 +1,253 @@
+"""The modelled agent, which follows the contracts in core/configuration.py and core/observation.py."""
+
+from msgspec.structs import replace
+
+from ackctl.core.configuration import (
+    FENCED_ROLE,
+    Bootstrap,
+    CloneOrder,
+    Configuration,
+    Lifecycle,
+    PrimaryRole,
+    ReplicaRole,
+    WriteMode,
+)
+from ackctl.core.observation import CloneProgress, InstanceState, Observation
+from ackctl.lab.model import database, safety
+from ackctl.lab.model.state import (
+    AGENT_DOWN,
+    APPLIER_STALLED,
+    LOG_FAILED,
+    PAUSED,
+    START_FAILS,
+    Node,
+    World,
+    convert_to_gtid_set,
+    create_transaction,
+)
+
+
+def is_agent_up(node: Node) -> bool:
+    return not node.is_destroyed and AGENT_DOWN not in node.conditions
+
+
+def accept_configuration(node: Node, configuration: Configuration) -> bool:
+    previous = node.configuration
+    if previous is not None and configuration.version <= previous.version:
+        return False
+    if previous is not None and previous.lifecycle is Lifecycle.DELETED:
+        configuration = replace(previous, version=configuration.version)
+    node.configuration = configuration
+    return True
+
+
+def create_incarnation_id(node: Node) -> str:
+    return f"{node.name}-run{node.start_count}"
+
+
+def supervise_instance(world: World, name: str) -> bool:
+    """Take the next step toward the accepted configuration."""
+    node = world.nodes[name]
+    configuration = node.configuration
+    if configuration is None or node.confirmed_version == configuration.version or not is_agent_up(node):
+        return False
+    if configuration.lifecycle is not Lifecycle.RUNNING:
+        return _remove_instance(node, configuration.lifecycle)
+    if not node.has_had_data:
+        return _provision_instance(world, node, configuration)
+    if node.incarnation is None:
+        if not node.held or START_FAILS in node.conditions:
+            return False
+        node.start_count += 1
+        node.incarnation = create_incarnation_id(node)
+        database.append_transactions(world, node, 0)
+        return True
+    return PAUSED not in node.conditions and _apply_configuration(world, node, configuration)
+
+
+def _remove_instance(node: Node, lifecycle: Lifecycle) -> bool:
+    if node.incarnation is not None:
+        database.end_process(node)
+        return True
+    if lifecycle is Lifecycle.DELETED and node.held:
+        node.held = node.applied = node.purged = 0
+        return True
+    return False
+
+
+def _provision_instance(world: World, node: Node, configuration: Configuration) -> bool:
+    order = configuration.provisioning
+    if isinstance(order, CloneOrder):
+        return _advance_clone(world, node, order)
+    if not isinstance(order, Bootstrap) or START_FAILS in node.conditions:
+        return False
+    _install_data(node, create_transaction(world, f"seed{world.transaction_count}"))
+    return True
+
+
+def _install_data(node: Node, transactions: int) -> None:
+    """A copy has data but no log."""
+    node.held = node.purged = transactions
+    database.mark_applied(node, transactions)
+    node.has_had_data, node.clone, node.clone_snapshot = True, None, 0
+
+
+def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
+    if node.clone is None or node.clone.attempt < order.attempt:
+        node.clone, node.clone_snapshot = CloneProgress(attempt=order.attempt), 0
+    elif node.clone.error:
+        return False
+    donor = world.nodes[order.donor.instance]
+    if START_FAILS in node.conditions or not database.can_reach(node, donor):
+        node.clone = CloneProgress(attempt=order.attempt, error="the clone copied no byte")
+    elif node.clone_snapshot:
+        _install_data(node, node.clone_snapshot)
+    elif isinstance(donor.role, PrimaryRole) and donor.held != donor.applied:
+        # Waiting commits block a clone from a primary.
+        return False
+    else:
+        node.clone_snapshot = donor.applied
+    return True
+
+
+def _apply_configuration(world: World, node: Node, configuration: Configuration) -> bool:
+    if configuration.incarnation not in (None, node.incarnation):
+        # A configuration for another incarnation leaves this one fenced and is never confirmed.
+        if node.role == FENCED_ROLE and node.confirmed_version is None:
+            return False
+        _apply_replica_role(world, node, FENCED_ROLE)
+        node.confirmed_version = None
+        return True
+    role = configuration.role
+    if isinstance(role, ReplicaRole):
+        _apply_replica_role(world, node, role)
+    elif isinstance(node.role, ReplicaRole) and node.held != node.applied:
+        # A promotion stops the receiver and waits for the applier.
+        is_changed = node.role != FENCED_ROLE or node.confirmed_version is not None
+        node.role, node.confirmed_version = FENCED_ROLE, None
+        return is_changed
+    else:
+        apply_primary_role(world, node, role)
+    node.confirmed_version = configuration.version
+    return True
+
+
+def _apply_replica_role(world: World, node: Node, role: ReplicaRole) -> None:
+    if isinstance(node.role, PrimaryRole):
+        release_waiting_commits(node)
+    if not isinstance(node.role, ReplicaRole) or node.role.source != role.source:
+        node.attached_at = world.transaction_count
+    node.role, node.barrier = role, 0
+
+
+def apply_primary_role(world: World, node: Node, role: PrimaryRole) -> None:
+    if role.write_mode is not WriteMode.WRITABLE:
+        database.close_gate(node)
+    if role.write_mode is WriteMode.READ_ONLY:
+        release_waiting_commits(node)
+    node.acks_in_transit = {
+        name: position for name, position in node.acks_in_transit.items() if name in role.allowed_replicas
+    }
+    node.role, node.barrier = role, 0
+    database.commit_transactions(world, node, role.ack_count)
+
+
+def release_waiting_commits(node: Node) -> None:
+    if node.held != node.applied and node.configuration is not None:
+        node.released_at = node.configuration.version
+    if node.barrier & ~node.applied:
+        node.barrier = 0
+    database.release_commits(node)
+
+
+def enforce_write_policy(world: World, name: str) -> bool:
+    """Close the gate, release commits for a clone, write the barrier, or open the gate."""
+    node = world.nodes[name]
+    role = node.role
+    if not isinstance(role, PrimaryRole) or role.write_mode is WriteMode.READ_ONLY:
+        return False
+    if node.confirmed_version is None or not is_agent_up(node) or PAUSED in node.conditions:
+        return False
+    has_quorum = database.has_ack_quorum(world, node, role)
+    if not has_quorum or LOG_FAILED in node.conditions:
+        if node.is_gate_open:
+            safety.check_gate_closure(world, node)
+            database.close_gate(node)
+            return True
+        if role.is_donor and not has_quorum and node.held != node.applied:
+            release_waiting_commits(node)
+            return True
+        return False
+    if not node.barrier:
+        # The barrier is reported before it commits, which is the least that the contract guarantees.
+        database.write_transaction(world, node)
+        node.barrier = node.held
+        return True
+    is_permitted = role.write_mode is WriteMode.WRITABLE and (
+        node.released_at is None or role.passed_barrier > node.released_at
+    )
+    if node.is_gate_open or not is_permitted or node.barrier & ~node.applied:
+        return False
+    node.is_gate_open = True
+    return True
+
+
+def _get_state(node: Node, configuration: Configuration) -> InstanceState:
+    if node.incarnation is not None:
+        return InstanceState.UNRESPONSIVE if PAUSED in node.conditions else InstanceState.RUNNING
+    if configuration.lifecycle is Lifecycle.DELETED and not node.held:
+        return InstanceState.DELETED
+    if configuration.lifecycle is not Lifecycle.RUNNING:
+        return InstanceState.STOPPED
+    if node.held:
+        return InstanceState.DOWN
+    return (
+        InstanceState.WIPED if node.has_had_data or configuration.incarnation else InstanceState.PROVISIONING
+    )
+
+
+def observe_instance(world: World, node: Node) -> Observation | None:
+    """Return None if the agent does not know the instance."""
+    configuration = node.configuration
+    if configuration is None:
+        return None
+    state = _get_state(node, configuration)
+    if state is not InstanceState.RUNNING:
+        has_sets = state in (InstanceState.UNRESPONSIVE, InstanceState.STOPPED)
+        clone = node.clone if isinstance(configuration.provisioning, CloneOrder) else None
+        has_start_failed = START_FAILS in node.conditions and state is not InstanceState.UNRESPONSIVE
+        return Observation(
+            cluster=configuration.cluster,
+            instance=node.name,
+            state=state,
+            accepted_version=configuration.version,
+            incarnation=node.incarnation,
+            held_set=convert_to_gtid_set(world.origins, node.held if has_sets else 0),
+            exposure=node.exposure,
+            clone=clone,
+            error="the process cannot start" if has_start_failed else clone.error if clone else None,
+        )
+    is_primary = isinstance(node.role, PrimaryRole)
+    replicas = database.get_connected_replicas(world, node) if is_primary else ()
+    origins = world.origins
+    return Observation(
+        cluster=configuration.cluster,
+        instance=node.name,
+        state=state,
+        accepted_version=configuration.version,
+        confirmed_version=node.confirmed_version,
+        incarnation=node.incarnation,
+        peer_address=node.name,
+        held_set=convert_to_gtid_set(origins, node.held),
+        applied_set=convert_to_gtid_set(origins, node.applied),
+        purged_set=convert_to_gtid_set(origins, node.purged),
+        is_log_failed=LOG_FAILED in node.conditions,
+        exposure=node.exposure,
+        is_source_connected=database.get_connected_source(world, node) is not None,
+        is_applier_failed=APPLIER_STALLED in node.conditions and not is_primary and node.held != node.applied,
+        barrier_set=convert_to_gtid_set(origins, node.barrier) if node.barrier else None,
+        connected_replicas=frozenset([replica.name for replica in replicas]),
+        connected_acker_count=sum(map(database.is_acking, replicas)),
+        is_gate_open=node.is_gate_open,
+        released_at=node.released_at,
+    )

@@ -1,0 +1,63 @@
+"""What an operator can do to a cluster, through the real commands. Each function is an action."""
+
+from collections.abc import Callable
+from typing import Concatenate, ParamSpec
+
+from msgspec.structs import replace
+
+from ackctl.core import commands
+from ackctl.core.record import ClusterRecord
+from ackctl.lab.model import controller
+from ackctl.lab.model.state import World
+
+Arguments = ParamSpec("Arguments")
+
+
+def _run_command(
+    world: World,
+    command: Callable[Concatenate[ClusterRecord, Arguments], ClusterRecord],
+    *arguments: Arguments.args,
+    **keyword_arguments: Arguments.kwargs,
+) -> bool:
+    try:
+        record = command(world.record, *arguments, **keyword_arguments)
+    except commands.CommandError:
+        return False
+    if record == world.record:
+        return False
+    controller.store_record(world, record)
+    return True
+
+
+def resize_cluster(world: World, replicas: int, ack_count: int, ack_floor: int) -> bool:
+    spec = replace(world.record.spec, replicas=replicas, ack_count=ack_count, ack_floor=ack_floor)
+    return _run_command(world, commands.declare_spec, spec)
+
+
+def replace_instance(world: World, name: str) -> bool:
+    return _run_command(world, commands.request_replacement, name)
+
+
+def cancel_resize(world: World) -> bool:
+    return _run_command(world, commands.cancel_resize)
+
+
+def set_paused(world: World, is_paused: bool) -> bool:
+    return _run_command(world, commands.set_paused, is_paused)
+
+
+def request_switchover(world: World, target: str | None) -> bool:
+    return _run_command(world, commands.request_switchover, target, world.now)
+
+
+def order_failover(world: World, accepts_data_loss: bool) -> bool:
+    # Fencing stops writes, as a fault does.
+    is_ordered = _run_command(world, commands.order_failover, accepts_data_loss, world.now)
+    world.has_faults |= is_ordered
+    return is_ordered
+
+
+def toggle_drain(world: World, name: str) -> bool:
+    world.nodes[name].is_draining = not world.nodes[name].is_draining
+    controller.invalidate_outcomes(world)
+    return True

@@ -1,0 +1,131 @@
+"""The modelled controllers and their streams. Every decision comes from the real planner and guard."""
+
+from collections import Counter
+
+from ackctl.core import planner
+from ackctl.core.configuration import Configuration
+from ackctl.core.guard import UnsafeStepError
+from ackctl.core.observation import Observation
+from ackctl.core.record import ClusterRecord, InstanceRecord, Placement
+from ackctl.lab.model import agent, safety
+from ackctl.lab.model.state import (
+    AGENT_UNREACHABLE,
+    CONFIGURATIONS_HELD,
+    REPORTS_HELD,
+    Node,
+    ViolationError,
+    World,
+)
+
+ZONES = ("a", "b", "c")
+
+
+class ModelResources:
+    """Implements `core.resources.Resources`. Each instance gets a new host that has the instance's name."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+
+    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
+        if not self._world.has_capacity:
+            return None
+        zone_sizes = Counter(
+            instance.placement.zone
+            for instance in record.instances.values()
+            if instance.holds_slot and not instance.replacement_cause
+        )
+        host = f"{record.name}-{record.instance_count + 1}"
+        return Placement(host, min(ZONES, key=zone_sizes.__getitem__), host)
+
+    def is_draining(self, host: str) -> bool:
+        return host in self._world.nodes and self._world.nodes[host].is_draining
+
+    def is_host_registered(self, host: str) -> bool:
+        return True
+
+    def get_rebuild_hold(self, host: str) -> float | None:
+        return None
+
+    def get_clone_queue_position(
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord
+    ) -> int:
+        return 0 if self._world.has_capacity else 1
+
+
+def invalidate_outcomes(world: World) -> None:
+    for controller in world.controllers:
+        controller.outcome = None
+
+
+def store_record(world: World, record: ClusterRecord) -> None:
+    previous_record, world.record = world.record, record
+    for name in record.instances:
+        if name not in world.nodes:
+            world.nodes[name] = Node(name)
+    invalidate_outcomes(world)
+    safety.check_stored_record(world, previous_record)
+
+
+def run_planner(world: World, controller_index: int) -> planner.Progress | None:
+    controller = world.controllers[controller_index]
+    now, outcome = world.now + controller.clock_offset, controller.outcome
+    if outcome is not None and (outcome.until is None or now < outcome.until):
+        return None
+    try:
+        progress = planner.advance_record(world.record, controller.observations, now, ModelResources(world))
+    except UnsafeStepError as error:
+        raise ViolationError("guard", str(error)) from error
+    if progress.outcome.until is not None and progress.outcome.until <= now:
+        raise ViolationError("liveness", f"the planner waits until {progress.outcome.until}, at now={now}")
+    safety.record_reported_exposure(world, controller.observations)
+    if progress.steps:
+        store_record(world, progress.record)
+    controller.outcome = progress.outcome
+    return progress
+
+
+def _is_reachable(node: Node) -> bool:
+    return agent.is_agent_up(node) and AGENT_UNREACHABLE not in node.conditions
+
+
+def send_configuration(world: World, name: str) -> bool:
+    """Deliver the recorded configuration. Controllers repeat it until the agent has accepted it."""
+    node, instance = world.nodes[name], world.record.instances.get(name)
+    if instance is None or instance.configuration is node.configuration:
+        return False
+    return CONFIGURATIONS_HELD not in node.conditions and deliver_configuration(world, instance.configuration)
+
+
+def deliver_configuration(world: World, configuration: Configuration) -> bool:
+    node = world.nodes[configuration.instance]
+    return _is_reachable(node) and agent.accept_configuration(node, configuration)
+
+
+def send_report(world: World, name: str, controller_index: int) -> bool:
+    node = world.nodes[name]
+    if REPORTS_HELD in node.conditions:
+        return False
+    observation = agent.observe_instance(world, node) if _is_reachable(node) else None
+    return deliver_report(world, name, controller_index, observation)
+
+
+def deliver_report(world: World, name: str, controller_index: int, observation: Observation | None) -> bool:
+    controller = world.controllers[controller_index]
+    if controller.observations.get(name) == observation:
+        return False
+    if observation is None:
+        del controller.observations[name]
+    else:
+        controller.observations[name] = observation
+    controller.outcome = None
+    return True
+
+
+def wait_for_timer(world: World) -> bool:
+    """Advance the clock to the first controller's next deadline."""
+    controller = world.controllers[0]
+    if controller.outcome is None or controller.outcome.until is None:
+        return False
+    # The millisecond is the timer's own delay.
+    world.now = max(world.now, controller.outcome.until - controller.clock_offset + 0.001)
+    return True

@@ -1,0 +1,166 @@
+"""What the environment can do to a cluster. Each function is an action."""
+
+from ackctl.core.configuration import PrimaryRole, ReplicaRole
+from ackctl.core.observation import Exposure
+from ackctl.lab.model import agent, controller, database
+from ackctl.lab.model.state import AGENT_DOWN, AGENT_UNREACHABLE, ISOLATED, PAUSED, Node, World
+
+
+def add_condition(world: World, name: str, condition: str) -> bool:
+    node = world.nodes[name]
+    if condition in node.conditions or (condition == PAUSED and node.incarnation is None):
+        return False
+    node.conditions |= {condition}
+    if condition == AGENT_DOWN:
+        # The next agent confirms the configuration again and writes a new barrier for the same version.
+        node.confirmed_version, node.barrier = None, 0
+    world.has_faults = True
+    return True
+
+
+def partition_host(world: World, name: str) -> bool:
+    return add_condition(world, name, ISOLATED) | add_condition(world, name, AGENT_UNREACHABLE)
+
+
+def heal_node(world: World, name: str) -> bool:
+    node = world.nodes[name]
+    had_conditions, node.conditions = bool(node.conditions), frozenset()
+    return had_conditions
+
+
+def kill_process(world: World, name: str) -> bool:
+    node = world.nodes[name]
+    if node.incarnation is None:
+        return False
+    database.end_process(node)
+    world.has_faults = node.has_failed = True
+    return True
+
+
+def _truncate_disk(world: World, node: Node, retained: int) -> None:
+    database.end_process(node)
+    node.lost |= node.held & ~retained
+    node.held, node.applied, node.purged = (
+        node.held & retained,
+        node.applied & retained,
+        node.purged & retained,
+    )
+    world.has_faults = node.has_failed = True
+
+
+def cut_power(world: World, name: str) -> bool:
+    """A replica loses what it has acked but not applied."""
+    if not kill_process(world, name):
+        return False
+    _truncate_disk(world, world.nodes[name], world.nodes[name].applied)
+    return True
+
+
+def cut_all_power(world: World) -> bool:
+    return sum(cut_power(world, name) for name in world.nodes) > 0
+
+
+def restore_old_disk(world: World, name: str, lost_count: int) -> bool:
+    """Lose the last `lost_count` transactions, but never the initial data."""
+    node = world.nodes[name]
+    retained = node.held
+    while retained.bit_count() > max(1, node.held.bit_count() - lost_count):
+        retained ^= 1 << (retained.bit_length() - 1)
+    if retained == node.held:
+        return False
+    _truncate_disk(world, node, retained)
+    return True
+
+
+def wipe_disk(world: World, name: str) -> bool:
+    if not world.nodes[name].held:
+        return False
+    _truncate_disk(world, world.nodes[name], 0)
+    return True
+
+
+def wipe_host(world: World, name: str) -> bool:
+    """The agent loses its state too, so it accepts any delayed configuration."""
+    node = world.nodes[name]
+    if node.configuration is None:
+        return False
+    _truncate_disk(world, node, 0)
+    node.configuration = node.exposure = node.clone = None
+    node.has_had_data, node.clone_snapshot, node.exposed_writes = False, 0, 0
+    return True
+
+
+def destroy_host(world: World, name: str) -> bool:
+    """The host never returns."""
+    if not wipe_host(world, name):
+        return False
+    world.nodes[name].is_destroyed = True
+    return True
+
+
+def write_errant_transaction(world: World, name: str) -> bool:
+    node = world.nodes[name]
+    if not isinstance(node.role, ReplicaRole) or not database.can_log(node):
+        return False
+    database.mark_applied(node, database.write_transaction(world, node))
+    world.has_faults = node.has_failed = True
+    return True
+
+
+def disable_semi_sync(world: World, name: str) -> bool:
+    """A write succeeds without acks before the agent closes the gate and restores the setting."""
+    node = world.nodes[name]
+    if node.configuration is None or not agent.is_agent_up(node) or not database.submit_write(world, name):
+        return False
+    node.exposed_writes |= sum(node.waiting_writes)
+    node.exposure = Exposure(node.configuration.version, f"semi-sync was off at {world.transaction_count}")
+    database.release_commits(node)
+    node.confirmed_version, node.barrier = None, 0
+    world.has_faults = True
+    return True
+
+
+def release_stuck_commits(world: World, name: str) -> bool:
+    """The commits time out, and then block the log, so the agent releases them."""
+    node = world.nodes[name]
+    if not isinstance(node.role, PrimaryRole) or node.held == node.applied:
+        return False
+    if not agent.is_agent_up(node) or not database.is_running(node):
+        return False
+    agent.release_waiting_commits(node)
+    world.has_faults = True
+    return True
+
+
+def purge_log(world: World, name: str) -> bool:
+    node = world.nodes[name]
+    is_retained = isinstance(node.role, PrimaryRole) and node.role.retains_logs
+    if is_retained or node.purged == node.applied or not database.is_running(node):
+        return False
+    node.purged, world.has_faults = node.applied, True
+    return True
+
+
+def skip_time(world: World, seconds: float) -> bool:
+    """Time passes while no message moves."""
+    world.now, world.has_faults = world.now + seconds, True
+    return True
+
+
+def skew_clock(world: World, controller_index: int, offset_seconds: float) -> bool:
+    world.controllers[controller_index].clock_offset, world.has_faults = offset_seconds, True
+    controller.invalidate_outcomes(world)
+    return True
+
+
+def restart_controller(world: World, controller_index: int) -> bool:
+    """It plans again before every agent has reported."""
+    restarted = world.controllers[controller_index]
+    restarted.observations, restarted.outcome = {}, None
+    return True
+
+
+def toggle_capacity(world: World) -> bool:
+    world.has_capacity = not world.has_capacity
+    controller.invalidate_outcomes(world)
+    return True

@@ -1,0 +1,136 @@
+"""Promise 5: once faults stop, the cluster reaches its spec, or stops for a cause that needs an operator."""
+
+import functools
+
+from ackctl.core.commands import create_record
+from ackctl.core.configuration import PrimaryRole
+from ackctl.core.reasons import (
+    Blocked,
+    Converged,
+    FailoverUnsafe,
+    PrimaryUnreachable,
+    TooFewCrossZoneReplicas,
+)
+from ackctl.core.spec import ClusterSpec
+from ackctl.lab.model import commands, controller, database, faults
+from ackctl.lab.model.execution import Execution, list_system_actions
+from ackctl.lab.model.state import Controller, ViolationError, World, copy_world
+
+MAX_ROUND_COUNT = 600
+
+
+def create_world(replicas: int, ack_count: int, ack_floor: int, cross_zone_acks: bool = False) -> World:
+    spec = ClusterSpec(
+        engine="sim",
+        replicas=replicas,
+        ack_count=ack_count,
+        ack_floor=ack_floor,
+        cross_zone_acks=cross_zone_acks,
+    )
+    return World(
+        create_record("db", spec, "secret"), (Controller(), Controller()), lowest_ack_count=ack_count
+    )
+
+
+def create_ready_world(replicas: int, ack_count: int, ack_floor: int, cross_zone_acks: bool = False) -> World:
+    return copy_world(_create_ready_world(replicas, ack_count, ack_floor, cross_zone_acks))
+
+
+@functools.cache
+def _create_ready_world(replicas: int, ack_count: int, ack_floor: int, cross_zone_acks: bool) -> World:
+    world = create_world(replicas, ack_count, ack_floor, cross_zone_acks)
+    check_completion(Execution(world))
+    world.controllers[1].observations = dict(world.controllers[0].observations)
+    return world
+
+
+def run_until_idle(execution: Execution) -> None:
+    """Run fair rounds. Time advances only when nothing else can happen."""
+    for _ in range(MAX_ROUND_COUNT):
+        if not (
+            execution.run_actions(list_system_actions(execution.world))
+            or execution.run_action((controller.wait_for_timer, ()))
+        ):
+            return
+    raise ViolationError("liveness", f"the cluster is still changing after {MAX_ROUND_COUNT} fair rounds")
+
+
+def check_completion(execution: Execution) -> str:
+    """End all faults, run the cluster, and return how it ends."""
+    world = execution.world
+    execution.run_actions([(faults.heal_node, (name,)) for name in world.nodes])
+    execution.run_action((commands.set_paused, (False,)))
+    if not world.has_capacity:
+        execution.run_action((faults.toggle_capacity, ()))
+    run_until_idle(execution)
+    ending = "ready"
+    if _is_failover_blocked(world) and _has_lost_too_many_copies(world):
+        if not _has_usable_copy(world):
+            return "no usable copy"
+        execution.run_action((commands.order_failover, (True,)))
+        run_until_idle(execution)
+        ending = "ready after accepted data loss"
+    outcome = world.controllers[0].outcome
+    assert outcome is not None
+    if isinstance(outcome.reason, TooFewCrossZoneReplicas):
+        return "too few zones"
+    if not isinstance(outcome.reason, Converged):
+        raise ViolationError("liveness", f"{type(outcome).__name__}: {outcome.reason.describe()}")
+    _check_ready_cluster(execution)
+    return ending
+
+
+def _is_failover_blocked(world: World) -> bool:
+    outcome = world.controllers[0].outcome
+    return isinstance(outcome, Blocked) and isinstance(outcome.reason, FailoverUnsafe | PrimaryUnreachable)
+
+
+def _has_lost_too_many_copies(world: World) -> bool:
+    """Blocking is correct only if data was destroyed or diverged, and more than K instances have failed."""
+    record = world.record
+    is_protected = record.established_ack_count > 0 and not record.durability.is_exposed
+    failure_count = sum(node.has_failed for node in world.nodes.values())
+    is_damaged = any(node.lost or node.is_destroyed for node in world.nodes.values()) or any(
+        instance.is_defective for instance in record.instances.values()
+    )
+    return is_damaged and failure_count > (world.lowest_ack_count if is_protected else 0)
+
+
+def _has_usable_copy(world: World) -> bool:
+    return any(
+        world.nodes[name].incarnation and not instance.is_defective
+        for name, instance in world.record.instances.items()
+    )
+
+
+def _check_ready_cluster(execution: Execution) -> None:
+    """Compare the databases with the spec, and commit a write."""
+    world, record = execution.world, execution.world.record
+    assert record.primary is not None
+    primary = world.nodes[record.primary.instance]
+    replicas = database.get_connected_replicas(world, primary)
+    copies = [node for node in world.nodes.values() if node.held]
+    ack_count = primary.role.ack_count if isinstance(primary.role, PrimaryRole) else None
+    if (len(copies) - 1, len(replicas), ack_count) != (*[record.spec.replicas] * 2, record.spec.ack_count):
+        raise ViolationError(
+            "liveness",
+            f"ready with {len(copies)} copies, {len(replicas)} connected replicas and K={ack_count}",
+        )
+    if requested := [
+        name
+        for name, instance in record.instances.items()
+        if world.nodes[name].held and (instance.replacement_cause or world.nodes[name].is_draining)
+    ]:
+        raise ViolationError("liveness", f"ready although {requested} await their replacement")
+    success_count = len(world.acknowledged_writes)
+    execution.run_actions(
+        [
+            (database.submit_write, (primary.name,)),
+            *((database.receive_transactions, (replica.name,)) for replica in replicas),
+            (database.count_acks, (primary.name,)),
+        ]
+    )
+    if len(world.acknowledged_writes) == success_count:
+        raise ViolationError("liveness", f"ready, but a write to {primary.name} does not succeed")
+    if any(node.held != primary.held for node in replicas) or sum(world.acknowledged_writes) & ~primary.held:
+        raise ViolationError("promise 1", "ready, but the copies differ or lack an acknowledged write")

@@ -1,0 +1,165 @@
+"""Seeded random schedules. A seed determines the cluster, the faults, the commands and every interleaving."""
+
+import random
+from collections.abc import Callable
+
+from ackctl.core.configuration import Configuration
+from ackctl.core.observation import Observation
+from ackctl.core.spec import MAX_REPLICA_COUNT
+from ackctl.lab.model import commands, controller, database, faults, liveness, state
+from ackctl.lab.model.execution import Execution, TracedExecution, list_system_actions
+from ackctl.lab.model.state import Action
+
+REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
+"""For 1 to 8 replicas. A few faults reach the limits of a small cluster's quorum more often."""
+ROUND_DURATION = 0.002
+
+CONDITIONS = (
+    state.AGENT_DOWN,
+    state.AGENT_UNREACHABLE,
+    state.CONFIGURATIONS_HELD,
+    state.REPORTS_HELD,
+    state.ISOLATED,
+    state.PAUSED,
+    state.APPLIER_STALLED,
+    state.LOG_FAILED,
+    state.START_FAILS,
+)
+NODE_FAULTS = (
+    faults.partition_host,
+    faults.kill_process,
+    faults.cut_power,
+    faults.wipe_disk,
+    faults.wipe_host,
+    faults.destroy_host,
+    faults.write_errant_transaction,
+    faults.disable_semi_sync,
+    faults.release_stuck_commits,
+    faults.purge_log,
+)
+
+
+class RandomSchedule:
+    def __init__(self, seed: int, is_traced: bool = False) -> None:
+        self._random = generator = random.Random(seed)
+        replicas, ack_count, ack_floor = self._choose_counts()
+        create_world = liveness.create_world if generator.random() < 0.03 else liveness.create_ready_world
+        cross_zone_acks = ack_count <= (replicas + 1) // 2 and generator.random() < 0.08
+        self.world = create_world(replicas, ack_count, ack_floor, cross_zone_acks)
+        self.execution = (TracedExecution if is_traced else Execution)(self.world)
+        self._write_probability = generator.choice((0.2, 0.5, 1.0))
+        self._delay_probability = generator.choice((0.0, 0.1, 0.3, 0.5))
+        self._second_controller_probability = generator.choice((0.0, 0.0, 0.1, 0.5))
+        self._sent_configurations: list[Configuration] = []
+        self._sent_observations: list[Observation] = []
+
+    def run_schedule(self) -> str:
+        """Return how the cluster ends, or raise `ViolationError`."""
+        generator = self._random
+        # Each schedule draws from a few kinds of event, so that it can repeat and combine them.
+        choosers = [self._choose_command, self._choose_command]
+        if generator.random() < 0.9:
+            choosers += [self._choose_condition, self._choose_node_fault, self._choose_primary_failure]
+            choosers += [self._choose_late_message, self._choose_cluster_fault, self._choose_recovery]
+            choosers = generator.choices(choosers, k=4)
+        for event_index in range(generator.randint(1, 8)):
+            self._archive_messages()
+            starts_with_command = event_index == 0 and generator.random() < 0.7
+            choose_action = self._choose_command if starts_with_command else generator.choice(choosers)
+            if self.world.nodes:
+                self.execution.run_action(choose_action())
+            self._run_rounds(generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 9, 14)))
+        return liveness.check_completion(self.execution)
+
+    def _run_rounds(self, round_count: int) -> None:
+        """Each round runs a random subset of the actions, in order or shuffled, beside client writes."""
+        world, generator = self.world, self._random
+        draw = generator.random
+        for _ in range(round_count):
+            controller_index = int(draw() < self._second_controller_probability)
+            actions = [
+                action
+                for action in list_system_actions(world, controller_index)
+                if draw() >= self._delay_probability
+            ]
+            if draw() < 0.3:
+                actions.sort(key=lambda _: draw())
+            for name, node in world.nodes.items():
+                if node.is_gate_open and draw() < self._write_probability:
+                    actions.insert(generator.randint(0, len(actions)), (database.submit_write, (name,)))
+            self.execution.run_actions(actions)
+            world.now += ROUND_DURATION
+            if world.has_faults and draw() < 0.2:
+                self.execution.run_action((controller.wait_for_timer, ()))
+            if draw() < 0.3:
+                self._archive_messages()
+
+    def _archive_messages(self) -> None:
+        self._sent_configurations += [
+            instance.configuration for instance in self.world.record.instances.values()
+        ]
+        self._sent_observations += self.world.controllers[0].observations.values()
+
+    def _choose_counts(self) -> tuple[int, int, int]:
+        generator = self._random
+        (replicas,) = generator.choices(range(1, MAX_REPLICA_COUNT + 1), REPLICA_COUNT_WEIGHTS)
+        ack_count = generator.randint(1, min(replicas, generator.choice((2, MAX_REPLICA_COUNT))))
+        return replicas, ack_count, generator.randint(1, ack_count)
+
+    def _choose_name(self) -> str:
+        record = self.world.record
+        if record.primary and self._random.random() < 0.2:
+            return record.primary.instance
+        return self._random.choice(list(record.instances or self.world.nodes))
+
+    def _choose_command(self) -> Action:
+        name = self._choose_name()
+        actions: tuple[Action, ...] = (
+            (commands.resize_cluster, self._choose_counts()),
+            (commands.replace_instance, (name,)),
+            (commands.request_switchover, (self._random.choice((name, None)),)),
+            (commands.cancel_resize, ()),
+            (commands.set_paused, (not self.world.record.is_paused,)),
+            (commands.toggle_drain, (name,)),
+            (commands.order_failover, (False,)),
+        )
+        return self._random.choices(actions, (10, 3, 3, 1, 1, 1, 1))[0]
+
+    def _choose_condition(self) -> Action:
+        return faults.add_condition, (self._choose_name(), self._random.choice(CONDITIONS))
+
+    def _choose_node_fault(self) -> Action:
+        if self._random.random() < 0.2:
+            return faults.restore_old_disk, (self._choose_name(), self._random.choice((1, 2, 5, 100)))
+        return self._random.choice(NODE_FAULTS), (self._choose_name(),)
+
+    def _choose_primary_failure(self) -> Action:
+        primary = self.world.record.primary
+        function: Callable[..., bool] = self._random.choice(
+            (faults.partition_host, faults.kill_process, self._random.choice(NODE_FAULTS))
+        )
+        return function, (primary.instance if primary else self._choose_name(),)
+
+    def _choose_late_message(self) -> Action:
+        """Any earlier message may arrive again, which covers any number of stalled controllers."""
+        generator = self._random
+        if self._sent_observations and generator.random() < 0.5:
+            observation = generator.choice(self._sent_observations)
+            self.world.has_faults = True
+            return controller.deliver_report, (observation.instance, generator.randrange(2), observation)
+        return controller.deliver_configuration, (generator.choice(self._sent_configurations),)
+
+    def _choose_cluster_fault(self) -> Action:
+        generator = self._random
+        actions: tuple[Action, ...] = (
+            (faults.skip_time, (generator.choice((1.5, 4.0, 11.0, 700.0, 4000.0)),)),
+            (faults.skew_clock, (generator.randrange(2), generator.choice((-3600.0, -5.0, 5.0, 3600.0)))),
+            (faults.restart_controller, (generator.randrange(2),)),
+            (faults.cut_all_power, ()),
+            (faults.toggle_capacity, ()),
+        )
+        return generator.choices(actions, (4, 1, 2, 1, 1))[0]
+
+    def _choose_recovery(self) -> Action:
+        names = [name for name, node in self.world.nodes.items() if node.conditions]
+        return (faults.heal_node, (self._random.choice(names),)) if names else self._choose_condition()

@@ -1,0 +1,153 @@
+"""The safety properties. They judge by what the modelled databases really hold, never by observations."""
+
+from collections.abc import Mapping
+
+from ackctl.core.configuration import Lifecycle
+from ackctl.core.observation import Observation
+from ackctl.core.record import ClusterRecord, InstanceRecord
+from ackctl.lab.model.state import Node, ViolationError, World, get_gtid
+
+
+def _describe_write(world: World, transaction: int) -> str:
+    origin, number = get_gtid(world, transaction)
+    return f"acknowledged write {origin}:{number}"
+
+
+def _get_remaining_nodes(world: World) -> list[Node]:
+    return [
+        world.nodes[name]
+        for name, instance in world.record.instances.items()
+        if instance.configuration.lifecycle is Lifecycle.RUNNING
+    ]
+
+
+def record_success(world: World, primary: Node, transaction: int, ack_count: int) -> None:
+    """Promise 1, at the moment at which a client sees a success."""
+    recorded_primary = world.record.primary
+    if recorded_primary is None or not transaction & world.received[recorded_primary.incarnation]:
+        if world.has_accepted_data_loss:
+            return
+        raise ViolationError(
+            "promise 1", f"{_describe_write(world, transaction)} is on {primary.name}, a deposed primary"
+        )
+    copy_count = sum(bool(node.ever_held & transaction) for node in _get_remaining_nodes(world))
+    if copy_count <= ack_count and primary.incarnation == recorded_primary.incarnation:
+        raise ViolationError(
+            "promise 1", f"{_describe_write(world, transaction)} has {copy_count} copies at K={ack_count}"
+        )
+    world.acknowledged_writes = {**world.acknowledged_writes, transaction: ack_count}
+    check_invariant(world, {transaction: ack_count})
+
+
+def record_reported_exposure(world: World, observations: Mapping[str, Observation]) -> None:
+    """Writes that succeeded without acks are protected from when a controller hears of them, at K=0."""
+    node = world.nodes[world.record.primary.instance] if world.record.primary else None
+    if node is None or not node.exposed_writes:
+        return
+    if (observation := observations.get(node.name)) and observation.exposure == node.exposure:
+        transactions = (1 << index for index in range(world.transaction_count))
+        exposed_writes = {transaction: 0 for transaction in transactions if transaction & node.exposed_writes}
+        world.acknowledged_writes, node.exposed_writes = world.acknowledged_writes | exposed_writes, 0
+
+
+def check_gate_closure(world: World, primary: Node) -> None:
+    """Promise 4: without a fault, no resize takes the quorum from a primary that accepts writes."""
+    if not world.has_faults:
+        raise ViolationError("promise 4", f"{primary.name} refuses writes although no fault has occurred")
+
+
+def check_stored_record(world: World, previous_record: ClusterRecord) -> None:
+    record = world.record
+    if record.primary != previous_record.primary:
+        _check_promotion(world, previous_record)
+    if record.ack_count != previous_record.ack_count:
+        _check_ack_count(world, previous_record)
+    for name, previous_instance in previous_record.instances.items():
+        instance = record.instances.get(name)
+        if instance and instance.configuration.lifecycle is not previous_instance.configuration.lifecycle:
+            _check_removal(world, instance)
+    if record.durability is not previous_record.durability:
+        check_invariant(world, world.acknowledged_writes)
+
+
+def check_invariant(world: World, writes: Mapping[int, int]) -> None:
+    """The protocol's invariant. It fails at the faulty step, before further faults lose a write."""
+    durability = world.record.durability
+    if durability.is_exposed:
+        return
+    for transaction in writes:
+        member_count = sum(
+            bool(world.received[member.incarnation] & transaction) for member in durability.ack_set
+        )
+        if (
+            member_count < durability.min_ack_count
+            and get_gtid(world, transaction) not in durability.checkpoint
+        ):
+            raise ViolationError(
+                "invariant",
+                f"{_describe_write(world, transaction)} is outside the checkpoint and reached {member_count} "
+                f"members of ack_set, with min_ack_count={durability.min_ack_count}",
+            )
+
+
+def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
+    """Promise 1: a promotion drops a write only if faults have destroyed more than K copies, and all."""
+    assert world.record.primary is not None
+    held = world.received[world.record.primary.incarnation]
+    is_forced = previous_record.failover is not None and previous_record.failover.accepts_data_loss
+    world.has_accepted_data_loss |= is_forced
+    for transaction, ack_count in world.acknowledged_writes.items():
+        if transaction & held or is_forced:
+            continue
+        lost_count = sum(bool(node.lost & transaction) for node in world.nodes.values())
+        holders = [node.name for node in _get_remaining_nodes(world) if node.held & transaction]
+        if lost_count <= ack_count or holders:
+            raise ViolationError(
+                "promise 1",
+                f"{world.record.primary.instance} is promoted without {_describe_write(world, transaction)}; "
+                f"K={ack_count}, destroyed copies={lost_count}, holders={holders}",
+            )
+    world.acknowledged_writes = {
+        transaction: ack_count
+        for transaction, ack_count in world.acknowledged_writes.items()
+        if transaction & held
+    }
+    for node in world.nodes.values():
+        node.exposed_writes = 0
+
+
+def _check_ack_count(world: World, previous_record: ClusterRecord) -> None:
+    record = world.record
+    world.lowest_ack_count = min(world.lowest_ack_count, record.ack_count)
+    if record.ack_count < min(previous_record.ack_count, record.spec.ack_floor):
+        raise ViolationError(
+            "promise 2", f"ack_count falls to {record.ack_count}, below ack_floor={record.spec.ack_floor}"
+        )
+    if record.ack_count < previous_record.ack_count:
+        return
+    caught_up_count = sum(
+        instance.configuration.incarnation in world.caught_up_incarnations
+        for instance in record.instances.values()
+        if instance is not record.primary_instance
+    )
+    is_restoration = record.ack_count <= previous_record.established_ack_count
+    required_count = record.ack_count if is_restoration else record.spec.replicas
+    if caught_up_count < required_count:
+        raise ViolationError(
+            "promise 4",
+            f"ack_count rises to {record.ack_count} with {caught_up_count} of {required_count} replicas caught up",
+        )
+
+
+def _check_removal(world: World, instance: InstanceRecord) -> None:
+    """Promise 3: a primary and K replicas that remain have applied every write that the instance held."""
+    if not instance.has_data:
+        return
+    writes = sum(world.acknowledged_writes) & world.nodes[instance.name].ever_held
+    holders = [node.name for node in _get_remaining_nodes(world) if not writes & ~node.ever_applied]
+    if len(holders) <= world.record.ack_count:
+        raise ViolationError(
+            "promise 3",
+            f"{instance.name} is {instance.configuration.lifecycle} at K={world.record.ack_count}, "
+            f"but only {holders} have applied its acknowledged writes",
+        )

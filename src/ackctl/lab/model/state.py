@@ -1,0 +1,158 @@
+"""The whole state of one modelled cluster.
+
+A set of transactions is a bit mask, and bit order is creation order. The model and its checks therefore
+share no set logic with the planner. Containers inside a `Node` or a `World` are replaced, never mutated,
+except for `World.nodes` and `Controller.observations`, so a shallow copy of each is independent.
+"""
+
+import copy
+import functools
+from collections.abc import Callable
+from typing import Any, Final
+
+from msgspec import Struct
+
+from ackctl.core.configuration import FENCED_ROLE, Configuration, Role, Version
+from ackctl.core.gtid import GtidSet
+from ackctl.core.observation import CloneProgress, Exposure, Observation
+from ackctl.core.reasons import Blocked, Wait
+from ackctl.core.record import ClusterRecord
+
+# The conditions of a node. Each lasts until it is healed.
+AGENT_DOWN: Final = "agent_down"
+AGENT_UNREACHABLE: Final = "agent_unreachable"
+CONFIGURATIONS_HELD: Final = "configurations_held"
+REPORTS_HELD: Final = "reports_held"
+ISOLATED: Final = "isolated"
+"""Isolated databases reach each other, and no other database."""
+PAUSED: Final = "paused"
+APPLIER_STALLED: Final = "applier_stalled"
+LOG_FAILED: Final = "log_failed"
+START_FAILS: Final = "start_fails"
+
+START_TIME: Final = 1000.0
+
+
+class ViolationError(Exception):
+    def __init__(self, property_name: str, message: str) -> None:
+        super().__init__(property_name, message)
+        self.property_name = property_name
+
+    def __str__(self) -> str:
+        return ": ".join(self.args)
+
+
+class Node(Struct):
+    """One instance with its agent, disk and process. Each instance has a host of its own."""
+
+    name: str
+    conditions: frozenset[str] = frozenset()
+    is_destroyed: bool = False
+    is_draining: bool = False
+
+    # The agent's durable state
+    configuration: Configuration | None = None
+    has_had_data: bool = False
+    exposure: Exposure | None = None
+    released_at: Version | None = None
+    clone: CloneProgress | None = None
+    clone_snapshot: int = 0
+
+    # The disk. It is empty if `held` is 0.
+    held: int = 0
+    applied: int = 0
+    purged: int = 0
+
+    # The process
+    incarnation: str | None = None
+    role: Role = FENCED_ROLE
+    confirmed_version: Version | None = None
+    is_gate_open: bool = False
+    barrier: int = 0
+    acks_in_transit: dict[str, int] = {}
+    counted_acks: dict[str, int] = {}
+    """As in MySQL, an ack still counts after its replica has gone."""
+    waiting_writes: dict[int, int] = {}
+    """Maps each transaction whose client waits to the lowest K during its commit."""
+
+    # History, which only the checks read
+    start_count: int = 0
+    has_failed: bool = False
+    ever_held: int = 0
+    ever_applied: int = 0
+    lost: int = 0
+    """The transactions that a fault has removed from this disk."""
+    exposed_writes: int = 0
+    """Successes without acks that no controller has heard of."""
+    attached_at: int = 0
+    """The number of transactions that existed when the source was set."""
+
+
+class Controller(Struct):
+    """A stale record fails its compare-and-swap, so controllers differ only in observations and clocks."""
+
+    observations: dict[str, Observation] = {}
+    clock_offset: float = 0.0
+    outcome: Wait | Blocked | None = None
+    """None if the planner has not seen the latest record and observations."""
+
+
+class World(Struct):
+    record: ClusterRecord
+    controllers: tuple[Controller, ...]
+    nodes: dict[str, Node] = {}
+    now: float = START_TIME
+    has_capacity: bool = True
+    origins: tuple[tuple[str, int], ...] = ()
+    """Each UUID with the transactions that it has written, sorted."""
+    transaction_count: int = 0
+
+    # History, which only the checks read
+    acknowledged_writes: dict[int, int] = {}
+    """Maps each transaction whose client saw a success to the K in effect at its commit."""
+    received: dict[str, int] = {}
+    """Maps each incarnation to all that it has held."""
+    caught_up_incarnations: frozenset[str] = frozenset()
+    lowest_ack_count: int = 0
+    has_faults: bool = False
+    has_accepted_data_loss: bool = False
+
+
+Action = tuple[Callable[..., object], tuple[Any, ...]]
+"""A function and its arguments after the world. It returns a false value, without effect, if disabled."""
+
+
+def copy_world(world: World) -> World:
+    duplicate = copy.copy(world)
+    duplicate.nodes = {name: copy.copy(node) for name, node in world.nodes.items()}
+    duplicate.controllers = tuple(
+        Controller(dict(controller.observations), controller.clock_offset, controller.outcome)
+        for controller in world.controllers
+    )
+    return duplicate
+
+
+def create_transaction(world: World, origin: str) -> int:
+    transaction = 1 << world.transaction_count
+    world.transaction_count += 1
+    origins = dict(world.origins)
+    origins[origin] = origins.get(origin, 0) | transaction
+    world.origins = tuple(sorted(origins.items()))
+    return transaction
+
+
+@functools.lru_cache(maxsize=4096)
+def convert_to_gtid_set(origins: tuple[tuple[str, int], ...], transactions: int) -> GtidSet:
+    """Every log holds a prefix of each origin's transactions."""
+    return GtidSet(
+        tuple(
+            (origin, ((1, count),))
+            for origin, written in origins
+            if (count := (written & transactions).bit_count())
+        )
+    )
+
+
+def get_gtid(world: World, transaction: int) -> tuple[str, int]:
+    origin, written = next(entry for entry in world.origins if entry[1] & transaction)
+    return origin, (written & (2 * transaction - 1)).bit_count()
