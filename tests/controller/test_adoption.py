@@ -1,0 +1,102 @@
+"""Adoption from inventories in which the agents disagree or do not answer."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.core.adoption import Inventory, InventoryEntry, adopt_cluster
+from ackctl.core.commands import CommandError
+from ackctl.core.configuration import (
+    FENCED_ROLE,
+    Configuration,
+    Lifecycle,
+    Peer,
+    PrimaryRole,
+    ReplicaRole,
+    Version,
+)
+from ackctl.core.gtid import GtidSet
+from ackctl.core.observation import InstanceState, Observation
+from ackctl.core.record import Member
+from ackctl.core.spec import SimSettings
+from tests.support.controller_records import create_placed_record, get_placement
+
+RECORD = replace(create_placed_record("pay", "a1 a2 a3"), needs_adoption=True)
+PLACEMENTS = {f"a{number}": get_placement(f"a{number}") for number in range(1, 5)}
+
+
+def create_entry(number, role, version=10, lifecycle=Lifecycle.RUNNING):
+    name, incarnation = f"pay-{number}", f"run{number}"
+    configuration = Configuration(
+        cluster="pay",
+        instance=name,
+        version=Version(1, version),
+        engine_settings=SimSettings(),
+        cluster_secret="agents' secret",
+        incarnation=incarnation,
+        role=role,
+        lifecycle=lifecycle,
+    )
+    observation = Observation(
+        cluster="pay",
+        instance=name,
+        state=InstanceState.RUNNING,
+        incarnation=incarnation,
+        held_set=GtidSet.parse("run1:1-5"),
+    )
+    return {f"a{number}": [InventoryEntry(configuration, observation)]}
+
+
+def create_primary(number, replicas, version=10):
+    allowed_replicas = frozenset(f"pay-{replica}" for replica in replicas)
+    return create_entry(number, PrimaryRole(1, 1.0, allowed_replicas=allowed_replicas), version)
+
+
+def create_acker(number, source, version=10):
+    return create_entry(
+        number, ReplicaRole(Peer(f"pay-{source}", "", f"a{source}:7400"), True, True), version
+    )
+
+
+def adopt_entries(entries, lost_hosts=()):
+    return adopt_cluster(RECORD, Inventory(PLACEMENTS, entries, lost_hosts), now=100.0)
+
+
+def test_unreachable_acker_counts_for_failover_until_a_barrier_passes():
+    record = adopt_entries(create_primary(1, [2, 4]) | create_acker(2, source=1) | {"a3": []})
+    assert record.primary_role.allowed_replicas == {"pay-2"}
+    assert {member.instance for member in record.durability.ack_set} == {"pay-2", "pay-4"}
+    assert record.durability.active_members == {Member("pay-2", "run2")}
+    assert record.durability.is_exposed and record.failover is None
+    assert record.instances.keys() == {"pay-1", "pay-2"}
+    assert record.instance_count > 4
+    assert record.cluster_secret == "agents' secret"
+    assert all(instance.configuration.version.epoch > 1 for instance in record.instances.values())
+
+
+def test_former_primary_that_missed_its_fence_is_fenced():
+    entries = (
+        create_primary(1, [2, 3]) | create_primary(2, [3], version=20) | create_acker(3, source=2, version=21)
+    )
+    record = adopt_entries(entries)
+    assert record.primary == Member("pay-2", "run2")
+    assert record.instances["pay-1"].configuration.role == FENCED_ROLE
+
+
+def test_primary_without_ackers_is_refused_while_a_host_may_hide_its_successor():
+    entries = create_primary(1, [2, 3]) | create_entry(3, FENCED_ROLE, version=20) | {"a4": []}
+    with pytest.raises(CommandError, match="a2 do not answer"):
+        adopt_entries(entries)
+
+
+def test_lost_primary_leaves_a_failover_that_has_no_quorum():
+    entries = create_acker(2, source=4) | create_acker(3, source=4) | {"a1": []}
+    record = adopt_entries(entries, lost_hosts={"a4"})
+    assert record.primary.instance == "pay-4" and record.failover
+    assert record.durability.active_members == frozenset() != record.durability.ack_set
+    assert {instance.configuration.role for instance in record.instances.values()} == {FENCED_ROLE}
+
+
+def test_name_of_a_deleted_instance_is_not_reused():
+    tombstone = create_entry(4, FENCED_ROLE, lifecycle=Lifecycle.DELETED)
+    record = adopt_entries(create_primary(1, [2]) | create_acker(2, source=1) | {"a3": []} | tombstone)
+    assert record.instance_count == 4 and "pay-4" not in record.instances

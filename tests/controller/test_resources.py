@@ -1,0 +1,109 @@
+import pytest
+from msgspec.structs import replace
+
+from ackctl.core.edits import configure_instance, update_instance
+from ackctl.core.record import Member, ReplacementCause
+from tests.support.controller_records import SPEC, create_placed_record, create_resources, start_clone
+
+
+def get_position(resources, record):
+    donor, *_, recipient = record.instances.values()
+    return resources.get_clone_queue_position(record, recipient, donor)
+
+
+def enqueue_clone(resources, record, now):
+    donor, *_, recipient = record.instances.values()
+    resources.set_queued_clones(record.name, (resources.create_queue_entry(record, recipient, donor, now),))
+
+
+def test_placement_prefers_the_emptiest_zone_and_then_the_emptiest_host():
+    resources = create_resources("a1 a2 b1 b2 c1 c2")
+    resources.put_record(create_placed_record("other", "c1"))
+    assert resources.choose_host(create_placed_record("pay", "a1 b1"), None).host == "c2"
+
+
+def test_replacement_stays_in_the_zone_of_the_replaced_instance():
+    resources = create_resources("a1 a2 b1 b2 c1 c2")
+    record = create_placed_record("pay", "a1 b1 c1")
+    record = update_instance(record, "pay-2", replacement_cause=ReplacementCause.REQUESTED)
+    assert resources.choose_host(record, None).host == "b2"
+
+
+def test_cross_zone_acks_place_ack_count_replicas_outside_the_primary_zone():
+    resources = create_resources("a1 a2 b1 b2 b3")
+    spec = replace(SPEC, replicas=3, ack_count=3, cross_zone_acks=True)
+    record = replace(create_placed_record("pay", "a1 b1 b2"), spec=spec, primary=Member("pay-1", "run"))
+    assert resources.choose_host(record, None).host == "b3"
+
+
+@pytest.mark.parametrize("requested_host", [None, "a1", "a2", "a3", "a4", "unregistered"])
+def test_placement_skips_occupied_full_cordoned_and_unreachable_hosts(requested_host):
+    resources = create_resources("a1 a2 a3 a4", slots=1)
+    resources.put_record(create_placed_record("other", "a2"))
+    resources.hosts["a3"] = replace(resources.hosts["a3"], is_cordoned=True)
+    resources.unreachable_since["a4"] = 0.0
+    assert resources.choose_host(create_placed_record("pay", "a1"), requested_host) is None
+
+
+def test_rebuild_can_use_the_slot_of_a_defective_instance():
+    resources = create_resources("a1 a2", slots=1)
+    record = create_placed_record("pay", "a1 a2")
+    resources.put_record(record)
+    record = update_instance(record, "pay-2", replacement_cause=ReplacementCause.WIPED)
+    assert resources.choose_host(record, None).host == "a2"
+
+
+@pytest.mark.parametrize(
+    ("limits", "hosts", "is_admitted"),
+    [
+        ({"clones_per_host": 1}, "a1 c1", False),
+        ({"clones_per_host": 1}, "c1 b1", False),
+        ({"clones_per_host": 1}, "a2 b2", True),
+        ({"clones_per_zone": 1}, "c1 b2", False),
+        ({"clones_per_zone": 1}, "c1 c2", True),
+        ({"clones_per_fleet": 1}, "c1 c2", False),
+    ],
+)
+def test_each_budget_limits_clones_until_the_running_one_ends(limits, hosts, is_admitted):
+    resources = create_resources("a1 a2 b1 b2 c1 c2", **limits)
+    running = start_clone(create_placed_record("other", "a1 b1"))
+    resources.put_record(running)
+    record = create_placed_record("pay", hosts)
+    assert get_position(resources, record) == (0 if is_admitted else 1)
+    resources.put_record(configure_instance(running, "other-2", provisioning=None))
+    assert get_position(resources, record) == 0
+
+
+def test_clone_that_is_planned_but_not_stored_counts():
+    resources = create_resources("a1 a2 a3", clones_per_fleet=1)
+    record = start_clone(create_placed_record("pay", "a1 a2 a3"))
+    assert (
+        resources.get_clone_queue_position(record, record.instances["pay-2"], record.instances["pay-1"]) == 1
+    )
+
+
+def test_repair_precedes_older_planned_clones():
+    resources = create_resources("a1 a2 a3 a4", clones_per_fleet=1)
+    first, second = create_placed_record("first", "a1 a2"), create_placed_record("second", "a1 a2")
+    repair = create_placed_record("repair", "a3 a4", is_repair=True)
+    for now, record in enumerate((first, second, repair)):
+        enqueue_clone(resources, record, now)
+    assert [get_position(resources, record) for record in (repair, first, second)] == [0, 2, 3]
+    assert list(resources.find_admissible_clusters(lambda _: True)) == ["repair"]
+
+
+def test_repair_that_waits_for_its_host_leaves_the_fleet_budget_to_others():
+    resources = create_resources("a1 a2 a3 a4 a5", clones_per_host=1, clones_per_fleet=2)
+    resources.put_record(start_clone(create_placed_record("running", "a1 a2")))
+    enqueue_clone(resources, create_placed_record("repair", "a2 a3", is_repair=True), 0)
+    assert get_position(resources, create_placed_record("pay", "a4 a5")) == 0
+    assert get_position(resources, create_placed_record("pay", "a4 a3")) == 2
+
+
+def test_only_hosts_that_fail_together_hold_rebuilds():
+    resources = create_resources("a1 a2 a3 b1", mass_failure_hosts=3, mass_failure_grace=500)
+    resources.unreachable_since = {"b1": 0.0, "a1": 1000.0, "a2": 1001.0}
+    assert resources.get_rebuild_hold("a1") is None
+    resources.unreachable_since["a3"] = 1002.0
+    resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
+    assert [resources.get_rebuild_hold(host) for host in ("a1", "a2", "b1")] == [1500.0, None, None]

@@ -1,0 +1,95 @@
+"""Backup, restore and re-adoption with real processes under write load."""
+
+import shutil
+import stat
+
+import pytest
+
+from ackctl.api import types as api
+from ackctl.controller.backup import back_up_store, restore_store
+from ackctl.lab.experiment import run_experiment
+from ackctl.lab.fleet import FleetOptions
+from ackctl.store.interface import StoreError
+
+FLEET_FILE = """
+[clusters.pay]
+engine = "sim"
+replicas = 2
+ack_count = 1
+ack_floor = 1
+removal_retention = 0
+"""
+
+
+def get_config_path(fleet):
+    return fleet.launcher.get_config_path(fleet.layout.get_node("controller-1"))
+
+
+def kill_controllers(fleet):
+    fleet.kill_nodes(fleet.layout.get_nodes("controller"))
+
+
+def adopt_cluster(fleet):
+    fleet.wait_for_status("pay", lambda status: status.reason_code == "adoption_required")
+    fleet.client.call(api.ADOPT, api.AdoptRequest(clusters=("*",)))
+    fleet.wait_until_ready()
+    return fleet.get_status("pay")
+
+
+def get_names(status):
+    return {instance.name for instance in status.instances}
+
+
+@pytest.mark.parametrize("store", ["sqlite", pytest.param("etcd", marks=pytest.mark.etcd)])
+def test_adoption_keeps_what_changed_after_the_backup(tmp_path, store):
+    with run_experiment(
+        tmp_path / "fleet", FLEET_FILE, FleetOptions(host_count=6, store=store)
+    ) as experiment:
+        fleet, backup_path = experiment.fleet, tmp_path / "backup"
+        assert back_up_store(get_config_path(fleet), backup_path) == 1
+        assert stat.S_IMODE(backup_path.stat().st_mode) == 0o600
+        experiment.resize("pay", replicas=4, ack_count=2, ack_floor=2)
+        fleet.wait_until_ready()
+        experiment.checker.record_fault("pay", None)
+        fleet.run_command("replace", "pay", "pay-1", "--wait")
+        before = fleet.get_status("pay")
+
+        kill_controllers(fleet)
+        with pytest.raises(StoreError, match="holds clusters"):
+            restore_store(get_config_path(fleet), backup_path)
+        restore_store(get_config_path(fleet), backup_path, overwrites=True)
+        fleet.start_process("controller-1")
+        after = adopt_cluster(fleet)
+        assert (after.primary, get_names(after), after.spec) == (
+            before.primary,
+            get_names(before),
+            before.spec,
+        )
+        assert "restore" in {event.kind for event in fleet.get_events()}
+        experiment.resize("pay", replicas=5)
+
+
+@pytest.mark.parametrize("failure", ["none", "primary", "every instance"])
+def test_lost_store_is_rebuilt_from_the_fleet_file_and_the_agents(tmp_path, failure):
+    with run_experiment(tmp_path / "fleet", FLEET_FILE, FleetOptions(host_count=4)) as experiment:
+        fleet = experiment.fleet
+        before = fleet.get_status("pay")
+        kill_controllers(fleet)
+        shutil.rmtree(fleet.launcher.sqlite_path.parent)
+        for name in {"none": [], "primary": [before.primary], "every instance": get_names(before)}[failure]:
+            experiment.checker.record_fault("pay", name)
+            fleet.find_process(name).kill()
+        fleet.start_process("controller-1")
+        fleet.client.call(
+            api.APPLY, api.ApplyRequest(hosts=fleet.layout.get_host_specs(), clusters=experiment.specs)
+        )
+        assert get_names(adopt_cluster(fleet)) == get_names(before)
+        experiment.wait_for_writes("pay")
+
+
+def test_restore_is_refused_while_a_controller_runs(start_fleet, tmp_path):
+    fleet = start_fleet(FLEET_FILE, host_count=3)
+    back_up_store(get_config_path(fleet), tmp_path / "backup")
+    with pytest.raises(StoreError, match="stop them before a restore"):
+        restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
+    fleet.wait_until_ready()

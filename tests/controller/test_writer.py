@@ -1,0 +1,72 @@
+"""Transactions of two controllers whose caches do not follow each other."""
+
+import pytest
+
+from ackctl.controller.cache import StoreCache
+from ackctl.controller.event_log import EventLog
+from ackctl.controller.schema import CLAIM_PREFIX, EVENT_PREFIX, NewEvent, StoredCluster
+from ackctl.controller.writer import commit_cluster
+from ackctl.store import StoreSettings, open_store
+from tests.support.controller_records import create_placed_record, create_resources, start_clone
+
+
+@pytest.fixture
+async def store(tmp_path):
+    store = await open_store(StoreSettings(path=str(tmp_path / "store.db")))
+    yield store
+    await store.close()
+
+
+def create_writer(store, **options):
+    cache, resources = StoreCache(store), create_resources("a1 a2 a3 a4", **options)
+    cache.clusters.listeners.append(
+        lambda name: resources.ledger.set_claims(name, cache.clusters.values[name].claims)
+    )
+
+    async def write_record(record, *messages):
+        events = [NewEvent("test", message) for message in messages]
+        return await commit_cluster(cache, resources, StoredCluster(record=record), "tester", events)
+
+    return write_record
+
+
+async def read_event_log(store):
+    log = EventLog()
+    for entry in sorted((await store.read_prefix(EVENT_PREFIX)).entries, key=lambda entry: entry.revision):
+        log.add_entry(entry)
+    return log
+
+
+async def test_last_slot_goes_to_one_controller(store):
+    first, second = create_writer(store, slots=1), create_writer(store, slots=1)
+    assert await first(create_placed_record("pay", "a1"))
+    assert not await second(create_placed_record("ads", "a2 a1"), "lost")
+    assert [entry.key for entry in (await store.read_prefix(CLAIM_PREFIX)).entries] == ["claims/slots/a1/0"]
+    assert (await read_event_log(store)).read_events(None, None, 10) == []
+
+
+async def test_clone_budget_holds_across_controllers_until_it_is_released(store):
+    first, second = create_writer(store, clones_per_fleet=1), create_writer(store, clones_per_fleet=1)
+    record, other = create_placed_record("pay", "a1 a2"), start_clone(create_placed_record("ads", "a3 a4"))
+    assert await first(start_clone(record))
+    assert not await second(other)
+    assert await first(record)
+    assert await second(other)
+
+
+async def test_stale_controller_cannot_overwrite_a_record(store):
+    first, second = create_writer(store, slots=10_000), create_writer(store, slots=10_000)
+    assert await first(create_placed_record("pay", "a1"))
+    assert not await second(create_placed_record("pay", "a2"))
+
+
+async def test_event_cursor_resumes_inside_a_batch(store):
+    write_record = create_writer(store)
+    await write_record(create_placed_record("pay", "a1"), "1", "2", "3")
+    await write_record(create_placed_record("pay-2", "a2"), "4")
+    log = await read_event_log(store)
+    first_page = log.read_events(None, 0, 2)
+    second_page = log.read_events(None, first_page[-1].sequence, 10)
+    assert [event.message for event in first_page + second_page] == ["1", "2", "3", "4"]
+    assert [event.message for event in log.read_events("pay", None, 2)] == ["2", "3"]
+    assert [key.split("/")[1] for key in log.get_excess_keys(1)] == ["pay"]
