@@ -214,7 +214,7 @@ class IncarnationMonitor:
         is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
         role_fields: dict[str, Any]
         if isinstance(self._role, PrimaryRole):
-            instance.ack_waits.add_sample(now, status.ack_wait_count, status.ack_wait_seconds)
+            instance.ack_waits.add_status(status, now)
             role_fields = {
                 "barrier_set": self._gate.barrier_set,
                 "connected_replicas": status.connected_replicas,

@@ -7,6 +7,7 @@ import shutil
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -187,6 +188,9 @@ class Instance:
             settings=state.configuration.engine_settings,
             cluster_secret=state.configuration.cluster_secret,
             mysqld_path=settings.mysqld_path,
+            mysql_bootstrap_file=Path(settings.mysql_bootstrap_file)
+            if settings.mysql_bootstrap_file
+            else None,
         )
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ackctl.agent.engines.interface import CloneStatus, EngineError
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.state_file import ProvisioningAttempt
+from ackctl.agent.throttle import CloneThrottle
 from ackctl.agent.timing import RateMeter, get_wait_poll_interval
 from ackctl.core.configuration import Bootstrap, CloneOrder, Lifecycle
 from ackctl.core.observation import CloneProgress, InstanceState
@@ -35,12 +36,12 @@ async def provision_instance(instance: Instance) -> None:
         instance.publish_observation(InstanceState.WIPED if is_wiped else InstanceState.PROVISIONING)
         await instance.wait_for_wakeup(None)
     elif attempt and attempt.number >= order.attempt and attempt.error:
+        await _discard_partial_copy(instance, replace(attempt, is_initialized=False))
         instance.publish_observation(
             InstanceState.PROVISIONING,
             clone=CloneProgress(attempt=attempt.number, error=attempt.error),
             error=attempt.error,
         )
-        await _discard_partial_copy(instance, replace(attempt, is_initialized=False))
         await instance.wait_for_wakeup(None)
     else:
         try:
@@ -74,6 +75,7 @@ class CloneAttempt:
     def __init__(self, instance: Instance, order: CloneOrder) -> None:
         self._instance = instance
         self._order = order
+        self._throttle = CloneThrottle(instance, order)
         self._rate_limit: int | None = None
         self._rate_meter = RateMeter()
         self._copied_bytes = 0
@@ -92,6 +94,14 @@ class CloneAttempt:
                 InstanceState.PROVISIONING, clone=CloneProgress(attempt=self._order.attempt)
             )
             await _initialize_data(instance, self._order.attempt, is_first_copy=False)
+        throttle_task = asyncio.create_task(self._throttle.run())
+        try:
+            await self._supervise_clone()
+        finally:
+            throttle_task.cancel()
+
+    async def _supervise_clone(self) -> None:
+        instance = self._instance
         self._progress_at = time.monotonic()
         while self._refresh_order():
             if not instance.has_process():
@@ -126,7 +136,7 @@ class CloneAttempt:
             and isinstance(order, CloneOrder)
             and order.attempt == self._order.attempt
         ):
-            self._order = order
+            self._order = self._throttle.order = order
             return True
         return False
 
@@ -150,7 +160,7 @@ class CloneAttempt:
             await engine.connect()
             self._is_connected = True
         status = await engine.read_clone_status()
-        rate_limit = self._order.max_rate
+        rate_limit = self._throttle.get_rate_limit()
         if status is None:
             self._has_run_clone = True
             self._progress_at = time.monotonic() if self._rate_limit is None else self._progress_at

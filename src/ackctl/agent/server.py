@@ -1,5 +1,7 @@
 """The agent's HTTP routes."""
 
+import asyncio
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -8,7 +10,10 @@ from aiohttp import web
 
 from ackctl.agent.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.host import Host
+from ackctl.agent.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.stream import ControllerStream
+from ackctl.agent.throttle import ACK_WAITS_PATH
+from ackctl.core.adoption import InventoryEntry
 from ackctl.transport.server import create_application, start_server
 
 
@@ -23,6 +28,27 @@ class AgentRoutes:
         return web.Response(
             body=msgspec.json.encode(self._host.get_observations()), content_type="application/json"
         )
+
+    async def read_inventory(self, request: web.Request) -> web.Response:
+        """A POST route, because configurations hold secrets that the read-only role must not get."""
+        entries = [
+            InventoryEntry(instance.configuration, instance.observation)
+            for instance in self._host.instances.values()
+            if instance.observation and instance.state_file.durable
+        ]
+        return web.Response(body=msgspec.json.encode(entries), content_type="application/json")
+
+    async def read_ack_waits(self, request: web.Request) -> web.Response:
+        name = request.match_info["instance"]
+        if (instance := self._host.instances.get(name)) is None:
+            return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
+        try:
+            # The caller may disconnect, and a cancelled read would end the session.
+            status = await asyncio.shield(instance.engine.read_status())
+        except OPERATION_ERRORS as error:
+            return web.json_response({"error": describe_error(error)}, status=503)
+        sample = instance.ack_waits.create_sample_for_clone(status, time.monotonic())
+        return web.Response(body=msgspec.json.encode(sample), content_type="application/json")
 
     async def check_agent(self, request: web.Request) -> web.Response:
         return web.Response(text="ok\n")
@@ -48,6 +74,8 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
         application.router.add_get(path, handler)
     application.router.add_get("/v1/stream", routes.serve_stream)
     application.router.add_get("/v1/instances", routes.list_instances)
+    application.router.add_post("/v1/inventory", routes.read_inventory)
+    application.router.add_get(ACK_WAITS_PATH, routes.read_ack_waits)
     await host.start_supervisors()
     server = await start_server(application, host.settings.listen_address, security)
     try:

@@ -32,6 +32,8 @@ class InstanceContext:
     settings: EngineSettings
     cluster_secret: str
     mysqld_path: str = "mysqld"
+    mysql_bootstrap_file: Path | None = None
+    """SQL that creates the initial databases and accounts on the first copy of a cluster."""
 
 
 class ProcessState(StrEnum):
@@ -98,6 +100,9 @@ class Engine(ABC):
     `set_read_only` and `set_ack_count` may block behind waiting commits. `read_status` and `set_gate` may be
     called concurrently with any operation.
     """
+
+    clone_rate_delay: float = 0.0
+    """Seconds that a clone needs to follow `set_clone_rate`."""
 
     def __init__(self, context: InstanceContext) -> None:
         self.context = context

@@ -1,0 +1,1 @@
+"""Compares control laws for the clone throttle: `python -m benchmarks.throttle`."""
