@@ -11,6 +11,7 @@ from time import monotonic
 from typing import Any
 
 from ackctl.agent.engines.interface import EngineError
+from ackctl.agent.engines.mysql import connect_as_root
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.lab.checker.evidence import ASYNC, AckCountChange, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
@@ -73,8 +74,6 @@ class MysqlSampler:
         self._sampled_at, self._state, self._held_set = started, state, self._held_set | new_set
 
     async def _sample_process(self) -> None:
-        from ackctl.agent.engines.mysql import connect_as_root
-
         connection: Any = await connect_as_root(Path(self._location.runtime_directory))
         try:
             while True:

@@ -1,0 +1,67 @@
+"""One cluster under load, as a benchmark sees it, whether ackctl or a runbook operates it."""
+
+import contextlib
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from ackctl.core.spec import EngineName
+from ackctl.lab.checker import Report
+from ackctl.lab.load import Burst, History, LoadGenerator
+
+CLUSTER = "payments"
+MIB = 1024**2
+
+
+class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """At the defaults the log grows at about 3% of `clone_rate`, as it does at full size."""
+
+    engine: EngineName = "sim"
+    replicas: int = 2
+    ack_count: int = 1
+    write_rate: float = 20_000
+    peak_factor: float = 1.0
+    """The load generator is sized for this multiple of `write_rate`."""
+    clone_duration: float = 20.0
+    """T, the duration of one clone at `clone_rate`."""
+    clone_rate: int = 20 * MIB
+    link_bandwidth: int = 40 * MIB
+    baseline_duration: float = 10.0
+
+    @property
+    def data_size(self) -> int:
+        return int(self.clone_duration * self.clone_rate)
+
+    @property
+    def bursts(self) -> tuple[Burst, ...]:
+        return (Burst(0.0, 0.0, self.peak_factor),)
+
+
+class Deployment(ABC):
+    """Each operation returns when it is complete."""
+
+    load: LoadGenerator
+
+    def __init__(self, parameters: Parameters) -> None:
+        self.parameters = parameters
+        self.phases: list[tuple[str, float, float]] = []
+        """The name, start and end of each measured interval."""
+        self.figures: dict[str, float] = {}
+
+    @abstractmethod
+    def resize_cluster(self, replicas: int, ack_count: int) -> None: ...
+
+    @abstractmethod
+    def replace_replica(self) -> None: ...
+
+    @abstractmethod
+    def check_history(self) -> tuple[History, Report, list[str]]:
+        """Stop the load, and return its history, the checker's report and any other problems."""
+
+    @contextlib.contextmanager
+    def measure_phase(self, name: str) -> Iterator[None]:
+        started = time.monotonic()
+        yield
+        self.phases.append((name, started, time.monotonic()))

@@ -1,0 +1,81 @@
+"""A cluster that ackctl operates, on a local fleet at default settings."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from ackctl.api import types as api
+from ackctl.lab.checker import Report
+from ackctl.lab.errors import WaitTimeoutError
+from ackctl.lab.experiment import Experiment, Traffic, run_experiment
+from ackctl.lab.fleet import FleetOptions
+from ackctl.lab.load import History
+from benchmarks.deployment import CLUSTER, MIB, Deployment, Parameters
+
+MIN_OPERATION_TIMEOUT = 120.0
+TIMEOUT_CLONE_COUNT = 20
+
+
+class Product(Deployment):
+    def __init__(self, experiment: Experiment, parameters: Parameters) -> None:
+        super().__init__(parameters)
+        self.experiment = experiment
+        self.fleet = experiment.fleet
+        self.load = experiment.load
+
+    def resize_cluster(self, replicas: int, ack_count: int) -> None:
+        self.experiment.resize(CLUSTER, replicas=replicas, ack_count=ack_count)
+        self.wait_until_ready()
+
+    def replace_replica(self) -> None:
+        replica = next(item for item in self.fleet.get_status(CLUSTER).instances if item.role == "replica")
+        self.fleet.client.call(api.REPLACE, api.ReplaceRequest(clusters=(CLUSTER,), instance=replica.name))
+        self.wait_until_ready()
+
+    def wait_until_ready(self) -> None:
+        """Long-poll, as `ackctl wait` does, but continue through the state `blocked`."""
+        timeout = max(MIN_OPERATION_TIMEOUT, TIMEOUT_CLONE_COUNT * self.parameters.clone_duration)
+        deadline = time.monotonic() + timeout
+        while not (
+            response := self.fleet.client.call(api.WAIT, api.WaitRequest(clusters=(CLUSTER,)))
+        ).is_ready:
+            if time.monotonic() > deadline:
+                raise WaitTimeoutError(f"not ready after {timeout:g} s: {response.clusters[0].reason}")
+            time.sleep(0.01)
+
+    def record_memory(self) -> None:
+        for kind in ("controller", "agent"):
+            processes = [self.fleet.find_process(node.name) for node in self.fleet.layout.get_nodes(kind)]
+            sizes = [process.memory_info().rss for process in processes if process]
+            self.figures[f"largest {kind} RSS (MiB)"] = max(sizes) / MIB
+
+    def check_history(self) -> tuple[History, Report, list[str]]:
+        verdict = self.experiment.finish()
+        return verdict.histories[CLUSTER], verdict.report, verdict.problems
+
+
+def format_fleet_file(parameters: Parameters) -> str:
+    text = f"""
+        [clusters.{CLUSTER}]
+        engine = "{parameters.engine}"
+        replicas = {parameters.replicas}
+        ack_count = {parameters.ack_count}
+        ack_floor = 1
+        max_clone_rate = "{parameters.clone_rate}B/s"
+        removal_retention = "0s"
+    """
+    sim_table = f"""
+        [clusters.{CLUSTER}.sim]
+        data_size = "{parameters.data_size}B"
+        link_bandwidth = "{parameters.link_bandwidth}B/s"
+    """
+    return text + sim_table if parameters.engine == "sim" else text
+
+
+@contextlib.contextmanager
+def start_product(directory: Path, parameters: Parameters) -> Iterator[Product]:
+    traffic = Traffic(rate=parameters.write_rate, bursts=parameters.bursts)
+    fleet_file = format_fleet_file(parameters)
+    with run_experiment(directory, fleet_file, FleetOptions(), traffic, print_line=lambda line: None) as run:
+        yield Product(run, parameters)
