@@ -1,0 +1,171 @@
+"""The option files, SQL scripts and certificate in an instance's runtime directory."""
+
+import os
+import uuid
+from collections.abc import Mapping
+from pathlib import Path
+
+from ackctl.agent.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
+from ackctl.agent.engines.mysql.credentials import (
+    ADMIN_USER,
+    CLONE_USER,
+    MARKER_USER,
+    REPLICA_USER_PREFIX,
+    ROOT_USER,
+    derive_certificate,
+    derive_password,
+    get_instance_number,
+)
+from ackctl.core.mysql_options import (
+    DURABILITY_OPTIONS,
+    FENCING_OPTIONS,
+    REPLICATION_OPTIONS,
+    normalize_option_name,
+    validate_mysql_options,
+)
+from ackctl.core.spec import MysqlSettings
+
+OPTION_FILE_NAME = "my.cnf"
+ROOT_OPTION_FILE_NAME = "root.cnf"
+INIT_FILE_NAME = "init.sql"
+SOCKET_NAME = "mysqld.sock"
+ERROR_LOG_NAME = "error.log"
+CERTIFICATE_NAME = "cluster.pem"
+KEY_NAME = "cluster.key"
+
+SERVER_ID_OFFSET = 2**31
+"""The ID is the same in every run, so the source never counts two runs of one instance as two acks."""
+
+DEFAULT_OPTIONS = {
+    "replica_parallel_workers": "32",
+    "max_connections": "1000",
+    # The built-in default differs between distributions, and a clone requires equal values.
+    "character_set_server": "utf8mb4",
+    # Without a host cache, a load balancer's TCP checks never get its host blocked.
+    "host_cache_size": "0",
+    "skip_name_resolve": "ON",
+    "loose_mysqlx": "OFF",
+    "auto_generate_certs": "OFF",
+    "sha256_password_auto_generate_rsa_keys": "OFF",
+}
+"""The user's options override these."""
+
+_PLUGIN_OPTIONS = {
+    "plugin_load": "semisync_source.so;semisync_replica.so;mysql_clone.so",
+    "rpl_semi_sync_source": "FORCE_PLUS_PERMANENT",
+    "rpl_semi_sync_replica": "FORCE_PLUS_PERMANENT",
+    "clone": "FORCE_PLUS_PERMANENT",
+}
+
+_FENCING_SCRIPT = f"""\
+SET sql_log_bin = 0;
+UPDATE mysql.user SET account_locked = 'Y' WHERE user LIKE '{REPLICA_USER_PREFIX}%';
+FLUSH PRIVILEGES;
+"""
+"""mysqld runs `init_file` before it accepts a connection and before it enables `super_read_only`."""
+
+
+def _write_private_file(path: Path, text: str) -> None:
+    with open(path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(text)
+
+
+def _write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:
+    lines = [f"[{group}]"]
+    for name, value in options.items():
+        escaped_value = str(value).replace("\\", "\\\\").replace('"', '\\"')
+        lines.append(f'{name}="{escaped_value}"')
+    _write_private_file(path, "\n".join(lines) + "\n")
+
+
+def _get_user_options(context: InstanceContext) -> dict[str, str]:
+    assert isinstance(context.settings, MysqlSettings)
+    try:
+        validate_mysql_options(context.settings.options)
+    except ValueError as error:
+        raise EngineError(str(error)) from None
+    return {normalize_option_name(name): value for name, value in context.settings.options.items()}
+
+
+def get_authority_path(context: InstanceContext) -> str:
+    """Return the certificate against which replicas and clone recipients verify their peer."""
+    default_path = context.runtime_directory.absolute() / CERTIFICATE_NAME
+    return _get_user_options(context).get("ssl_ca", str(default_path))
+
+
+def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
+    directory = context.runtime_directory.absolute()
+    certificate, key = derive_certificate(context)
+    _write_private_file(directory / CERTIFICATE_NAME, certificate)
+    _write_private_file(directory / KEY_NAME, key)
+    _write_private_file(directory / INIT_FILE_NAME, script)
+    root_options = {
+        "user": ROOT_USER,
+        "password": derive_password(context, ROOT_USER),
+        "socket": directory / SOCKET_NAME,
+    }
+    _write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
+    options = {
+        **DEFAULT_OPTIONS,
+        "ssl_cert": directory / CERTIFICATE_NAME,
+        "ssl_key": directory / KEY_NAME,
+        **_get_user_options(context),
+        **({"user": "root"} if os.geteuid() == 0 else {}),
+        "datadir": context.data_directory.absolute(),
+        "log_error": directory / ERROR_LOG_NAME,
+        "init_file": directory / INIT_FILE_NAME,
+        # mysqld resolves this against datadir. An absolute path could exceed the limit of sun_path.
+        "socket": os.path.relpath((directory / SOCKET_NAME).resolve(), context.data_directory.resolve()),
+        **fixed_options,
+    }
+    _write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
+
+
+def write_start_files(context: InstanceContext) -> None:
+    """Prepare a fenced start with a new UUID. The server's own UUID would depend on the clock."""
+    _write_private_file(context.data_directory / "auto.cnf", f"[auto]\nserver-uuid={uuid.uuid4()}\n")
+    options = {
+        "bind_address": context.bind_host,
+        "port": context.port,
+        "pid_file": context.runtime_directory.absolute() / "server.pid",
+        "server_id": SERVER_ID_OFFSET + get_instance_number(context, context.instance),
+        "replica_net_timeout": round(REPLICATION_TIMEOUT),
+        "clone_ssl_ca": get_authority_path(context),
+    }
+    _write_server_files(
+        context,
+        _FENCING_SCRIPT,
+        options | _PLUGIN_OPTIONS | DURABILITY_OPTIONS | REPLICATION_OPTIONS | FENCING_OPTIONS,
+    )
+
+
+def write_initialization_files(context: InstanceContext, *, is_first_copy: bool) -> None:
+    """Prepare `mysqld --initialize-insecure`. A clone replaces everything that the script creates."""
+
+    def identify(user: str) -> str:
+        return f"IDENTIFIED BY '{derive_password(context, user)}'"
+
+    statements = [
+        f"ALTER USER {ROOT_USER}@localhost {identify(ROOT_USER)}",
+        f"CREATE USER {ADMIN_USER}@localhost {identify(ADMIN_USER)}",
+        f"GRANT ALL ON *.* TO {ADMIN_USER}@localhost WITH GRANT OPTION",
+        f"CREATE USER {MARKER_USER}@localhost {identify(MARKER_USER)}",
+        f"GRANT CONNECTION_ADMIN ON *.* TO {MARKER_USER}@localhost",
+        f"GRANT SELECT, INSERT, DELETE ON ackctl.* TO {MARKER_USER}@localhost",
+        # The recipient runs CLONE as the local account, and logs in at the donor with the remote one.
+        f"CREATE USER {CLONE_USER}@localhost {identify(CLONE_USER)}",
+        f"GRANT CLONE_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
+        f"CREATE USER {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
+        f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
+    ]
+    if is_first_copy:
+        statements += [
+            "CREATE DATABASE ackctl",
+            "CREATE TABLE ackctl.markers (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, "
+            "written_at DATETIME(6) NOT NULL) ENGINE = InnoDB",
+            f"INSERT INTO mysql.gtid_executed VALUES ('{uuid.uuid4()}', 1, 1, '')",
+        ]
+    script = "".join(f"{statement};\n" for statement in statements)
+    if is_first_copy and context.mysql_bootstrap_file:
+        script += context.mysql_bootstrap_file.read_text()
+    _write_server_files(context, script, {})

@@ -1,0 +1,120 @@
+"""The MySQL server options that ackctl fixes, and the validation of a user's additional options."""
+
+import re
+from collections.abc import Mapping
+
+DURABILITY_OPTIONS = {
+    "rpl_semi_sync_source_timeout": str(2**64 - 1),
+    "rpl_semi_sync_source_wait_no_replica": "ON",
+    "rpl_semi_sync_source_wait_point": "AFTER_SYNC",
+    "sync_binlog": "1",
+    "innodb_flush_log_at_trx_commit": "1",
+    "binlog_error_action": "ABORT_SERVER",
+    "binlog_order_commits": "ON",
+    "binlog_format": "ROW",
+}
+"""`SET GLOBAL` can change these, so the driver checks them in every status read."""
+
+REPLICATION_OPTIONS = {
+    "gtid_mode": "ON",
+    "enforce_gtid_consistency": "ON",
+    "log_bin": "binlog",
+    "log_replica_updates": "ON",
+    "relay_log": "relay",
+    # ON abandons acknowledged transactions that are not applied yet.
+    "relay_log_recovery": "OFF",
+    "replica_preserve_commit_order": "ON",
+    # A former primary that returns with an old disk must receive its own transactions.
+    "replicate_same_server_id": "ON",
+}
+
+FENCING_OPTIONS = {
+    "offline_mode": "ON",
+    "read_only": "ON",
+    "super_read_only": "ON",
+    "skip_replica_start": "ON",
+    "rpl_semi_sync_source_enabled": "OFF",
+    "rpl_semi_sync_replica_enabled": "OFF",
+    "binlog_expire_logs_auto_purge": "OFF",
+    "persisted_globals_load": "OFF",
+}
+
+TLS_OPTION_NAMES = ("ssl_ca", "ssl_cert", "ssl_key")
+
+SMALL_FOOTPRINT_OPTIONS = {
+    "innodb_buffer_pool_size": "64M",
+    "innodb_log_buffer_size": "8M",
+    "innodb_redo_log_capacity": "32M",
+    "innodb_read_io_threads": "2",
+    "innodb_write_io_threads": "2",
+    "innodb_purge_threads": "1",
+    "innodb_log_writer_threads": "OFF",
+    "table_open_cache": "400",
+    "performance_schema_digests_size": "0",
+    "performance_schema_error_size": "0",
+    "performance_schema_accounts_size": "0",
+    "performance_schema_hosts_size": "0",
+    "performance_schema_users_size": "0",
+    "performance_schema_events_stages_history_long_size": "0",
+    "performance_schema_events_statements_history_long_size": "0",
+    "performance_schema_events_statements_history_size": "0",
+    "performance_schema_events_transactions_history_long_size": "0",
+    "performance_schema_events_waits_history_long_size": "0",
+    "performance_schema_max_statement_stack": "1",
+}
+"""For many servers on one development machine."""
+
+_REASONS_BY_PATTERN = {
+    "|".join([*DURABILITY_OPTIONS, "rpl_semi_sync_.*"]): (
+        "a commit could report success without being durable on the primary and ack_count replicas"
+    ),
+    "|".join([*FENCING_OPTIONS, "init_file", "init_replica", "grant_tables", "group_replication.*"]): (
+        "a server must start fenced, and only the agent may lift the fence"
+    ),
+    "|".join(
+        [
+            *REPLICATION_OPTIONS,
+            "replicate_.*|binlog_do_db|binlog_ignore_db|replica_skip_errors|sql_replica_skip_counter",
+            "replica_exec_mode|server_id|server_id_bits|innodb_force_recovery|innodb_read_only",
+        ]
+    ): "each copy must hold exactly the transactions that its GTID set names",
+    "binlog_encryption": "mysqlbinlog could not export errant transactions",
+    "relay_log_space_limit": "a replica that reaches the limit stops acking while it appears connected",
+    (
+        "basedir|datadir|port|bind_address|networking|socket|pid_file|log_error|log_error_services|user"
+        "|log_error_suppression_list|log_bin_index|relay_log_index|innodb_data_home_dir|innodb_directories"
+        "|innodb_log_group_home_dir|innodb_undo_directory|innodb_doublewrite_dir|daemonize|initialize.*|chroot"
+        "|defaults_.*|plugin_load|clone|clone_valid_donor_list|clone_max_data_bandwidth|clone_ssl_.*"
+        "|performance_schema|replica_net_timeout"
+    ): "the agent depends on its own value",
+}
+_NAME_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9_.-]*")
+_MODIFIER_PATTERN = re.compile(r"(loose|skip|disable|enable|maximum)_")
+
+
+def normalize_option_name(name: str) -> str:
+    return name.lower().replace("-", "_")
+
+
+def _list_aliases(name: str) -> list[str]:
+    """Return the names that mysqld can resolve `name` to, with each modifier prefix removed in turn."""
+    aliases = [normalize_option_name(name).replace("slave", "replica").replace("master", "source")]
+    while modifier := _MODIFIER_PATTERN.match(aliases[-1]):
+        aliases.append(aliases[-1][modifier.end() :])
+    # mysqld reads `component.name` as `name` for the key cache `component`.
+    return [*aliases, *(_list_aliases(name.partition(".")[2]) if "." in name else ())]
+
+
+def validate_mysql_options(options: Mapping[str, str]) -> None:
+    """Raise `ValueError` for the first option that is malformed or would break a guarantee."""
+    for name, value in options.items():
+        if not _NAME_PATTERN.fullmatch(name):
+            raise ValueError(f"mysql.options has the name {name!r}; expected {_NAME_PATTERN.pattern}")
+        if not value.isprintable():
+            raise ValueError(f"mysql.options.{name}={value!r} contains a control character")
+        for pattern, reason in _REASONS_BY_PATTERN.items():
+            if any(re.fullmatch(pattern, alias) for alias in _list_aliases(name)):
+                raise ValueError(f"mysql.options.{name} cannot be set: {reason}; remove it")
+    names = set(map(normalize_option_name, options))
+    if 0 < len(missing_names := [name for name in TLS_OPTION_NAMES if name not in names]) < 3:
+        raise ValueError(f"mysql.options lacks {', '.join(missing_names)}; set all three TLS options or none")
