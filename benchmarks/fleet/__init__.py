@@ -1,0 +1,1 @@
+"""Benchmarks of whole fleets. docs/fleet.md describes them."""

@@ -1,0 +1,184 @@
+"""Resize every cluster of a fleet at once, under write load, while controllers and the etcd leader fail."""
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+from ackctl.api import types as api
+from ackctl.core.fleet_file import parse_fleet_file
+from ackctl.lab.experiment import Experiment, Traffic, run_experiment
+from ackctl.lab.faults import Kill, Pause
+from ackctl.lab.fleet import FleetOptions, LocalFleet
+from ackctl.lab.toml_writer import format_toml
+from ackctl.lab.waiting import wait_until
+from benchmarks.fleet.measurement import (
+    MIB,
+    UsageMeter,
+    find_etcd_leader,
+    find_orphans,
+    measure_duration,
+    open_fleet_directory,
+    print_figure,
+    wait_until_ready,
+)
+
+HOT_CLUSTER = "hot"
+CLONE_DURATION = 10.0
+DATA_SIZE, HOT_DATA_SIZE = 2 * MIB, 100 * MIB
+CLONES_PER_HOST = 4
+FAULT_DURATION = 6.0
+RESIZE_TIMEOUT = 600.0
+STATUS_SAMPLE_COUNT = 5
+
+CHANGES = {
+    "grow": ((4, 1), (6, 2)),
+    "shrink": ((6, 2), (4, 1)),
+    "replace": ((5, 2), (5, 2)),
+    "raise-k": ((5, 1), (5, 2)),
+    "lower-k": ((5, 3), (5, 2)),
+}
+"""(replicas, ack_count) before and after. The hot cluster grows."""
+
+
+def assign_changes(cluster_count: int) -> dict[str, str]:
+    changes = [list(CHANGES)[index % len(CHANGES)] for index in range(cluster_count)]
+    return {f"{change}{index}" if index else HOT_CLUSTER: change for index, change in enumerate(changes)}
+
+
+def format_fleet_file(changes: dict[str, str], clone_budget: int, *, is_resized: bool) -> str:
+    clusters = {}
+    for name, change in changes.items():
+        replicas, ack_count = CHANGES[change][is_resized]
+        data_size = HOT_DATA_SIZE if name == HOT_CLUSTER else DATA_SIZE
+        # The creation of the fleet is not measured, so it runs without the cap and the budgets.
+        clone_rate = round(data_size / CLONE_DURATION) if is_resized else 200 * MIB
+        clusters[name] = {
+            "replicas": replicas,
+            "ack_count": ack_count,
+            "max_clone_rate": f"{clone_rate}B/s",
+            "sim": {"data_size": f"{data_size}B"},
+        }
+    limits = {"clones_per_host": CLONES_PER_HOST, "clones_per_fleet": clone_budget if is_resized else 128}
+    defaults = {"engine": "sim", "ack_floor": 1, "removal_retention": "0s"}
+    return format_toml({"defaults": defaults, "limits": limits, "clusters": clusters})
+
+
+def measure_takeover(experiment: Experiment) -> float:
+    """Kill the hot cluster's controller. Return the time until another one has observed all its clusters."""
+    fleet = experiment.fleet
+    owner = fleet.get_status(HOT_CLUSTER).controller
+    names = [status.name for status in fleet.get_statuses() if status.controller == owner]
+    started_at = time.monotonic()
+    fault = experiment.inject(Kill(owner))
+
+    def have_moved() -> bool:
+        statuses = fleet.get_statuses(*names)
+        names[:] = [status.name for status in statuses if status.reason_code == "unobserved"]
+        return not names
+
+    wait_until(have_moved, f"the clusters of {owner} to move", interval=0.1)
+    duration = time.monotonic() - started_at
+    fault.heal()
+    return duration
+
+
+def inject_control_plane_faults(experiment: Experiment) -> None:
+    print_figure("takeover after a kill", f"{measure_takeover(experiment):.1f} s")
+    # A controller that resumes drives its former clusters beside their new owner: a duplicate.
+    fault = experiment.inject(Pause("controller-2"))
+    time.sleep(FAULT_DURATION)
+    fault.heal()
+    experiment.fleet.add_controller()
+    fault = experiment.inject(Kill(wait_until(lambda: find_etcd_leader(experiment.fleet), "an etcd leader")))
+    time.sleep(FAULT_DURATION)
+    fault.heal()
+
+
+def measure_status(fleet: LocalFleet) -> str:
+    durations = [
+        measure_duration(lambda: fleet.run_command("status", "--json")) for _ in range(STATUS_SAMPLE_COUNT)
+    ]
+    request_duration = max(measure_duration(fleet.get_statuses) for _ in range(STATUS_SAMPLE_COUNT))
+    return f"command {min(durations):.2f} to {max(durations):.2f} s, request at most {request_duration:.2f} s"
+
+
+def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: int) -> None:
+    fleet, fleet_file = experiment.fleet, format_fleet_file(changes, clone_budget, is_resized=True)
+    for name, spec in parse_fleet_file(fleet_file.encode()).clusters.items():
+        experiment.checker.record_spec(name, replicas=spec.replicas, ack_count=spec.ack_count, ack_floor=1)
+    path = fleet.directory / "resized.toml"
+    path.write_text(fleet_file)
+    print_figure("apply", f"{measure_duration(lambda: fleet.run_command('apply', str(path))):.2f} s")
+    # A fleet file cannot name an instance, so each replacement is a request of its own.
+    for name in (name for name, change in changes.items() if change == "replace"):
+        fleet.client.call(api.REPLACE, api.ReplaceRequest(clusters=(name,), instance=f"{name}-2"))
+
+
+def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
+    changes = assign_changes(options.clusters)
+    clone_count = sum({"grow": 2, "replace": 1}.get(change, 0) for change in changes.values())
+    bound = max(1, clone_count / options.clone_budget) * CLONE_DURATION
+    fleet_file = format_fleet_file(changes, options.clone_budget, is_resized=False)
+    fleet_options = FleetOptions(controller_count=3, host_count=options.hosts, store="etcd")
+    traffic = Traffic(rate=options.other_rate, cluster_rates={HOT_CLUSTER: options.hot_rate})
+    with run_experiment(
+        directory, fleet_file, fleet_options, traffic, print_line=lambda _: None
+    ) as experiment:
+        fleet = experiment.fleet
+        instance_count = len(fleet.list_instances())
+        print_figure("fleet", f"{len(changes)} clusters, {instance_count} instances, {options.hosts} hosts")
+        print_figure("status", measure_status(fleet))
+        experiment.begin_phase("baseline")
+        meter = UsageMeter(fleet)
+        time.sleep(options.baseline_duration)
+        print_figure("before the resize", meter.describe_usage())
+
+        experiment.begin_phase("resize")
+        started_at = time.monotonic()
+        start_resize(experiment, changes, options.clone_budget)
+        inject_control_plane_faults(experiment)
+        meter = UsageMeter(fleet)
+        wait_until_ready(fleet, RESIZE_TIMEOUT)
+        duration = time.monotonic() - started_at
+        experiment.begin_phase("after")
+        print_figure("resize after the faults", meter.describe_usage())
+        print_figure(
+            "resize",
+            f"{duration:.1f} s for {clone_count} clones; {duration / bound:.2f} x the bound of {bound:.0f} s",
+        )
+        if orphans := find_orphans(fleet):
+            experiment.problems.append(f"orphan processes: {sorted(orphans)}")
+        verdict = experiment.finish()
+
+    baseline, resize = (verdict.latencies[HOT_CLUSTER][phase] for phase in ("baseline", "resize"))
+    failed_count = sum(
+        summary.failed_count for phases in verdict.latencies.values() for summary in phases.values()
+    )
+    print_figure("hot baseline", baseline.describe())
+    print_figure("hot resize", f"{resize.describe()}; p99 ratio {resize.p99 / baseline.p99:.2f}")
+    print_figure("failed writes in the fleet", str(failed_count))
+    print(verdict.report.describe(), *verdict.problems, sep="\n")
+    return verdict.is_ok
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--clusters", type=int, default=400, help="number of clusters")
+    parser.add_argument("--hosts", type=int, default=40, help="number of agents")
+    parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
+    parser.add_argument("--hot-rate", type=float, default=20_000, help="writes/s on the hot cluster")
+    parser.add_argument(
+        "--other-rate", type=float, default=2000, help="writes/s on the others in all, by Zipf's law"
+    )
+    parser.add_argument("--baseline-duration", type=float, default=20, help="seconds")
+    parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
+    options = parser.parse_args()
+    with open_fleet_directory(options.dir) as directory:
+        return 0 if run_benchmark(options, directory) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
