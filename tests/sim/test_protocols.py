@@ -33,7 +33,14 @@ def test_parser_inverts_the_encoder_and_waits_for_the_last_byte(arguments):
 
 @pytest.mark.parametrize(
     "request_bytes",
-    [b"*2147483647\r\n", b"*-1\r\n", b"*1\r\n$99999999\r\n", b"*1\r\n:1\r\n", b"*1\r\n$1\r\nab\r\n", b"x" * 5000],
+    [
+        b"*2147483647\r\n",
+        b"*-1\r\n",
+        b"*1\r\n$99999999\r\n",
+        b"*1\r\n:1\r\n",
+        b"*1\r\n$1\r\nab\r\n",
+        b"x" * 5000,
+    ],
     ids=lambda request_bytes: repr(request_bytes[:20]),
 )
 def test_parser_rejects_malformed_requests(request_bytes):
