@@ -33,6 +33,7 @@ from ackctl.transport.tls import create_client_context
 CONFIG_VARIABLE = "ACKCTL_CONFIG"
 PROBE_TIMEOUT = 1.0
 RETRY_INTERVAL = 0.2
+DRY_RUN_TIMEOUT = 300.0
 _ERROR_CODES = {status: code for code, status in ERROR_STATUSES.items()}
 
 
@@ -100,6 +101,8 @@ class Client:
         addresses = self._settings.controllers
         retry_deadline = min(deadline, time.monotonic() + self._settings.retry_timeout)
         timeout = self._settings.request_timeout + getattr(request, "timeout", 0.0)
+        if getattr(request, "dry_run", False):
+            timeout += DRY_RUN_TIMEOUT
         failures: dict[str, str] = {}
         while True:
             first_index = self._preferred_index
@@ -183,7 +186,7 @@ def _decode_error(status: int, body: bytes) -> ApiError:
 
 def _describe_failures(failures: dict[str, str], request: Request) -> str:
     message = "no controller is available (" + "; ".join(map(": ".join, failures.items())) + ")"
-    if isinstance(request, Change):
+    if isinstance(request, Change) and not getattr(request, "dry_run", False):
         message += (
             "; the change may have been stored; repeat the command with "
             f"--idempotency-key {request.idempotency_key}"

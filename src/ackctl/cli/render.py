@@ -223,6 +223,10 @@ def _format_plan(plan: FleetPlan, is_detailed: bool) -> str:
     ]
     blocked = [cluster for cluster in affected if cluster.blocked_reason]
     lines += (f"{_format_state('blocked')}: {c.cluster}: {c.blocked_reason}" for c in blocked)
+    if not affected:
+        return "\n".join(
+            [*lines, f"Plan: no step is needed for {format_count(len(plan.clusters), 'cluster')}."]
+        )
     lines.append(
         f"Plan: {len(affected)} of {format_count(len(plan.clusters), 'cluster')} to change, "
         f"{format_count(sum(c.clone_count for c in affected), 'clone')}, {len(blocked)} blocked, "
@@ -248,8 +252,8 @@ def _format_cluster_plan(plan: ClusterPlan) -> str:
         lines.append(f"  donors: {', '.join(plan.donors)}")
     lines.append(f"  estimate: {_format_estimate(plan.estimated_seconds)}")
     lines.append(
-        f"  at the weakest step, acknowledged writes survive the loss of any "
-        f"{plan.tolerated_failures} of the copies"
+        f"  at the weakest step, acknowledged writes survive the failure of any "
+        f"{format_count(plan.tolerated_failures, 'instance')}"
     )
     return "\n".join(lines)
 

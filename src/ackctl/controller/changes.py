@@ -1,6 +1,5 @@
 """Change requests: validation of the whole request, then a dry run or the store transactions."""
 
-import asyncio
 import time
 from collections.abc import Sequence
 
@@ -16,6 +15,7 @@ from ackctl.controller.edits import (
     validate_apply,
 )
 from ackctl.controller.errors import RequestError
+from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.queries import QueryService
 from ackctl.controller.resources import FleetResources
 from ackctl.controller.schema import StoredCluster, StoredHost, StoredLimits
@@ -70,8 +70,6 @@ class ChangeService:
         return create_cluster_edits(self._cache, command, request, change_record)
 
     async def _preview_edits(self, transaction: Transaction, edits: Sequence[Edit]) -> api.ChangeResponse:
-        from ackctl.controller.preview import preview_changes
-
         existing_names = [
             edit.name for edit in edits if edit.kind == "cluster" and edit.name in self._cache.clusters.values
         ]
@@ -90,5 +88,5 @@ class ChangeService:
                 resources.hosts[edit.name] = value
             elif isinstance(value, StoredLimits):
                 resources.limits = value.limits
-        plan = await asyncio.to_thread(preview_changes, records, observations, resources, time.time())
+        plan = await preview_in_subprocess(records, observations, resources, time.time())
         return api.ChangeResponse(results=tuple(results), plan=plan)

@@ -1,17 +1,45 @@
 """Dry runs: the real planner, placement and clone budgets, driven by modeled agents in virtual time."""
 
+import asyncio
 import heapq
+import pickle
+import sys
 from collections.abc import Mapping, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from ackctl.api.types import FleetPlan
+from ackctl.controller.errors import RequestError
 from ackctl.controller.preview.cluster_run import ClusterRun
 from ackctl.controller.resources import FleetResources
 from ackctl.core.observation import Observation
 from ackctl.core.record import ClusterRecord
 
 _BUDGET_WARNING = "clusters outside this plan hold its clone budgets; the estimate excludes the wait for them"
+
+
+async def preview_in_subprocess(
+    records: Sequence[ClusterRecord],
+    observations: Mapping[str, Mapping[str, Observation]],
+    resources: FleetResources,
+    now: float,
+) -> FleetPlan:
+    """A large plan takes seconds of CPU. In a thread it would hold the GIL and delay failovers."""
+    arguments = pickle.dumps((records, observations, resources, now))
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-P", "-m", __name__, stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        output, _ = await process.communicate(arguments)
+    finally:
+        if process.returncode is None:
+            process.kill()
+    if process.returncode:
+        raise RequestError(
+            "unavailable", f"the dry run exited with code {process.returncode}; see the controller's log"
+        )
+    return msgspec.json.decode(output, type=FleetPlan)
 
 
 def preview_changes(

@@ -17,6 +17,8 @@ from ackctl.core.view import ClusterView
 ROUND_TRIP_SECONDS = 0.03
 """From one store transaction to the reports that confirm its configurations."""
 MAX_STEP_COUNT = 2000
+_OMITTED_STEPS = steps.FinishProvisioning, steps.MarkCaughtUp
+"""These record progress and change nothing."""
 
 
 class ClusterRun:
@@ -56,7 +58,9 @@ class ClusterRun:
         if progress.steps:
             resources.put_record(self._record)
             self.step_count += len(progress.steps)
-            self._reported_steps += (step for step in progress.steps if step.is_reported)
+            self._reported_steps += (
+                step for step in progress.steps if step.is_reported and not isinstance(step, _OMITTED_STEPS)
+            )
             self._min_ack_count = min(self._min_ack_count, self._record.durability.min_ack_count)
             self._last_step_at = now
         if self.is_complete:
@@ -101,6 +105,8 @@ class ClusterRun:
                     f"stop {name} once a later barrier is applied on {', '.join(proof.holders)}; "
                     f"keep its data for {retention}"
                 )
+            case steps.RaiseAckCount() if not isinstance(step, steps.RestoreAckCount):
+                return f"{step.describe()} once every replica is caught up and acking"
             case steps.DeleteInstance(instance=name):
                 return f"prove the removal again and delete the data of {name}"
             case steps.PromoteWithDataLoss(member=member, missing_instances=names):

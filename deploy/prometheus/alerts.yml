@@ -1,0 +1,66 @@
+# Rules aggregate by cluster, so that an alert keeps its timer when the cluster moves to another controller.
+groups:
+  - name: ackctl
+    rules:
+      - alert: AckctlWriteGateClosed
+        # A cluster that is still being created has no clients.
+        expr: >-
+          max by (cluster) (ackctl_cluster_write_gate_open) == 0
+          and max by (cluster) (ackctl_cluster_completed_generation) > 0
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} refuses writes; run: ackctl status {{ $labels.cluster }}"
+
+      - alert: AckctlClusterBlocked
+        expr: max by (cluster) (ackctl_cluster_state{state="blocked"}) == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} needs an operator; run: ackctl status {{ $labels.cluster }}"
+
+      - alert: AckctlClusterDegraded
+        expr: max by (cluster) (ackctl_cluster_state{state="degraded"}) == 1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.cluster }} is degraded; run: ackctl status {{ $labels.cluster }}"
+
+      - alert: AckctlNoController
+        expr: absent(max(ackctl_fleet_controllers) > 0)
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No controller is running; clusters keep committing but cannot fail over"
+
+      - alert: AckctlStoreUnavailable
+        expr: max(ackctl_store_available) == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No controller reaches the store; clusters keep committing but cannot fail over"
+
+      - alert: AckctlCloneStalled
+        # A retry starts from zero. The second term compares maximums, so repeated stalls alert too.
+        expr: >-
+          max by (cluster, replica) (ackctl_clone_attempt)
+          and
+          max by (cluster, replica) (max_over_time(ackctl_clone_copied_bytes[10m]))
+          <= max by (cluster, replica) (max_over_time(ackctl_clone_copied_bytes[5m] offset 10m))
+        labels:
+          severity: warning
+        annotations:
+          summary: "The clone of {{ $labels.replica }} has not advanced for 10 minutes"
+
+      - alert: AckctlHostUnreachable
+        expr: max by (host) (ackctl_host_reachable) == 0 unless max by (host) (ackctl_host_cordoned) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "No controller reaches the agent on {{ $labels.host }}"

@@ -1,0 +1,86 @@
+rule_files:
+  - alerts.yml
+evaluation_interval: 15s
+
+tests:
+  - name: a closed gate alerts, except briefly and during creation
+    input_series:
+      - { series: 'ackctl_cluster_write_gate_open{cluster="closed"}', values: "1 0x5" }
+      - { series: 'ackctl_cluster_completed_generation{cluster="closed"}', values: "1x6" }
+      - { series: 'ackctl_cluster_write_gate_open{cluster="new"}', values: "0x6" }
+      - { series: 'ackctl_cluster_completed_generation{cluster="new"}', values: "0x6" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: AckctlWriteGateClosed }
+      - eval_time: 2m
+        alertname: AckctlWriteGateClosed
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: closed }
+            exp_annotations: { summary: "closed refuses writes; run: ackctl status closed" }
+
+  - name: states alert across a change of controller
+    input_series:
+      - { series: 'ackctl_cluster_state{cluster="a",state="degraded",instance="one"}', values: "1x2 stale" }
+      - { series: 'ackctl_cluster_state{cluster="a",state="degraded",instance="two"}', values: "_x3 1x5" }
+      - { series: 'ackctl_cluster_state{cluster="a",state="blocked"}', values: "0x8" }
+      - { series: 'ackctl_cluster_state{cluster="b",state="blocked"}', values: "1x8" }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: AckctlClusterDegraded }
+      - eval_time: 5m
+        alertname: AckctlClusterDegraded
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: a }
+            exp_annotations: { summary: "a is degraded; run: ackctl status a" }
+      - eval_time: 2m
+        alertname: AckctlClusterBlocked
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: b }
+            exp_annotations: { summary: "b needs an operator; run: ackctl status b" }
+
+  - name: the control plane alerts only when every controller is affected
+    input_series:
+      - { series: 'ackctl_fleet_controllers{instance="one"}', values: "2 stale" }
+      - { series: 'ackctl_fleet_controllers{instance="two"}', values: "1x3 stale" }
+      - { series: 'ackctl_store_available{instance="one"}', values: "0x6" }
+      - { series: 'ackctl_store_available{instance="two"}', values: "1x3 0x2" }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: AckctlNoController }
+      - { eval_time: 3m, alertname: AckctlStoreUnavailable }
+      - eval_time: 6m
+        alertname: AckctlNoController
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: No controller is running; clusters keep committing but cannot fail over }
+      - eval_time: 6m
+        alertname: AckctlStoreUnavailable
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No controller reaches the store; clusters keep committing but cannot fail over
+
+  - name: only a running clone without progress alerts
+    input_series:
+      - { series: 'ackctl_clone_copied_bytes{cluster="a",replica="stalled"}', values: "0 100x20" }
+      - { series: 'ackctl_clone_attempt{cluster="a",replica="stalled"}', values: "1x21" }
+      - { series: 'ackctl_clone_copied_bytes{cluster="a",replica="slow"}', values: "0+1x21" }
+      - { series: 'ackctl_clone_attempt{cluster="a",replica="slow"}', values: "1x21" }
+      - { series: 'ackctl_clone_copied_bytes{cluster="a",replica="finished"}', values: "0 100x5 stale" }
+      - { series: 'ackctl_clone_attempt{cluster="a",replica="finished"}', values: "1x6 stale" }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: AckctlCloneStalled }
+      - eval_time: 12m
+        alertname: AckctlCloneStalled
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: a, replica: stalled }
+            exp_annotations: { summary: The clone of stalled has not advanced for 10 minutes }
+
+  - name: an unreachable host alerts unless it is cordoned
+    input_series:
+      - { series: 'ackctl_host_reachable{host="down"}', values: "0x5" }
+      - { series: 'ackctl_host_reachable{host="retired"}', values: "0x5" }
+      - { series: 'ackctl_host_cordoned{host="retired"}', values: "1x5" }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: AckctlHostUnreachable
+        exp_alerts:
+          - exp_labels: { severity: warning, host: down }
+            exp_annotations: { summary: No controller reaches the agent on down }
