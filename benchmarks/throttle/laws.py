@@ -1,10 +1,10 @@
-"""The laws that the product's is compared with. `python -m benchmarks.throttle.laws LAW ...` runs ackctl with one."""
+"""Alternative control laws. `python -m benchmarks.throttle.laws LAW ...` runs ackctl with one."""
 
 import runpy
 import sys
 
 from ackctl.agent import throttle
-from ackctl.agent.rate_control import REFERENCE_INTERVAL, RateController
+from ackctl.agent.rate_control import DEFAULT_THRESHOLD, REFERENCE_INTERVAL, RateController
 
 
 class FixedRate(RateController):
@@ -19,7 +19,8 @@ class FixedRate(RateController):
 class AdditiveIncrease(RateController):
     """TCP Reno's law: halve above the threshold, otherwise add 2% of the cap."""
 
-    def adjust_share(self, latency: float, threshold: float, elapsed: float) -> None:
+    def update_share(self, latency: float | None, threshold: float | None, elapsed: float) -> None:
+        latency, threshold = latency or 0.0, threshold or DEFAULT_THRESHOLD
         self._set_share(
             self.share / 2 if latency > threshold else self.share + 0.02 * elapsed / REFERENCE_INTERVAL
         )
@@ -28,7 +29,8 @@ class AdditiveIncrease(RateController):
 class Proportional(RateController):
     """LEDBAT's law: change the rate in proportion to the distance of latency from the threshold."""
 
-    def adjust_share(self, latency: float, threshold: float, elapsed: float) -> None:
+    def update_share(self, latency: float | None, threshold: float | None, elapsed: float) -> None:
+        latency, threshold = latency or 0.0, threshold or DEFAULT_THRESHOLD
         self._set_share(self.share * max(0.5, 1 + 0.15 * (threshold - latency) / threshold))
 
 
