@@ -1,7 +1,6 @@
 """Inject faults into an instance from another process. The functions block."""
 
 import json
-import os
 import socket
 from pathlib import Path
 from typing import Any
@@ -9,6 +8,7 @@ from typing import Any
 from ackctl.sim import files
 from ackctl.sim.log import list_segments
 from ackctl.sim.options import read_options
+from ackctl.sim.records import RECORD_HEADER, read_records
 from ackctl.sim.resp import encode_array
 
 ADMIN_TIMEOUT = 10.0
@@ -49,7 +49,9 @@ def drop_unsynced_data(data_directory: Path) -> int:
     segment = segments[-1]
     content = (data_directory / files.SYNC_POSITION_FILE).read_bytes()
     synced_position: int = files.SYNC_POSITION.unpack(content)[0] if content else 0
-    file_size = segment.path.stat().st_size
-    synced_size = min(file_size, max(segment.header_size, synced_position - segment.start_position))
-    os.truncate(segment.path, synced_size)
-    return file_size - synced_size
+    synced_size = max(segment.header_size, synced_position - segment.start_position)
+    with segment.path.open("r+b") as file:
+        file.seek(synced_size)
+        dropped_size = sum(RECORD_HEADER.size + len(payload) for payload, _ in read_records(file))
+        file.truncate(synced_size)
+    return dropped_size

@@ -24,6 +24,8 @@ from ackctl.sim.records import (
 
 MIN_SEGMENT_SIZE = 4096
 MAX_SEGMENT_SIZE = 8 * 1024**2
+MIN_PADDING_SIZE = 4096
+MAX_PADDING_SIZE = 512 * 1024
 
 logger = logging.getLogger(__name__)
 
@@ -90,7 +92,7 @@ class Log:
         )
         if segments:
             self._descriptor = os.open(segments[-1].path, os.O_WRONLY)
-            os.ftruncate(self._descriptor, end_position - segments[-1].start_position)
+            self._truncate_segment()
         else:
             self._directory.mkdir(exist_ok=True)
             files.sync_directory(data_directory)
@@ -109,24 +111,45 @@ class Log:
         descriptor = os.open(path, os.O_WRONLY)
         self.segments.append(Segment(path, self.end_position, len(header), previous_set))
         self.end_position += len(header)
+        self._file_size = len(header)
         return descriptor
+
+    def _get_segment_offset(self) -> int:
+        return self.end_position - self.segments[-1].start_position
+
+    def _truncate_segment(self) -> None:
+        self._file_size = self._get_segment_offset()
+        os.ftruncate(self._descriptor, self._file_size)
+
+    def _write_records(self, records: bytes) -> None:
+        """Extend the file with zeros ahead of the records.
+
+        An fdatasync that changes no file size needs no commit of the file system's journal, which every
+        process on the disk shares (journal/simulator-commit-path.md).
+        """
+        offset = self._get_segment_offset()
+        if offset + len(records) > self._file_size:
+            padding_size = min(max(offset, MIN_PADDING_SIZE), MAX_PADDING_SIZE, self._segment_size - offset)
+            records += bytes(padding_size)
+            self._file_size = offset + len(records)
+        files.write_fully(self._descriptor, records, offset)
 
     def append_records(self, records: bytes, batches: list[Batch]) -> None:
         """Write the encoded `batches` without an fsync. After an `OSError` the log holds none of them."""
         try:
             if self.is_disk_full:
                 raise files.create_full_disk_error()
-            if self.end_position - self.segments[-1].start_position >= self._segment_size:
+            if self._get_segment_offset() >= self._segment_size:
                 self.sync_records()
                 previous_descriptor, self._descriptor = self._descriptor, self._create_segment()
                 os.close(previous_descriptor)
-            files.write_fully(self._descriptor, records, self.end_position - self.segments[-1].start_position)
+            self._write_records(records)
         except OSError as error:
             if not self.is_failed:
                 logger.error("cannot write the log: %s", error)
             self.is_failed = True
             try:
-                os.ftruncate(self._descriptor, self.end_position - self.segments[-1].start_position)
+                self._truncate_segment()
             except OSError as truncate_error:
                 files.abort_process(f"cannot remove a partial record: {truncate_error}")
             raise
@@ -144,12 +167,16 @@ class Log:
 
     def read_records(self, position: int, max_size: int) -> tuple[list[bytes], int]:
         """Return whole records from `position`, about `max_size` bytes of them, and the next position."""
-        segment = self.segments[bisect_right(self.segments, position, key=lambda s: s.start_position) - 1]
+        index = bisect_right(self.segments, position, key=lambda segment: segment.start_position)
+        segment = self.segments[index - 1]
+        end_position = (
+            self.segments[index].start_position if index < len(self.segments) else self.end_position
+        )
         position = max(position, segment.start_position + segment.header_size)
         records = []
         with segment.path.open("rb", buffering=0) as file:
             file.seek(position - segment.start_position)
-            buffer = file.read(min(max_size, self.end_position - position))
+            buffer = file.read(min(max_size, end_position - position))
             offset = 0
             while offset + RECORD_HEADER.size <= len(buffer):
                 end = offset + RECORD_HEADER.size + RECORD_HEADER.unpack_from(buffer, offset)[0]
@@ -157,7 +184,7 @@ class Log:
                     buffer += file.read(end - len(buffer))
                 records.append(buffer[offset:end])
                 offset = end
-        if not records and position < self.end_position:
+        if not records and position < end_position:
             raise FormatError(f"{segment.path}: no record at position {position}")
         return records, position + offset
 
