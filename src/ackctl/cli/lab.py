@@ -5,35 +5,31 @@ import shutil
 import signal
 import sys
 import tempfile
-from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
 
-import typer
+import click
 
+from ackctl.cli import options
 from ackctl.cli.errors import EXIT_FAILED
-from ackctl.cli.local import translate_lab_errors
+from ackctl.cli.local import INPUT_FILE, translate_lab_errors
 from ackctl.core.spec import EngineName
-
-app = typer.Typer(no_args_is_help=True)
 
 CORES_PER_RUN = 2
 
+_ENGINE = click.Choice(["sim", "mysql"])
+_COUNT = click.IntRange(1)
+_directory_option = click.option(
+    "--dir",
+    "directory",
+    type=options.PATH,
+    metavar="DIR",
+    help="Keep the logs here. By default only a failure keeps them.",
+)
 
-class EngineChoice(StrEnum):
-    SIM = "sim"
-    MYSQL = "mysql"
 
-    def get_engine_name(self) -> EngineName:
-        return "sim" if self is EngineChoice.SIM else "mysql"
-
-
-OutputDirectory = Annotated[
-    Path | None,
-    typer.Option(
-        "--dir", metavar="DIR", help="Keep the logs here. By default they are kept only after a failure."
-    ),
-]
+@click.group("lab")
+def app() -> None:
+    """Run scenarios with traffic and faults, and check the history."""
 
 
 def exit_on_signals() -> None:
@@ -44,46 +40,55 @@ def exit_on_signals() -> None:
 
 def report_outcome(*, is_ok: bool, directory: Path, is_temporary: bool) -> None:
     if not is_ok:
-        typer.echo(f"The logs are in {directory}", err=True)
-        raise typer.Exit(EXIT_FAILED)
+        click.echo(f"The logs are in {directory}", err=True)
+        sys.exit(EXIT_FAILED)
     if is_temporary:
         shutil.rmtree(directory)
 
 
 @app.command("run")
+@click.argument("scenario_path", type=INPUT_FILE, metavar="SCENARIO.toml")
+@click.option("--engine", type=_ENGINE, help="Replaces the engine of every cluster.")
+@_directory_option
 @translate_lab_errors()
-def run_scenario_file(
-    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO.toml", exists=True, dir_okay=False)],
-    engine: Annotated[EngineChoice | None, typer.Option(help="Replaces the engine of every cluster.")] = None,
-    directory: OutputDirectory = None,
-) -> None:
+def run_scenario_file(scenario_path: Path, engine: EngineName | None, directory: Path | None) -> None:
     """Start a fleet, run a scenario's traffic, actions and faults, check the history, and stop the fleet."""
     from ackctl.lab.runner import run_scenario
     from ackctl.lab.scenario import parse_scenario
 
-    scenario = parse_scenario(scenario_path.read_bytes(), engine.get_engine_name() if engine else None)
+    scenario = parse_scenario(scenario_path.read_bytes(), engine)
     output_directory = directory or Path(tempfile.mkdtemp(prefix="ackctl-lab-"))
     exit_on_signals()
-    typer.echo(f"Starting the fleet in {output_directory}")
-    verdict = run_scenario(scenario, output_directory, typer.echo)
-    typer.echo(f"\n{verdict.describe()}")
+    click.echo(f"Starting the fleet in {output_directory}")
+    verdict = run_scenario(scenario, output_directory, click.echo)
+    click.echo(f"\n{verdict.describe()}")
     report_outcome(is_ok=verdict.is_ok, directory=output_directory, is_temporary=directory is None)
 
 
 @app.command("campaign")
+@click.option("--engine", type=_ENGINE, default="sim", show_default=True)
+@click.option("--runs", "run_count", type=_COUNT, default=10, show_default=True, metavar="N")
+@click.option("--seed", "first_seed", type=click.IntRange(0), default=0, metavar="N", help="The first seed.")
+@click.option(
+    "--rounds",
+    "round_count",
+    type=_COUNT,
+    default=3,
+    metavar="N",
+    help="Actions per run, each with 1 to 3 faults.",
+)
+@click.option(
+    "--jobs", "job_count", type=_COUNT, metavar="N", help="Concurrent runs. By default one per 2 cores."
+)
+@_directory_option
 @translate_lab_errors()
 def run_fault_campaign(
-    engine: Annotated[EngineChoice, typer.Option()] = EngineChoice.SIM,
-    run_count: Annotated[int, typer.Option("--runs", min=1, metavar="N")] = 10,
-    first_seed: Annotated[int, typer.Option("--seed", min=0, metavar="N", help="The first seed.")] = 0,
-    round_count: Annotated[
-        int, typer.Option("--rounds", min=1, metavar="N", help="Actions per run, each with 1 to 3 faults.")
-    ] = 3,
-    job_count: Annotated[
-        int | None,
-        typer.Option("--jobs", min=1, metavar="N", help="Concurrent runs. By default one per 2 cores."),
-    ] = None,
-    directory: OutputDirectory = None,
+    engine: EngineName,
+    run_count: int,
+    first_seed: int,
+    round_count: int,
+    job_count: int | None,
+    directory: Path | None,
 ) -> None:
     """Run seeded random resizes and faults under load. A seed always gives the same scenario file."""
     from ackctl.lab.campaign.execution import run_campaign
@@ -93,13 +98,13 @@ def run_fault_campaign(
     seeds = range(first_seed, first_seed + run_count)
     exit_on_signals()
     failed_seeds, fault_count = [], 0
-    for result in run_campaign(seeds, engine.get_engine_name(), output_directory, job_count, round_count):
+    for result in run_campaign(seeds, engine, output_directory, job_count, round_count):
         outcome = "PASS" if result.is_ok else f"FAIL, see {result.directory / 'output.log'}"
-        typer.echo(f"seed {result.seed}: {result.fault_count} faults in {result.duration:.0f} s: {outcome}")
+        click.echo(f"seed {result.seed}: {result.fault_count} faults in {result.duration:.0f} s: {outcome}")
         fault_count += result.fault_count
         if not result.is_ok:
             failed_seeds.append(result.seed)
-    typer.echo(f"{run_count - len(failed_seeds)} of {run_count} runs passed, with {fault_count} faults")
+    click.echo(f"{run_count - len(failed_seeds)} of {run_count} runs passed, with {fault_count} faults")
     if failed_seeds:
-        typer.echo(f"Failed seeds: {' '.join(map(str, sorted(failed_seeds)))}")
+        click.echo(f"Failed seeds: {' '.join(map(str, sorted(failed_seeds)))}")
     report_outcome(is_ok=not failed_seeds, directory=output_directory, is_temporary=directory is None)

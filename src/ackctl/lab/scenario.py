@@ -1,5 +1,6 @@
 """The scenario file: a fleet, its traffic, and a sequence of actions and faults."""
 
+import difflib
 import fnmatch
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal
@@ -7,6 +8,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from ackctl.core import steps as planner_steps
 from ackctl.core.fleet_file import Fleet, convert_fleet
 from ackctl.core.spec import EngineName
 from ackctl.core.toml_tables import convert_table, parse_toml
@@ -14,12 +16,14 @@ from ackctl.core.units import DURATION, RATE, Unit, parse_duration
 from ackctl.core.validation import ValidationError
 from ackctl.lab.experiment import Traffic
 from ackctl.lab.faults import AnyFault
+from ackctl.lab.faults.base import get_snake_case_name
 from ackctl.lab.faults.targets import ROLES, is_selector_valid
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions
 from ackctl.lab.local.layout import plan_hosts
 
 FLEET_TABLES = ("defaults", "limits", "hosts", "clusters")
 SPEC_COMMANDS = ("resize", "cancel", "apply")
+STEP_EVENT_KINDS = [get_snake_case_name(name) for name in planner_steps.__all__]
 
 
 def parse_signed_duration(text: str) -> float:
@@ -131,6 +135,12 @@ def find_problems(scenario: Scenario) -> list[str]:
         if step.command and step.command[0] in SPEC_COMMANDS:
             problems.append(
                 f"{location}.command={step.command[0]!r} bypasses the checker; use the key resize or cancel"
+            )
+        # Agents and operators add kinds of their own, so only a near match is taken for a misspelling.
+        near_kinds = difflib.get_close_matches(step.on_event or "", STEP_EVENT_KINDS, n=1, cutoff=0.9)
+        if near_kinds and near_kinds != [step.on_event]:
+            problems.append(
+                f"{location}.on_event={step.on_event!r} is unknown; did you mean {near_kinds[0]!r}?"
             )
         if step.duration is not None and step.fault is None:
             problems.append(f"{location}.duration needs a fault; use delay to wait")

@@ -148,9 +148,10 @@ class ScenarioGenerator:
         choose = self._random.choice
         instance = choose(INSTANCE_TARGETS)
         controller = choose(("owner", "controllers"))
+        target = choose((instance, instance, instance, "ackers", controller))
         link = {
-            "target": choose((instance, instance, instance, "ackers", controller)),
-            "peers": choose((None, None, "controllers", "instances")),
+            "target": target,
+            "peers": choose((None, None, "instances", "primary" if target == controller else "controllers")),
         }
         directed_link = {**link, "direction": choose(("both", "both", "outbound", "inbound"))}
         faults: list[Table] = [

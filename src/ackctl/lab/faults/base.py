@@ -22,12 +22,17 @@ from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.processes import send_signal
 
 
-def get_fault_kind(class_name: str) -> str:
+def get_snake_case_name(class_name: str) -> str:
     return re.sub(r"(?<!^)(?=[A-Z])", "_", class_name).lower()
 
 
 class Fault(
-    Struct, frozen=True, tag=get_fault_kind, tag_field="kind", forbid_unknown_fields=True, omit_defaults=True
+    Struct,
+    frozen=True,
+    tag=get_snake_case_name,
+    tag_field="kind",
+    forbid_unknown_fields=True,
+    omit_defaults=True,
 ):
     target: Selector = ()
 

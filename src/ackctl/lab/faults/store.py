@@ -22,9 +22,9 @@ def get_backup_path(fleet: LocalFleet) -> Path:
     return fleet.directory / "store.backup"
 
 
-def run_store_command(fleet: LocalFleet, command: str) -> None:
+def run_store_command(fleet: LocalFleet, *arguments: str) -> None:
     config_path = fleet.launcher.get_config_path(fleet.layout.get_nodes("controller")[0])
-    fleet.run_command("store", command, str(get_backup_path(fleet)), "--config", str(config_path))
+    fleet.run_command("store", *arguments, str(get_backup_path(fleet)), "--config", str(config_path))
 
 
 class StoreDown(StoreFault, frozen=True):
@@ -65,6 +65,6 @@ class RestoreStore(StoreFault, frozen=True):
         controllers = Targets(tuple(fleet.layout.get_nodes("controller")))
         with injector.restart_nodes_afterward(controllers):
             fleet.kill_nodes(controllers.nodes)
-            run_store_command(fleet, "restore")
+            run_store_command(fleet, "restore", "--overwrite")
         yield
         fleet.run_command("adopt", "*")

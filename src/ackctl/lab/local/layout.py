@@ -18,6 +18,7 @@ from ackctl.transport.addresses import parse_address
 
 LAYOUT_FORMAT_VERSION = 1
 MAX_HOST_COUNT = 200
+MAX_CONTROLLER_COUNT = 16
 ZONES = ("a", "b", "c")
 FIRST_PORT, LAST_PORT = 10_000, 32_767
 """Below the ephemeral ports, so that no outbound connection takes the port of a process that is down."""
@@ -27,7 +28,7 @@ StoreKind = Literal["sqlite", "etcd"]
 
 
 class FleetOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    controller_count: Annotated[int, Meta(ge=1, le=16)] = 1
+    controller_count: Annotated[int, Meta(ge=1, le=MAX_CONTROLLER_COUNT)] = 1
     host_count: Annotated[int, Meta(ge=1, le=MAX_HOST_COUNT)] | None = None
     """By default every cluster can grow to 8 replicas and still replace one."""
     store: StoreKind = "sqlite"
