@@ -10,6 +10,8 @@ import time
 from pathlib import Path
 
 from ackctl.api import types as api
+from ackctl.api.client import Client, read_client_settings
+from ackctl.core.fleet_file import parse_fleet_file
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.verdict import find_logged_exceptions
@@ -40,28 +42,47 @@ def set_controller_count(fleet: LocalFleet, controller_count: int) -> None:
         lambda: len(fleet.client.call(api.FLEET, api.Request()).controllers) == controller_count,
         f"{controller_count} leases",
     )
-    wait_until_ready(fleet, TIMEOUT)
+    wait_until_ready(fleet.client, TIMEOUT)
 
 
-def change_ack_count(fleet: LocalFleet, ack_count: int) -> float:
+def change_ack_count(client: Client, ack_count: int) -> float:
     """Return the seconds until the request was stored."""
     request = api.ResizeRequest(clusters=("*",), ack_count=ack_count)
-    duration = measure_duration(lambda: fleet.client.call(api.RESIZE, request))
-    wait_until_ready(fleet, TIMEOUT)
+    duration = measure_duration(lambda: client.call(api.RESIZE, request))
+    wait_until_ready(client, TIMEOUT)
     return duration
 
 
-def measure_round(fleet: LocalFleet, cluster_count: int) -> str:
+def measure_round(client: Client) -> str:
+    started_at = time.monotonic()
+    cluster_count = len(client.call(api.STATUS, api.Selection()).clusters)
+    status_duration, started_at = time.monotonic() - started_at, time.monotonic()
+    request_duration = max(change_ack_count(client, ack_count) for ack_count in (2, 1))
+    rate = 2 * cluster_count / (time.monotonic() - started_at)
+    return f"{rate:.0f} resizes/s, request {request_duration:.1f} s, status {status_duration:.2f} s"
+
+
+def measure_local_round(fleet: LocalFleet) -> str:
     meter = UsageMeter(fleet)
     time.sleep(IDLE_DURATION)
-    idle_usage, status_duration = meter.describe_usage(), measure_duration(fleet.get_statuses)
-    meter, started_at = UsageMeter(fleet), time.monotonic()
-    request_duration = max(change_ack_count(fleet, ack_count) for ack_count in (2, 1))
-    rate = 2 * cluster_count / (time.monotonic() - started_at)
-    return (
-        f"{rate:.0f} resizes/s, request {request_duration:.1f} s, status {status_duration:.2f} s\n"
-        f"  busy {meter.describe_usage()}\n  idle {idle_usage}"
-    )
+    idle_usage, meter = meter.describe_usage(), UsageMeter(fleet)
+    return f"{measure_round(fleet.client)}\n  busy {meter.describe_usage()}\n  idle {idle_usage}"
+
+
+def measure_deployed_fleet(config_path: Path, cluster_count: int) -> None:
+    """Create the clusters on the registered hosts if they are missing, and run one round."""
+    client = Client(read_client_settings(config_path))
+    declared = parse_fleet_file(format_fleet_file(cluster_count).encode())
+    names = {status.name for status in client.call(api.STATUS, api.Selection()).clusters}
+    if other_names := names - declared.clusters.keys():
+        sys.exit(f"the benchmark changes every cluster, and {min(other_names)} is not one of its own")
+    started_at = time.monotonic()
+    if names != declared.clusters.keys():
+        client.call(api.APPLY, api.ApplyRequest(clusters=declared.clusters, limits=declared.limits))
+    wait_until_ready(client, TIMEOUT)
+    print_figure("ready", f"{cluster_count} clusters after {time.monotonic() - started_at:.0f} s")
+    controller_count = len(client.call(api.FLEET, api.Request()).controllers)
+    print_figure(f"{controller_count} controllers", measure_round(client))
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
@@ -71,7 +92,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
     )
     started_at = time.monotonic()
     with LocalFleet.launch(directory, format_fleet_file(options.clusters), fleet_options) as fleet:
-        wait_until_ready(fleet, TIMEOUT)
+        wait_until_ready(fleet.client, TIMEOUT)
         duration = time.monotonic() - started_at
         print_figure(
             "creation",
@@ -79,7 +100,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         )
         for controller_count in controller_counts:
             set_controller_count(fleet, controller_count)
-            print_figure(f"{controller_count} controllers", measure_round(fleet, options.clusters))
+            print_figure(f"{controller_count} controllers", measure_local_round(fleet))
         statuses = fleet.get_statuses()
         problems = find_logged_exceptions(fleet) + [f"{name} is an orphan" for name in find_orphans(fleet)]
         problems += [
@@ -103,7 +124,11 @@ def main() -> int:
         "--controllers", type=int, nargs="+", default=[1, 2, 4, 8], help="numbers of controllers"
     )
     parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
+    parser.add_argument("--config", type=Path, help="client settings of a deployed fleet to use instead")
     options = parser.parse_args()
+    if options.config:
+        measure_deployed_fleet(options.config, options.clusters)
+        return 0
     with open_fleet_directory(options.dir) as directory:
         return 0 if run_benchmark(options, directory) else 1
 

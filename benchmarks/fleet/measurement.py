@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from ackctl.api import types as api
+from ackctl.api.client import Client
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.layout import NodeKind
 from ackctl.lab.waiting import wait_until
@@ -69,10 +70,10 @@ class UsageMeter:
         return sum(times) - times.idle - times.iowait - times.steal
 
 
-def wait_until_ready(fleet: LocalFleet, timeout: float) -> None:
+def wait_until_ready(client: Client, timeout: float) -> None:
     """Use the long poll, since repeated status requests would be a load of their own."""
     wait_until(
-        lambda: fleet.client.call(api.WAIT, api.WaitRequest(timeout=30)).is_ready,
+        lambda: client.call(api.WAIT, api.WaitRequest(timeout=30)).is_ready,
         "every cluster to be ready",
         timeout,
     )

@@ -139,7 +139,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         start_resize(experiment, changes, options.clone_budget)
         inject_control_plane_faults(experiment)
         meter = UsageMeter(fleet)
-        wait_until_ready(fleet, RESIZE_TIMEOUT)
+        wait_until_ready(fleet.client, RESIZE_TIMEOUT)
         duration = time.monotonic() - started_at
         experiment.begin_phase("after")
         print_figure("resize after the faults", meter.describe_usage())
