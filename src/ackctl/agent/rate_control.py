@@ -22,7 +22,7 @@ BACK_OFF_FACTOR = 0.7
 DRAINING_FACTOR = 0.9
 """Latency below this multiple of the previous window's shows that the last back-off was enough."""
 SAFE_SHARE_FACTOR = 0.92
-RECOVERY_GAIN = 0.25
+RECOVERY_GAIN = 0.15
 """The part of the distance to the safe share that one window without congestion recovers."""
 PROBE_GROWTH = 0.008
 """After t seconds without congestion, the share is the safe share times 1 + PROBE_GROWTH * t**3."""
@@ -81,13 +81,11 @@ class RateController:
         self._set_share(share)
 
     def _lower_share(self) -> None:
-        if self._uncongested_seconds < SAFE_PERIOD:
+        # Until the share is minimal, lasting congestion may be this clone's, so it earns no tolerance.
+        if self.share == MIN_SHARE or 0 < self._uncongested_seconds < SAFE_PERIOD:
             self._tolerance *= TOLERANCE_GROWTH
-        # A share that is still recovering from the last back-off says little about the link's capacity.
-        if self._safe_share is None or self.share >= self._safe_share:
+        if self._uncongested_seconds > 0:
             self._safe_share = self.share * SAFE_SHARE_FACTOR
-        elif self._uncongested_seconds > 0:
-            self._safe_share = math.sqrt(self.share * self._safe_share) * SAFE_SHARE_FACTOR
         self._uncongested_seconds = 0.0
         self._set_share(self.share * BACK_OFF_FACTOR)
 
