@@ -12,14 +12,16 @@ async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
     async def acknowledge_log(replica):
         await replica.attach_to(primary)
         await replica.wait_until_held(primary)
+        # MySQL polls a new replica's socket only after a 1 s timeout, and no variable shows single acks.
+        await asyncio.sleep(2 if cluster.is_mysql else 0.2)
         await replica.detach()
 
     # MySQL waits once for each commit group. `leader` holds the commit stage while the next group forms.
     leader = await primary.start_waiting_write("leader")
     await acknowledge_log(second)
-    await acknowledge_log(third)
     await primary.start_waiting_write("earlier")
     await acknowledge_log(first)
+    await acknowledge_log(third)
     write = await primary.start_waiting_write("subject")
     await primary.engine.set_ack_count(3)
     assert await get_result(leader)
@@ -28,7 +30,7 @@ async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
     await primary.engine.set_ack_count(4)
     await acknowledge_log(second)
     await primary.start_waiting_write("later")
-    await acknowledge_log(third)
+    await acknowledge_log(first)
     assert await is_blocked(write)
     await primary.engine.set_ack_count(3)
 
@@ -36,7 +38,7 @@ async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
         assert await get_result(write)
     else:
         assert await is_blocked(write)
-    assert await first.read_row("subject") is None
+    assert await third.read_row("subject") is None
     status = await primary.engine.read_status()
     assert (status.ack_count, status.fallback_count) == (3, 0)
 

@@ -64,6 +64,7 @@ async def test_clone_from_another_cluster_fails(cluster):
     assert not (await recipient.wait_for_clone(lambda status: status.error)).is_complete
 
 
+@pytest.mark.mysql
 async def test_clone_never_overwrites_a_copy(mysql_cluster):
     donor, member = await mysql_cluster.start_copies(2)
     with pytest.raises(EngineError, match="cannot clone over a copy"):

@@ -1,5 +1,6 @@
 """Source changes, restarts of replicas, and the export of transactions."""
 
+import base64
 import shutil
 import signal
 
@@ -84,5 +85,6 @@ async def test_export_has_exactly_the_requested_transactions(cluster, tmp_path):
 
     await primary.engine.export_transactions(errant_set, tmp_path / "export")
     content = (tmp_path / "export").read_bytes()
-    assert content.index(b"first-errant-row") < content.index(b"second-errant-row")
-    assert b"replicated-row" not in content
+    encode = bytes if cluster.is_mysql else base64.b64encode
+    assert content.index(encode(b"first-errant-row")) < content.index(encode(b"second-errant-row"))
+    assert encode(b"replicated-row") not in content

@@ -62,6 +62,8 @@ async def _lift_super_read_only(session: Session) -> AsyncIterator[None]:
 
 
 class MysqlEngine(Engine):
+    clone_rate_delay = 1.0
+
     def __init__(self, context: InstanceContext) -> None:
         super().__init__(context)
         self._process = ServerProcess(context)

@@ -149,6 +149,11 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
         f"ALTER USER {ROOT_USER}@localhost {identify(ROOT_USER)}",
         f"CREATE USER {ADMIN_USER}@localhost {identify(ADMIN_USER)}",
         f"GRANT ALL ON *.* TO {ADMIN_USER}@localhost WITH GRANT OPTION",
+        # With an active role, privilege checks use a cache. Without one, SET offline_mode needs the ACL
+        # lock, which an account statement holds for as long as it waits for acks.
+        "CREATE ROLE ackctl_gate",
+        f"GRANT ackctl_gate TO {ADMIN_USER}@localhost",
+        f"SET DEFAULT ROLE ackctl_gate TO {ADMIN_USER}@localhost",
         f"CREATE USER {MARKER_USER}@localhost {identify(MARKER_USER)}",
         f"GRANT CONNECTION_ADMIN ON *.* TO {MARKER_USER}@localhost",
         f"GRANT SELECT, INSERT, DELETE ON ackctl.* TO {MARKER_USER}@localhost",

@@ -121,4 +121,4 @@ async def discard_partial_transaction(session: Session) -> None:
     for coordinator in await session.execute(_COORDINATOR_QUERY):
         if coordinator["processing_transaction"]:
             await session.end_threads([coordinator["processlist_id"]])
-            await session.execute("STOP REPLICA; RESET REPLICA; START REPLICA SQL_THREAD")
+            await session.execute("STOP REPLICA; RESET REPLICA ALL")

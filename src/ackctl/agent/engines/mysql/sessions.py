@@ -35,6 +35,11 @@ class StatementError(EngineError):
         super().__init__(f"{operation} failed: {error}")
 
 
+class _QuietCursor(DictCursor):
+    async def _show_warnings(self, conn: asyncmy.Connection) -> None:
+        """asyncmy would fetch and log the same deprecation warnings for every status read."""
+
+
 async def _open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
     # The path through the descriptor fits sun_path, however long runtime_directory is.
     descriptor = os.open(runtime_directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -74,7 +79,7 @@ class Session:
 
     async def execute_batch(self, statements: str, *parameters: object) -> list[list[Row]]:
         """Run semicolon-separated statements in order, in one round trip, and return the rows of each."""
-        cursor = self._connection.cursor(DictCursor)
+        cursor = self._connection.cursor(_QuietCursor)
         try:
             await cursor.execute(statements, parameters or None)
             results = [list(await cursor.fetchall() or ())]
