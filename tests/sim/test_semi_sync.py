@@ -202,3 +202,18 @@ async def test_full_disk_refuses_writes_in_request_order(cluster):
     primary.set_faults(full_disk=False)
     assert (await client.run_command("COMMIT", "key", "value")).endswith(":2 0")
     assert not (await primary.read_status()).is_log_failed
+
+
+@pytest.mark.parametrize("ends_session", [True, False])
+async def test_blocked_read_only_change_ends_with_its_session_or_a_later_call(cluster, ends_session):
+    (primary,) = await cluster.start_members(0, 1)
+    client = await start_waiting_write(primary)
+    change = asyncio.create_task(primary.set_read_only(is_read_only=True))
+    await assert_commit_waits(primary)
+    await (primary.connect() if ends_session else primary.set_read_only(is_read_only=False))
+    await primary.set_ack_count(None)
+    with pytest.raises(EngineError):
+        await change
+    await client.read_reply()
+    assert await client.run_command("SET", "key", "value") == "+OK"
+    assert (await primary.read_status()).fallback_count == 1

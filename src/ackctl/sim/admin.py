@@ -41,7 +41,7 @@ class Admin:
             "purged_set": storage.log.purged_set,
             "data_size": storage.bulk_size + storage.snapshot_size,
             "is_gate_open": database.is_gate_open,
-            "is_read_only": database.is_read_only and not committer.waiting_groups,
+            "is_read_only": database.is_read_only,
             "is_log_failed": storage.log.is_failed,
             "ack_count": committer.effective_ack_count or None,
             "ack_timeout": committer.ack_timeout,
@@ -72,11 +72,8 @@ class Admin:
         self._evidence.write_event("gate_open", is_open)
 
     async def set_read_only(self, is_read_only: bool) -> None:
-        """As in MySQL, becoming read-only blocks while a commit waits."""
-        self._database.is_read_only = is_read_only
+        await self._database.set_read_only(is_read_only)
         self._evidence.write_event("read_only", is_read_only)
-        if is_read_only:
-            await self._database.committer.wait_for_commits()
 
     def set_ack_count(self, ack_count: PositiveInteger | None) -> None:
         self._database.committer.set_ack_count(ack_count)
@@ -99,7 +96,7 @@ class Admin:
         self._database.link.bandwidth = bandwidth
 
     async def write_marker(self) -> object:
-        if refusal := self._database.get_write_refusal(bypasses_gate=True):
+        if refusal := self._database.get_write_refusal(is_marker=True):
             raise ValueError(refusal)
         return await self._database.committer.write_marker()
 

@@ -191,6 +191,8 @@ class Committer:
     def set_ack_count(self, ack_count: int | None) -> None:
         """Waiting commits use the new count, and a fallback ends. None releases them as successes."""
         self.flush_group()
+        if ack_count is None and self.effective_ack_count:
+            self.fallback_count += 1
         self.ack_count, self.has_fallen_back = ack_count, False
         if ack_count is None:
             self._ack_positions.clear()

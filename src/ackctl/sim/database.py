@@ -21,6 +21,7 @@ class Database:
         self.incarnation = str(uuid.uuid4())
         self.is_gate_open = False
         self.is_read_only = True
+        self._read_only_request: object | None = None
         self.faults = Faults()
         self.link = Link(options.link_bandwidth)
         self.storage = Storage(options, self.incarnation)
@@ -32,15 +33,34 @@ class Database:
             options, self.storage, self.committer, self.link, self.faults, self.source.send_records
         )
 
+    async def set_read_only(self, is_read_only: bool) -> None:
+        """As in MySQL, becoming read-only blocks while a commit waits, and has no effect if cancelled."""
+        request = self._read_only_request = object()
+        try:
+            self.committer.flush_group()
+            while is_read_only and self.committer.waiting_groups:
+                await self.committer.wait_for_commits()
+                if self._read_only_request is not request:
+                    raise ValueError("a later call has superseded this one")
+                self.committer.flush_group()
+            self.is_read_only = is_read_only
+        finally:
+            if self._read_only_request is request:
+                self._read_only_request = None
+
     def describe_acks(self) -> str:
         return f"required acks: {self.committer.ack_count or 0}, available acks: {self.source.count_ackers()}"
 
-    def get_write_refusal(self, *, bypasses_gate: bool = False) -> str | None:
+    def get_write_refusal(self, *, is_marker: bool = False) -> str | None:
         if self.is_read_only:
             return f"READONLY {self.options.instance} is not the primary; nothing was written"
         if self.receiver.applier.is_behind:
             return f"READONLY {self.options.instance} has transactions to apply; nothing was written"
-        if not (self.is_gate_open or bypasses_gate):
+        if is_marker:
+            return None
+        if self._read_only_request is not None:
+            return f"READONLY {self.options.instance} is becoming read-only; nothing was written"
+        if not self.is_gate_open:
             return f"NOREPLICAS the write gate is closed ({self.describe_acks()}); nothing was written"
         return None
 
