@@ -19,6 +19,8 @@ def _run_command(
     *arguments: Arguments.args,
     **keyword_arguments: Arguments.kwargs,
 ) -> bool:
+    if world.restored_record:
+        return False
     try:
         record = command(world.record, *arguments, **keyword_arguments)
     except commands.CommandError:

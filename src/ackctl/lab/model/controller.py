@@ -3,7 +3,6 @@
 from collections import Counter
 
 from ackctl.core import planner
-from ackctl.core.configuration import Configuration
 from ackctl.core.guard import UnsafeStepError
 from ackctl.core.observation import Observation
 from ackctl.core.record import ClusterRecord, InstanceRecord, Placement
@@ -59,9 +58,9 @@ def invalidate_outcomes(world: World) -> None:
 
 def store_record(world: World, record: ClusterRecord) -> None:
     previous_record, world.record = world.record, record
-    for name in record.instances:
+    for name, instance in record.instances.items():
         if name not in world.nodes:
-            world.nodes[name] = Node(name)
+            world.nodes[name] = Node(name, instance.placement.zone)
     invalidate_outcomes(world)
     safety.check_stored_record(world, previous_record)
 
@@ -69,7 +68,7 @@ def store_record(world: World, record: ClusterRecord) -> None:
 def run_planner(world: World, controller_index: int) -> planner.Progress | None:
     controller = world.controllers[controller_index]
     now, outcome = world.now + controller.clock_offset, controller.outcome
-    if outcome is not None and (outcome.until is None or now < outcome.until):
+    if world.restored_record or (outcome is not None and (outcome.until is None or now < outcome.until)):
         return None
     try:
         progress = planner.advance_record(world.record, controller.observations, now, ModelResources(world))
@@ -84,7 +83,7 @@ def run_planner(world: World, controller_index: int) -> planner.Progress | None:
     return progress
 
 
-def _is_reachable(node: Node) -> bool:
+def is_reachable(node: Node) -> bool:
     return agent.is_agent_up(node) and AGENT_UNREACHABLE not in node.conditions
 
 
@@ -93,19 +92,24 @@ def send_configuration(world: World, name: str) -> bool:
     node, instance = world.nodes[name], world.record.instances.get(name)
     if instance is None or instance.configuration is node.configuration:
         return False
-    return CONFIGURATIONS_HELD not in node.conditions and deliver_configuration(world, instance.configuration)
+    return CONFIGURATIONS_HELD not in node.conditions and deliver_configurations(world, world.record, (name,))
 
 
-def deliver_configuration(world: World, configuration: Configuration) -> bool:
-    node = world.nodes[configuration.instance]
-    return _is_reachable(node) and agent.accept_configuration(node, configuration)
+def deliver_configurations(world: World, record: ClusterRecord, names: tuple[str, ...]) -> bool:
+    """`record` is any that was ever stored."""
+    changes = [
+        agent.accept_configuration(world.nodes[name], record.instances[name].configuration)
+        for name in names
+        if name in record.instances and is_reachable(world.nodes[name])
+    ]
+    return any(changes)
 
 
 def send_report(world: World, name: str, controller_index: int) -> bool:
     node = world.nodes[name]
     if REPORTS_HELD in node.conditions:
         return False
-    observation = agent.observe_instance(world, node) if _is_reachable(node) else None
+    observation = agent.observe_instance(world, node) if is_reachable(node) else None
     return deliver_report(world, name, controller_index, observation)
 
 
@@ -124,7 +128,7 @@ def deliver_report(world: World, name: str, controller_index: int, observation: 
 def wait_for_timer(world: World) -> bool:
     """Advance the clock to the first controller's next deadline."""
     controller = world.controllers[0]
-    if controller.outcome is None or controller.outcome.until is None:
+    if world.restored_record or controller.outcome is None or controller.outcome.until is None:
         return False
     # The millisecond is the timer's own delay.
     world.now = max(world.now, controller.outcome.until - controller.clock_offset + 0.001)

@@ -9,6 +9,7 @@ from ackctl.lab.model.state import (
     PAUSED,
     Node,
     World,
+    Write,
     create_transaction,
 )
 
@@ -72,7 +73,7 @@ def mark_applied(node: Node, transactions: int) -> None:
 
 def close_gate(node: Node) -> None:
     """The waiting clients get an unknown outcome, and their commits go on waiting."""
-    node.is_gate_open, node.waiting_writes = False, {}
+    node.is_gate_open, node.waiting_writes = False, ()
 
 
 def release_commits(node: Node) -> None:
@@ -96,13 +97,13 @@ def commit_transactions(world: World, primary: Node, ack_count: int) -> None:
     positions = sorted(primary.counted_acks.values(), reverse=True)
     committed = positions[ack_count - 1] if len(positions) >= ack_count else 0
     mark_applied(primary, committed)
-    waiting_writes, primary.waiting_writes = primary.waiting_writes, {}
-    for transaction, earlier_ack_count in waiting_writes.items():
-        lowest_ack_count = min(earlier_ack_count, ack_count)
+    waiting_writes, primary.waiting_writes = primary.waiting_writes, ()
+    for transaction, earlier_ack_count in waiting_writes:
+        write = Write(transaction, min(earlier_ack_count, ack_count))
         if transaction & committed:
-            safety.record_success(world, primary, transaction, lowest_ack_count)
+            safety.record_success(world, primary, write)
         else:
-            primary.waiting_writes[transaction] = lowest_ack_count
+            primary.waiting_writes += (write,)
 
 
 def submit_write(world: World, name: str) -> bool:
@@ -110,7 +111,7 @@ def submit_write(world: World, name: str) -> bool:
     node = world.nodes[name]
     if not (node.is_gate_open and isinstance(node.role, PrimaryRole) and can_log(node)):
         return False
-    node.waiting_writes = {**node.waiting_writes, write_transaction(world, node): node.role.ack_count}
+    node.waiting_writes += (Write(write_transaction(world, node), node.role.ack_count),)
     return True
 
 

@@ -5,6 +5,7 @@ import functools
 from ackctl.core.configuration import Configuration, PrimaryRole, ReplicaRole, Version
 from ackctl.core.observation import Observation
 from ackctl.core.planner import Progress
+from ackctl.core.record import ClusterRecord
 from ackctl.lab.model import agent, controller, database
 from ackctl.lab.model.state import Action, World, convert_to_gtid_set, copy_world
 
@@ -40,6 +41,7 @@ def _create_system_actions(names: tuple[str, ...], controller_index: int) -> tup
 class Execution:
     def __init__(self, world: World) -> None:
         self.world = world
+        self.lines: list[str] = []
 
     def run_action(self, action: Action) -> object:
         return action[0](self.world, *action[1])
@@ -94,6 +96,8 @@ def _describe_value(value: object) -> str:
             return f"v{value.epoch}.{value.number}"
         case Configuration():
             return f"{value.instance}@{_describe_value(value.version)}"
+        case ClusterRecord():
+            return f"record@{_describe_value(value.version)}"
         case Observation():
             return f"{value.state}@{_describe_value(value.confirmed_version)}[{value.held_set}]"
         case PrimaryRole():

@@ -3,7 +3,7 @@
 from ackctl.core.configuration import PrimaryRole, ReplicaRole
 from ackctl.core.observation import Exposure
 from ackctl.lab.model import agent, controller, database
-from ackctl.lab.model.state import AGENT_DOWN, AGENT_UNREACHABLE, ISOLATED, PAUSED, Node, World
+from ackctl.lab.model.state import AGENT_DOWN, AGENT_UNREACHABLE, ISOLATED, PAUSED, Node, World, Write
 
 
 def add_condition(world: World, name: str, condition: str) -> bool:
@@ -22,6 +22,13 @@ def partition_host(world: World, name: str) -> bool:
     return add_condition(world, name, ISOLATED) | add_condition(world, name, AGENT_UNREACHABLE)
 
 
+def split_cluster(world: World, isolated_names: tuple[str, ...], unreachable_names: tuple[str, ...]) -> bool:
+    """Partition the databases into two sides, and cut some agents off from the controllers."""
+    changes = [add_condition(world, name, ISOLATED) for name in isolated_names]
+    changes += [add_condition(world, name, AGENT_UNREACHABLE) for name in unreachable_names]
+    return any(changes)
+
+
 def heal_node(world: World, name: str) -> bool:
     node = world.nodes[name]
     had_conditions, node.conditions = bool(node.conditions), frozenset()
@@ -32,27 +39,31 @@ def kill_process(world: World, name: str) -> bool:
     node = world.nodes[name]
     if node.incarnation is None:
         return False
-    database.end_process(node)
-    world.has_faults = node.has_failed = True
+    _fail_node(world, node)
     return True
 
 
-def _truncate_disk(world: World, node: Node, retained: int) -> None:
+def _fail_node(world: World, node: Node) -> None:
     database.end_process(node)
+    world.has_faults, world.failure_count = True, world.failure_count + 1
+
+
+def _truncate_disk(world: World, node: Node, retained: int) -> None:
+    _fail_node(world, node)
     node.lost |= node.held & ~retained
     node.held, node.applied, node.purged = (
         node.held & retained,
         node.applied & retained,
         node.purged & retained,
     )
-    world.has_faults = node.has_failed = True
 
 
 def cut_power(world: World, name: str) -> bool:
-    """A replica loses what it has acked but not applied."""
-    if not kill_process(world, name):
+    """A replica loses what it has acked but not applied. A primary syncs its log before it sends it."""
+    node = world.nodes[name]
+    if node.incarnation is None:
         return False
-    _truncate_disk(world, world.nodes[name], world.nodes[name].applied)
+    _truncate_disk(world, node, node.held if isinstance(node.role, PrimaryRole) else node.applied)
     return True
 
 
@@ -86,7 +97,7 @@ def wipe_host(world: World, name: str) -> bool:
         return False
     _truncate_disk(world, node, 0)
     node.configuration = node.exposure = node.clone = None
-    node.has_had_data, node.clone_snapshot, node.exposed_writes = False, 0, 0
+    node.has_had_data, node.clone_snapshot, node.exposed_writes = False, 0, ()
     return True
 
 
@@ -103,7 +114,7 @@ def write_errant_transaction(world: World, name: str) -> bool:
     if not isinstance(node.role, ReplicaRole) or not database.can_log(node):
         return False
     database.mark_applied(node, database.write_transaction(world, node))
-    world.has_faults = node.has_failed = True
+    world.has_faults, world.failure_count = True, world.failure_count + 1
     return True
 
 
@@ -112,7 +123,7 @@ def disable_semi_sync(world: World, name: str) -> bool:
     node = world.nodes[name]
     if node.configuration is None or not agent.is_agent_up(node) or not database.submit_write(world, name):
         return False
-    node.exposed_writes |= sum(node.waiting_writes)
+    node.exposed_writes += tuple(Write(write.transaction, 0) for write in node.waiting_writes)
     node.exposure = Exposure(node.configuration.version, f"semi-sync was off at {world.transaction_count}")
     database.release_commits(node)
     node.confirmed_version, node.barrier = None, 0
@@ -160,7 +171,30 @@ def restart_controller(world: World, controller_index: int) -> bool:
     return True
 
 
+def wake_controller(world: World, controller_index: int) -> bool:
+    """A controller that was stopped reads the current record, and plans with its old observations."""
+    previous_record = world.record
+    if not controller.run_planner(world, controller_index):
+        return False
+    world.has_faults |= world.record is not previous_record
+    return True
+
+
 def toggle_capacity(world: World) -> bool:
     world.has_capacity = not world.has_capacity
     controller.invalidate_outcomes(world)
     return True
+
+
+NODE_FAULTS = (
+    partition_host,
+    kill_process,
+    cut_power,
+    wipe_disk,
+    wipe_host,
+    destroy_host,
+    write_errant_transaction,
+    disable_semi_sync,
+    release_stuck_commits,
+    purge_log,
+)

@@ -12,9 +12,9 @@ from ackctl.core.reasons import (
     TooFewCrossZoneReplicas,
 )
 from ackctl.core.spec import ClusterSpec
-from ackctl.lab.model import commands, controller, database, faults
+from ackctl.lab.model import commands, controller, database, faults, restore
 from ackctl.lab.model.execution import Execution, list_system_actions
-from ackctl.lab.model.state import Controller, ViolationError, World, copy_world
+from ackctl.lab.model.state import Controller, ViolationError, World, combine_writes, copy_world
 
 MAX_ROUND_COUNT = 600
 
@@ -59,9 +59,15 @@ def check_completion(execution: Execution) -> str:
     """End all faults, run the cluster, and return how it ends."""
     world = execution.world
     execution.run_actions([(faults.heal_node, (name,)) for name in world.nodes])
-    execution.run_action((commands.set_paused, (False,)))
     if not world.has_capacity:
         execution.run_action((faults.toggle_capacity, ()))
+    if world.restored_record:
+        run_until_idle(execution)
+        if not execution.run_action((restore.adopt_cluster, ())):
+            if any(node.lost for node in world.nodes.values()):
+                return "adoption refused after disk loss"
+            raise ViolationError("liveness", "the adoption is refused although no disk has failed")
+    execution.run_action((commands.set_paused, (False,)))
     run_until_idle(execution)
     ending = "ready"
     if _is_failover_blocked(world) and _has_lost_too_many_copies(world):
@@ -89,11 +95,10 @@ def _has_lost_too_many_copies(world: World) -> bool:
     """Blocking is correct only if data was destroyed or diverged, and more than K instances have failed."""
     record = world.record
     is_protected = record.established_ack_count > 0 and not record.durability.is_exposed
-    failure_count = sum(node.has_failed for node in world.nodes.values())
     is_damaged = any(node.lost or node.is_destroyed for node in world.nodes.values()) or any(
         instance.is_defective for instance in record.instances.values()
     )
-    return is_damaged and failure_count > (world.lowest_ack_count if is_protected else 0)
+    return is_damaged and world.failure_count > (world.lowest_ack_count if is_protected else 0)
 
 
 def _has_usable_copy(world: World) -> bool:
@@ -109,7 +114,10 @@ def _check_ready_cluster(execution: Execution) -> None:
     assert record.primary is not None
     primary = world.nodes[record.primary.instance]
     replicas = database.get_connected_replicas(world, primary)
-    copies = [node for node in world.nodes.values() if node.held]
+    # An adoption leaves out the instances on hosts that did not answer.
+    copies = [
+        name for name in (record.instances if world.is_adopted else world.nodes) if world.nodes[name].held
+    ]
     ack_count = primary.role.ack_count if isinstance(primary.role, PrimaryRole) else None
     if (len(copies) - 1, len(replicas), ack_count) != (*[record.spec.replicas] * 2, record.spec.ack_count):
         raise ViolationError(
@@ -132,5 +140,8 @@ def _check_ready_cluster(execution: Execution) -> None:
     )
     if len(world.acknowledged_writes) == success_count:
         raise ViolationError("liveness", f"ready, but a write to {primary.name} does not succeed")
-    if any(node.held != primary.held for node in replicas) or sum(world.acknowledged_writes) & ~primary.held:
+    if (
+        any(node.held != primary.held for node in replicas)
+        or combine_writes(world.acknowledged_writes) & ~primary.held
+    ):
         raise ViolationError("promise 1", "ready, but the copies differ or lack an acknowledged write")

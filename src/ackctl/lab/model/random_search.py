@@ -3,10 +3,10 @@
 import random
 from collections.abc import Callable
 
-from ackctl.core.configuration import Configuration
 from ackctl.core.observation import Observation
+from ackctl.core.record import ClusterRecord
 from ackctl.core.spec import MAX_REPLICA_COUNT
-from ackctl.lab.model import commands, controller, database, faults, liveness, state
+from ackctl.lab.model import commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution, TracedExecution, list_system_actions
 from ackctl.lab.model.state import Action
 
@@ -14,29 +14,17 @@ REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 """For 1 to 8 replicas. A few faults reach the limits of a small cluster's quorum more often."""
 ROUND_DURATION = 0.002
 
-CONDITIONS = (
-    state.AGENT_DOWN,
-    state.AGENT_UNREACHABLE,
-    state.CONFIGURATIONS_HELD,
-    state.REPORTS_HELD,
-    state.ISOLATED,
-    state.PAUSED,
-    state.APPLIER_STALLED,
-    state.LOG_FAILED,
-    state.START_FAILS,
-)
-NODE_FAULTS = (
-    faults.partition_host,
-    faults.kill_process,
-    faults.cut_power,
-    faults.wipe_disk,
-    faults.wipe_host,
-    faults.destroy_host,
-    faults.write_errant_transaction,
-    faults.disable_semi_sync,
-    faults.release_stuck_commits,
-    faults.purge_log,
-)
+
+def _has_protocol_step(before: ClusterRecord, after: ClusterRecord) -> bool:
+    """Return whether the records differ in a way after which agents briefly disagree with the record."""
+    return (
+        before.ack_count != after.ack_count
+        or before.durability.ack_set != after.durability.ack_set
+        or before.durability.retiring != after.durability.retiring
+        or before.durability.is_exposed != after.durability.is_exposed
+        or before.failover != after.failover
+        or before.switchover != after.switchover
+    )
 
 
 class RandomSchedule:
@@ -50,54 +38,78 @@ class RandomSchedule:
         self._write_probability = generator.choice((0.2, 0.5, 1.0))
         self._delay_probability = generator.choice((0.0, 0.1, 0.3, 0.5))
         self._second_controller_probability = generator.choice((0.0, 0.0, 0.1, 0.5))
-        self._sent_configurations: list[Configuration] = []
+        self._stored_records: list[ClusterRecord] = []
         self._sent_observations: list[Observation] = []
 
     def run_schedule(self) -> str:
         """Return how the cluster ends, or raise `ViolationError`."""
         generator = self._random
         # Each schedule draws from a few kinds of event, so that it can repeat and combine them.
-        choosers = [self._choose_command, self._choose_command]
-        if generator.random() < 0.9:
+        choosers = [self._choose_command]
+        if generator.random() < 0.93:
             choosers += [self._choose_condition, self._choose_node_fault, self._choose_primary_failure]
             choosers += [self._choose_late_message, self._choose_cluster_fault, self._choose_recovery]
+            choosers += [self._choose_split, self._choose_command]
             choosers = generator.choices(choosers, k=4)
-        for event_index in range(generator.randint(1, 8)):
+        events = generator.choices(choosers, k=generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 8)))
+        if generator.random() < 0.75 or not events:
+            events.insert(0, self._choose_command)
+        for choose_action in events:
             self._archive_messages()
-            starts_with_command = event_index == 0 and generator.random() < 0.7
-            choose_action = self._choose_command if starts_with_command else generator.choice(choosers)
-            if self.world.nodes:
+            if self.world.record.instances:
                 self.execution.run_action(choose_action())
-            self._run_rounds(generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 9, 14)))
+            if generator.random() < 0.4:
+                self._run_rounds(16, stops_at_protocol_step=True)
+            else:
+                self._run_rounds(generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 9)))
+        if self.world.record.primary and generator.random() < 0.5:
+            self._force_failover()
         return liveness.check_completion(self.execution)
 
-    def _run_rounds(self, round_count: int) -> None:
-        """Each round runs a random subset of the actions, in order or shuffled, beside client writes."""
-        world, generator = self.world, self._random
-        draw = generator.random
+    def _force_failover(self) -> None:
+        """Only a failover turns a wrong record into a lost write, so half of all schedules end with one."""
+        if self._random.random() < 0.3:
+            self.execution.run_action(self._choose_late_message())
+        self.execution.run_action(self._choose_split())
+        self._write_probability, self._delay_probability = 1.0, 0.0
+        self._run_rounds(3)
+        for _ in range(3):
+            self.execution.run_action((controller.wait_for_timer, ()))
+            self._run_rounds(2)
+
+    def _run_rounds(self, round_count: int, stops_at_protocol_step: bool = False) -> None:
         for _ in range(round_count):
-            controller_index = int(draw() < self._second_controller_probability)
-            actions = [
-                action
-                for action in list_system_actions(world, controller_index)
-                if draw() >= self._delay_probability
-            ]
-            if draw() < 0.3:
-                actions.sort(key=lambda _: draw())
-            for name, node in world.nodes.items():
-                if node.is_gate_open and draw() < self._write_probability:
-                    actions.insert(generator.randint(0, len(actions)), (database.submit_write, (name,)))
-            self.execution.run_actions(actions)
-            world.now += ROUND_DURATION
-            if world.has_faults and draw() < 0.2:
-                self.execution.run_action((controller.wait_for_timer, ()))
-            if draw() < 0.3:
-                self._archive_messages()
+            record = self.world.record
+            self._run_round()
+            if (
+                stops_at_protocol_step
+                and _has_protocol_step(record, self.world.record)
+                and self._random.random() < 0.6
+            ):
+                return
+
+    def _run_round(self) -> None:
+        """Run a random subset of the system's actions, in order or shuffled, beside client writes."""
+        world, draw = self.world, self._random.random
+        actions = list(list_system_actions(world, int(draw() < self._second_controller_probability)))
+        if delay_probability := self._delay_probability:
+            actions = [action for action in actions if draw() >= delay_probability]
+        if draw() < 0.2:
+            actions.sort(key=lambda _: draw())
+        for name, node in world.nodes.items():
+            if node.is_gate_open and draw() < self._write_probability:
+                actions.insert(int(draw() ** 2 * len(actions)), (database.submit_write, (name,)))
+        self.execution.run_actions(actions)
+        world.now += ROUND_DURATION
+        if world.restored_record and draw() < 0.5:
+            self.execution.run_action((restore.adopt_cluster, ()))
+        if world.has_faults and draw() < 0.2:
+            self.execution.run_action((controller.wait_for_timer, ()))
+        if draw() < 0.3:
+            self._archive_messages()
 
     def _archive_messages(self) -> None:
-        self._sent_configurations += [
-            instance.configuration for instance in self.world.record.instances.values()
-        ]
+        self._stored_records.append(self.world.record)
         self._sent_observations += self.world.controllers[0].observations.values()
 
     def _choose_counts(self) -> tuple[int, int, int]:
@@ -110,7 +122,10 @@ class RandomSchedule:
         record = self.world.record
         if record.primary and self._random.random() < 0.2:
             return record.primary.instance
-        return self._random.choice(list(record.instances or self.world.nodes))
+        return self._random.choice(list(record.instances))
+
+    def _choose_names(self) -> tuple[str, ...]:
+        return tuple(name for name in self.world.nodes if self._random.random() < 0.6)
 
     def _choose_command(self) -> Action:
         name = self._choose_name()
@@ -126,19 +141,31 @@ class RandomSchedule:
         return self._random.choices(actions, (10, 3, 3, 1, 1, 1, 1))[0]
 
     def _choose_condition(self) -> Action:
-        return faults.add_condition, (self._choose_name(), self._random.choice(CONDITIONS))
+        return faults.add_condition, (self._choose_name(), self._random.choice(state.CONDITIONS))
 
     def _choose_node_fault(self) -> Action:
         if self._random.random() < 0.2:
             return faults.restore_old_disk, (self._choose_name(), self._random.choice((1, 2, 5, 100)))
-        return self._random.choice(NODE_FAULTS), (self._choose_name(),)
+        return self._random.choice(faults.NODE_FAULTS), (self._choose_name(),)
 
     def _choose_primary_failure(self) -> Action:
         primary = self.world.record.primary
         function: Callable[..., bool] = self._random.choice(
-            (faults.partition_host, faults.kill_process, self._random.choice(NODE_FAULTS))
+            (faults.kill_process, faults.disable_semi_sync, self._random.choice(faults.NODE_FAULTS))
         )
         return function, (primary.instance if primary else self._choose_name(),)
+
+    def _choose_split(self) -> Action:
+        """Put the primary, if there is one, on one side with about as many replicas as a commit needs."""
+        record, generator = self.world.record, self._random
+        names = [
+            name for name, instance in record.instances.items() if instance is not record.primary_instance
+        ]
+        side_size = generator.choice((record.ack_count, generator.randint(0, record.ack_count + 1)))
+        side = generator.sample(names, min(side_size, len(names)))
+        unreachable_names = [name for name in side if generator.random() < 0.8]
+        primary_names = [record.primary.instance] if record.primary else []
+        return faults.split_cluster, ((*primary_names, *side), (*primary_names, *unreachable_names))
 
     def _choose_late_message(self) -> Action:
         """Any earlier message may arrive again, which covers any number of stalled controllers."""
@@ -147,7 +174,10 @@ class RandomSchedule:
             observation = generator.choice(self._sent_observations)
             self.world.has_faults = True
             return controller.deliver_report, (observation.instance, generator.randrange(2), observation)
-        return controller.deliver_configuration, (generator.choice(self._sent_configurations),)
+        return controller.deliver_configurations, (
+            generator.choice(self._stored_records),
+            self._choose_names(),
+        )
 
     def _choose_cluster_fault(self) -> Action:
         generator = self._random
@@ -157,8 +187,9 @@ class RandomSchedule:
             (faults.restart_controller, (generator.randrange(2),)),
             (faults.cut_all_power, ()),
             (faults.toggle_capacity, ()),
+            (restore.restore_store, (generator.choice(self._stored_records),)),
         )
-        return generator.choices(actions, (4, 1, 2, 1, 1))[0]
+        return generator.choices(actions, (4, 1, 2, 1, 1, 2))[0]
 
     def _choose_recovery(self) -> Action:
         names = [name for name, node in self.world.nodes.items() if node.conditions]

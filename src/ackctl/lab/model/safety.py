@@ -2,10 +2,10 @@
 
 from collections.abc import Mapping
 
-from ackctl.core.configuration import Lifecycle
+from ackctl.core.configuration import Lifecycle, WriteMode
 from ackctl.core.observation import Observation
 from ackctl.core.record import ClusterRecord, InstanceRecord
-from ackctl.lab.model.state import Node, ViolationError, World, get_gtid
+from ackctl.lab.model.state import Node, ViolationError, World, Write, combine_writes, get_gtid
 
 
 def _describe_write(world: World, transaction: int) -> str:
@@ -21,22 +21,24 @@ def _get_remaining_nodes(world: World) -> list[Node]:
     ]
 
 
-def record_success(world: World, primary: Node, transaction: int, ack_count: int) -> None:
+def record_success(world: World, primary: Node, write: Write) -> None:
     """Promise 1, at the moment at which a client sees a success."""
-    recorded_primary = world.record.primary
-    if recorded_primary is None or not transaction & world.received[recorded_primary.incarnation]:
+    transaction, ack_count = write
+    recorded_incarnation = world.record.primary.incarnation if world.record.primary else ""
+    # An adoption can leave the primary's incarnation unknown. The next promotion is then checked.
+    if not transaction & world.received.get(recorded_incarnation, transaction):
         if world.has_accepted_data_loss:
             return
         raise ViolationError(
             "promise 1", f"{_describe_write(world, transaction)} is on {primary.name}, a deposed primary"
         )
     copy_count = sum(bool(node.ever_held & transaction) for node in _get_remaining_nodes(world))
-    if copy_count <= ack_count and primary.incarnation == recorded_primary.incarnation:
+    if copy_count <= ack_count and primary.incarnation == recorded_incarnation:
         raise ViolationError(
             "promise 1", f"{_describe_write(world, transaction)} has {copy_count} copies at K={ack_count}"
         )
-    world.acknowledged_writes = {**world.acknowledged_writes, transaction: ack_count}
-    check_invariant(world, {transaction: ack_count})
+    world.acknowledged_writes += (write,)
+    check_invariant(world, (write,))
 
 
 def record_reported_exposure(world: World, observations: Mapping[str, Observation]) -> None:
@@ -45,9 +47,7 @@ def record_reported_exposure(world: World, observations: Mapping[str, Observatio
     if node is None or not node.exposed_writes:
         return
     if (observation := observations.get(node.name)) and observation.exposure == node.exposure:
-        transactions = (1 << index for index in range(world.transaction_count))
-        exposed_writes = {transaction: 0 for transaction in transactions if transaction & node.exposed_writes}
-        world.acknowledged_writes, node.exposed_writes = world.acknowledged_writes | exposed_writes, 0
+        world.acknowledged_writes, node.exposed_writes = world.acknowledged_writes + node.exposed_writes, ()
 
 
 def check_gate_closure(world: World, primary: Node) -> None:
@@ -70,14 +70,14 @@ def check_stored_record(world: World, previous_record: ClusterRecord) -> None:
         check_invariant(world, world.acknowledged_writes)
 
 
-def check_invariant(world: World, writes: Mapping[int, int]) -> None:
+def check_invariant(world: World, writes: tuple[Write, ...]) -> None:
     """The protocol's invariant. It fails at the faulty step, before further faults lose a write."""
     durability = world.record.durability
     if durability.is_exposed:
         return
-    for transaction in writes:
+    for transaction, _ in writes:
         member_count = sum(
-            bool(world.received[member.incarnation] & transaction) for member in durability.ack_set
+            bool(world.received.get(member.incarnation, 0) & transaction) for member in durability.ack_set
         )
         if (
             member_count < durability.min_ack_count
@@ -96,7 +96,10 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     held = world.received[world.record.primary.incarnation]
     is_forced = previous_record.failover is not None and previous_record.failover.accepts_data_loss
     world.has_accepted_data_loss |= is_forced
-    for transaction, ack_count in world.acknowledged_writes.items():
+    role = previous_record.primary_role
+    is_handover = role is not None and role.write_mode is WriteMode.READ_ONLY
+    world.failure_count += previous_record.primary is not None and not is_handover
+    for transaction, ack_count in world.acknowledged_writes:
         if transaction & held or is_forced:
             continue
         lost_count = sum(bool(node.lost & transaction) for node in world.nodes.values())
@@ -107,13 +110,11 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
                 f"{world.record.primary.instance} is promoted without {_describe_write(world, transaction)}; "
                 f"K={ack_count}, destroyed copies={lost_count}, holders={holders}",
             )
-    world.acknowledged_writes = {
-        transaction: ack_count
-        for transaction, ack_count in world.acknowledged_writes.items()
-        if transaction & held
-    }
+    world.acknowledged_writes = tuple(
+        write for write in world.acknowledged_writes if write.transaction & held
+    )
     for node in world.nodes.values():
-        node.exposed_writes = 0
+        node.exposed_writes = ()
 
 
 def _check_ack_count(world: World, previous_record: ClusterRecord) -> None:
@@ -135,7 +136,7 @@ def _check_ack_count(world: World, previous_record: ClusterRecord) -> None:
     if caught_up_count < required_count:
         raise ViolationError(
             "promise 4",
-            f"ack_count rises to {record.ack_count} with {caught_up_count} of {required_count} replicas caught up",
+            f"K rises to {record.ack_count} with {caught_up_count} of {required_count} replicas caught up",
         )
 
 
@@ -143,7 +144,7 @@ def _check_removal(world: World, instance: InstanceRecord) -> None:
     """Promise 3: a primary and K replicas that remain have applied every write that the instance held."""
     if not instance.has_data:
         return
-    writes = sum(world.acknowledged_writes) & world.nodes[instance.name].ever_held
+    writes = combine_writes(world.acknowledged_writes) & world.nodes[instance.name].ever_held
     holders = [node.name for node in _get_remaining_nodes(world) if not writes & ~node.ever_applied]
     if len(holders) <= world.record.ack_count:
         raise ViolationError(

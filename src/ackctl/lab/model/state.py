@@ -8,7 +8,7 @@ except for `World.nodes` and `Controller.observations`, so a shallow copy of eac
 import copy
 import functools
 from collections.abc import Callable
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from msgspec import Struct
 
@@ -29,6 +29,17 @@ PAUSED: Final = "paused"
 APPLIER_STALLED: Final = "applier_stalled"
 LOG_FAILED: Final = "log_failed"
 START_FAILS: Final = "start_fails"
+CONDITIONS: Final = (
+    AGENT_DOWN,
+    AGENT_UNREACHABLE,
+    CONFIGURATIONS_HELD,
+    REPORTS_HELD,
+    ISOLATED,
+    PAUSED,
+    APPLIER_STALLED,
+    LOG_FAILED,
+    START_FAILS,
+)
 
 START_TIME: Final = 1000.0
 
@@ -42,10 +53,17 @@ class ViolationError(Exception):
         return ": ".join(self.args)
 
 
+class Write(NamedTuple):
+    transaction: int
+    ack_count: int
+    """The lowest K during its commit."""
+
+
 class Node(Struct):
     """One instance with its agent, disk and process. Each instance has a host of its own."""
 
     name: str
+    zone: str
     conditions: frozenset[str] = frozenset()
     is_destroyed: bool = False
     is_draining: bool = False
@@ -72,17 +90,15 @@ class Node(Struct):
     acks_in_transit: dict[str, int] = {}
     counted_acks: dict[str, int] = {}
     """As in MySQL, an ack still counts after its replica has gone."""
-    waiting_writes: dict[int, int] = {}
-    """Maps each transaction whose client waits to the lowest K during its commit."""
+    waiting_writes: tuple[Write, ...] = ()
 
     # History, which only the checks read
     start_count: int = 0
-    has_failed: bool = False
     ever_held: int = 0
     ever_applied: int = 0
     lost: int = 0
     """The transactions that a fault has removed from this disk."""
-    exposed_writes: int = 0
+    exposed_writes: tuple[Write, ...] = ()
     """Successes without acks that no controller has heard of."""
     attached_at: int = 0
     """The number of transactions that existed when the source was set."""
@@ -101,6 +117,8 @@ class World(Struct):
     record: ClusterRecord
     controllers: tuple[Controller, ...]
     nodes: dict[str, Node] = {}
+    restored_record: ClusterRecord | None = None
+    """What the store holds between a restore and the adoption."""
     now: float = START_TIME
     has_capacity: bool = True
     origins: tuple[tuple[str, int], ...] = ()
@@ -108,13 +126,15 @@ class World(Struct):
     transaction_count: int = 0
 
     # History, which only the checks read
-    acknowledged_writes: dict[int, int] = {}
-    """Maps each transaction whose client saw a success to the K in effect at its commit."""
+    acknowledged_writes: tuple[Write, ...] = ()
     received: dict[str, int] = {}
     """Maps each incarnation to all that it has held."""
     caught_up_incarnations: frozenset[str] = frozenset()
     lowest_ack_count: int = 0
+    failure_count: int = 0
+    """The number of incarnations that have crashed, diverged or been deposed by a failover."""
     has_faults: bool = False
+    is_adopted: bool = False
     has_accepted_data_loss: bool = False
 
 
@@ -151,6 +171,10 @@ def convert_to_gtid_set(origins: tuple[tuple[str, int], ...], transactions: int)
             if (count := (written & transactions).bit_count())
         )
     )
+
+
+def combine_writes(writes: tuple[Write, ...]) -> int:
+    return sum(write.transaction for write in writes)
 
 
 def get_gtid(world: World, transaction: int) -> tuple[str, int]:

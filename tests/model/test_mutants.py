@@ -1,0 +1,50 @@
+"""The model checker must catch the removal of each protocol rule."""
+
+from unittest import mock
+
+import pytest
+
+from ackctl.lab.model import campaign, liveness
+from ackctl.lab.model.exhaustive_search import OPERATIONS, Bounds
+from ackctl.lab.model.random_search import RandomSchedule
+from ackctl.lab.model.state import ViolationError
+from tests.support.protocol_mutants import MUTANTS, apply_mutant
+
+MAX_SCHEDULE_COUNT = 20_000
+
+
+def find_broken_promise(mutant_name):
+    for seed in range(MAX_SCHEDULE_COUNT):
+        # The initial cluster is cached, so it must be built without the mutant.
+        schedule = RandomSchedule(seed)
+        try:
+            with apply_mutant(mutant_name):
+                schedule.run_schedule()
+        except ViolationError as error:
+            if error.property_name.startswith("promise"):
+                return seed, str(error)
+    pytest.fail(f"{mutant_name} breaks no promise in {MAX_SCHEDULE_COUNT} schedules")
+
+
+@pytest.mark.parametrize("mutant_name", MUTANTS)
+def test_mutant_breaks_a_promise_in_a_replayable_schedule(mutant_name):
+    seed, message = find_broken_promise(mutant_name)
+    assert campaign.replay_seed(seed)[1]
+    with apply_mutant(mutant_name):
+        trace, is_passed = campaign.replay_seed(seed)
+    assert (trace[-1], is_passed) == (message, False)
+
+
+def test_exhaustive_search_catches_a_mutant_and_prints_its_schedule():
+    liveness.create_ready_world(*OPERATIONS["switchover-pair"].initial_counts)
+    with apply_mutant("rule_11_promote_without_final_barrier"):
+        (failure,) = campaign.check_partition(Bounds(0, 1, 1), ("switchover-pair", None)).failures
+    assert failure.message.startswith("promise")
+    assert failure.trace[-1] == failure.message
+
+
+def test_resize_that_never_finishes_is_caught():
+    liveness.create_ready_world(*OPERATIONS["shrink"].initial_counts)
+    with mock.patch("ackctl.core.planner.removal.plan_removals", return_value=()):
+        (failure,) = campaign.check_partition(Bounds(0, 0, 0), ("shrink", None)).failures
+    assert failure.message.startswith("liveness")

@@ -1,0 +1,43 @@
+"""A short slice of both campaigns in docs/model-checking.md."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from ackctl.lab.model import campaign
+from ackctl.lab.model.exhaustive_search import OPERATIONS, Bounds
+
+
+def assert_no_failure(result):
+    assert not result.failures, "\n".join([*result.failures[0].trace, result.failures[0].replay_command])
+    assert result.endings["ready"] > 0.9 * result.endings.total()
+
+
+@pytest.mark.parametrize("first_seed", range(0, 2000, 500))
+def test_random_schedules(first_seed):
+    assert_no_failure(campaign.run_random_campaign(range(first_seed, first_seed + 500), job_count=1))
+
+
+@pytest.mark.parametrize("operation_name", OPERATIONS)
+def test_every_schedule_with_one_write_and_one_delay(operation_name):
+    assert_no_failure(campaign.check_partition(Bounds(0, 1, 1), (operation_name, None)))
+
+
+@pytest.mark.parametrize("operation_name", ["raise", "switchover-pair"])
+def test_every_fault_at_every_step(operation_name):
+    assert_no_failure(campaign.check_partition(Bounds(1, 0, 0), (operation_name, None)))
+
+
+def test_seed_replays_identically_in_other_processes():
+    for hash_seed in (1, 2):
+        process = subprocess.run(
+            [sys.executable, "-m", "ackctl.lab.model", "replay", "7"],
+            env={**os.environ, "PYTHONHASHSEED": str(hash_seed)},
+            capture_output=True,
+            text=True,
+            check=True,
+        )
+        assert "step: " in process.stdout
+        assert process.stdout.splitlines() == campaign.replay_seed(7)[0]

@@ -1,0 +1,156 @@
+"""Mutants of the planner and the modelled agent. Each lacks one protocol rule."""
+
+import contextlib
+import copy
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+from unittest import mock
+
+from msgspec.structs import replace
+
+from ackctl.core import edits, planner, steps
+from ackctl.core.configuration import FENCED_ROLE
+from ackctl.core.gtid import EMPTY_GTID_SET
+from ackctl.core.planner import acks, failover, removal, replication, switchover
+from ackctl.core.view import ClusterView
+from ackctl.lab.model import agent, safety
+
+
+class Mutant(NamedTuple):
+    owner: object
+    attribute: str
+    replacement: Callable[..., object]
+    """Called with the original function and then its arguments."""
+
+
+MUTANTS: dict[str, Mutant] = {}
+
+
+def register_mutant(owner, attribute):
+    def register(replacement):
+        MUTANTS[replacement.__name__] = Mutant(owner, attribute, replacement)
+        return replacement
+
+    return register
+
+
+@contextlib.contextmanager
+def apply_mutant(name: str) -> Iterator[None]:
+    """Disable the guard and the invariant check too, so that only a broken promise exposes the mutant."""
+    owner, attribute, replacement = MUTANTS[name]
+    original = getattr(owner, attribute)
+    with (
+        mock.patch.object(owner, attribute, lambda *arguments: replacement(original, *arguments)),
+        mock.patch.object(planner, "check_transition", lambda *_: None),
+        mock.patch.object(safety, "check_invariant", lambda *_: None),
+    ):
+        yield
+
+
+@register_mutant(agent, "accept_configuration")
+def rule_1_accept_lower_version(original, node, configuration):
+    is_new = node.configuration is None or node.configuration.version != configuration.version
+    node.configuration = configuration
+    return is_new
+
+
+@register_mutant(ClusterView, "get_evidence")
+def rule_2_ignore_confirmed_version(original, view, instance):
+    return view.get_live_observation(instance)
+
+
+@register_mutant(agent, "create_incarnation_id")
+def rule_3_reuse_incarnation(original, node):
+    return f"{node.name}-run1"
+
+
+@register_mutant(replication, "plan_attachment")
+def rule_4_ack_outside_ack_set(original, view, primary, role):
+    view = copy.copy(view)
+    view.is_acker = lambda _: True
+    return original(view, primary, role)
+
+
+@register_mutant(edits, "detach_instance")
+def rule_5_drop_member_without_barrier(original, *arguments):
+    record = original(*arguments)
+    return edits.update_durability(record, ack_set=record.durability.active_members, retiring=frozenset())
+
+
+@register_mutant(steps.RaiseAckCount, "apply")
+def rule_6_raise_min_ack_count_without_barrier(original, step, record, now):
+    return edits.update_durability(original(step, record, now), min_ack_count=step.ack_count)
+
+
+@register_mutant(steps.LowerAckCount, "apply")
+def rule_7_keep_min_ack_count(original, step, record, now):
+    return replace(original(step, record, now), durability=record.durability)
+
+
+@register_mutant(acks, "_plan_degradation")
+def rule_7_ignore_floor(original, view, *arguments):
+    view = copy.copy(view)
+    view.record = replace(view.record, spec=replace(view.record.spec, ack_floor=1))
+    return original(view, *arguments)
+
+
+@register_mutant(agent, "apply_primary_role")
+def rule_8_admit_every_replica(original, world, node, role):
+    original(world, node, replace(role, allowed_replicas=frozenset(world.nodes)))
+
+
+@register_mutant(failover._Election, "decide")
+def rule_9_fence_one_member_too_few(original, election):
+    election.durability = replace(election.durability, min_ack_count=election.durability.min_ack_count + 1)
+    return original(election)
+
+
+@register_mutant(failover._Election, "_get_holders")
+def rule_9_promote_any_member(original, election, instances, required_set):
+    return original(election, instances, EMPTY_GTID_SET)[:1]
+
+
+@register_mutant(failover._Election, "decide")
+def rule_9_read_sets_without_fencing(original, election):
+    view = election.view
+    for replica in view.replicas:
+        if replica.configuration.role == FENCED_ROLE and (observation := view.get_live_observation(replica)):
+            election.fenced[replica.name] = observation
+    election.fenced_ackers = [
+        replica
+        for replica in view.replicas
+        if replica.member in election.durability.ack_set and replica.name in election.fenced
+    ]
+    return original(election)
+
+
+@register_mutant(removal, "_plan_with_proof")
+def rule_10_remove_without_proof(original, view, primary, instance, step_type):
+    return step_type(instance.name, steps.RemovalProof(EMPTY_GTID_SET, ()))
+
+
+@register_mutant(switchover, "_plan_handover")
+def rule_11_promote_without_final_barrier(original, view, primary, target):
+    if evidence := view.get_evidence(target):
+        return steps.Promote(target.member, evidence.held_set)
+    return original(view, primary, target)
+
+
+@register_mutant(steps.MarkExposed, "apply")
+def ignore_exposure(original, step, record, now):
+    record = original(step, record, now)
+    return edits.update_durability(record, is_exposed=False, passed_barrier=record.version)
+
+
+@register_mutant(acks, "plan_ack_count")
+def raise_ack_count_before_catch_up(original, view, primary):
+    record = view.record
+    if (
+        0
+        < record.established_ack_count
+        <= record.ack_count
+        < record.spec.ack_count
+        <= len(view.get_ready_ackers())
+    ):
+        yield steps.RaiseAckCount(record.spec.ack_count)
+    yield from original(view, primary)
