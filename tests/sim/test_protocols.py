@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from ackctl.agent.engines.interface import EngineError
 from ackctl.agent.engines.sim import SimEngine
 from ackctl.sim.faults import AdminError, call_admin
+from ackctl.sim.offline import read_log
 from ackctl.sim.options import read_options
 from ackctl.sim.peer import FRAME_HEADER, FrameKind, encode_frame
 from ackctl.sim.records import Batch, encode_batch, encode_record
@@ -197,3 +198,31 @@ async def test_malformed_frame_from_a_source_or_donor_is_reported_and_not_stored
         status = await instance.wait_for_status(lambda status: status.replication_error)
         await instance.set_source(None, acking=False)
     assert not status.held_set and "nothing received" not in status.replication_error
+
+
+async def test_concurrent_clients_get_their_own_replies_while_others_disconnect(cluster):
+    primary, _ = await cluster.start_members(1, 1)
+    keys_by_gtid = {}
+
+    async def run_client(client_index):
+        client = await primary.open_client()
+        for round_index in range(10):
+            keys = [f"{client_index}:{round_index}:{index}" for index in range(3)]
+            for key in keys:
+                client.send_command("COMMIT", key, key)
+            if client_index % 3 == 0:
+                await asyncio.sleep(0)
+                client.writer.transport.abort()
+                client = await primary.open_client()
+                continue
+            client.send_command("GET", keys[-1])
+            for key in keys:
+                keys_by_gtid[await client.read_reply()] = key
+            assert await client.read_reply() == keys[-1].encode()
+
+    await asyncio.gather(*map(run_client, range(300)))
+    transactions = (
+        item for batch in read_log(primary.data_directory) for item in batch.iterate_transactions()
+    )
+    logged_keys = {f"+{item.origin}:{item.number} 1": item.key.decode() for item in transactions}
+    assert len(keys_by_gtid) == 200 * 30 and keys_by_gtid.items() <= logged_keys.items()

@@ -7,6 +7,7 @@ from typing import cast
 from ackctl.sim.admin import Admin
 from ackctl.sim.database import Database
 from ackctl.sim.login import LOGIN_COMMANDS, open_session
+from ackctl.sim.replies import ReplyQueue
 from ackctl.sim.resp import OK_REPLY, encode_array, encode_bulk, encode_error, parse_request
 
 MAX_PENDING_WRITES = 4096
@@ -14,31 +15,19 @@ MAX_REPLY_SIZE = 64 * 1024**2
 
 
 class ClientConnection(asyncio.Protocol):
-    __slots__ = (
-        "_admin",
-        "_buffer",
-        "_database",
-        "_is_blocked",
-        "_is_socket_full",
-        "_pending_count",
-        "_transport",
-        "_uses_resp3",
-        "replies",
-    )
-
     def __init__(self, database: Database, admin: Admin) -> None:
-        self.replies: list[bytes] = []
-        """Replies to pending writes, which the committer appends."""
         self._database = database
         self._admin = admin
         self._buffer = b""
-        self._pending_count = 0
-        self._is_blocked = False
         self._is_socket_full = False
         self._uses_resp3 = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._queue = ReplyQueue(self._transport, self._schedule_retry)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._queue.release_descriptor()
 
     def pause_writing(self) -> None:
         self._is_socket_full = True
@@ -47,26 +36,17 @@ class ClientConnection(asyncio.Protocol):
         self._is_socket_full = False
         self._schedule_retry()
 
-    def flush_write_replies(self) -> None:
-        if replies := self.replies:
-            self.replies = []
-            self._pending_count -= len(replies)
-            if not self._transport.is_closing():
-                self._transport.write(b"".join(replies))
-            if self._is_blocked:
-                self._schedule_retry()
-
     def _schedule_retry(self) -> None:
         asyncio.get_running_loop().call_soon(self._retry_requests)
 
     def _retry_requests(self) -> None:
-        if self._is_blocked and not self._transport.is_closing():
-            self._is_blocked = False
+        if self._queue.is_blocked and not self._transport.is_closing():
+            self._queue.is_blocked = False
             self._transport.resume_reading()
             self.data_received(b"")
 
     def _block_requests(self) -> None:
-        self._is_blocked = True
+        self._queue.is_blocked = True
         self._transport.pause_reading()
 
     def data_received(self, data: bytes) -> None:
@@ -78,13 +58,13 @@ class ClientConnection(asyncio.Protocol):
             while offset < len(buffer) and (request := parse_request(buffer, offset)):
                 arguments, end = request
                 name = arguments[0].upper() if arguments else b""
-                if self._is_socket_full or self._pending_count >= MAX_PENDING_WRITES:
+                if self._is_socket_full or self._queue.pending_count >= MAX_PENDING_WRITES:
                     self._block_requests()
                     break
                 if (name == b"COMMIT" or name == b"SET") and len(arguments) == 3 and refusal is None:
-                    self._pending_count += 1
-                    submit_write(arguments[1], arguments[2], self, name == b"COMMIT")
-                elif self._pending_count:
+                    self._queue.pending_count += 1
+                    submit_write(arguments[1], arguments[2], self._queue, name == b"COMMIT")
+                elif self._queue.pending_count:
                     self._block_requests()
                     break
                 elif name in LOGIN_COMMANDS:
@@ -98,7 +78,7 @@ class ClientConnection(asyncio.Protocol):
                         return
                 offset = end
         except ValueError as error:
-            if self._pending_count:
+            if self._queue.pending_count:
                 self._block_requests()
             else:
                 self._transport.write(encode_error(f"ERR protocol error: {error}"))
@@ -111,6 +91,7 @@ class ClientConnection(asyncio.Protocol):
             self._transport.write(session)
             self._transport.close()
             return
+        self._queue.release_descriptor()
         self._transport.set_protocol(session)
         session.connection_made(self._transport)
         if remaining_data:

@@ -7,12 +7,12 @@ import signal
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import Protocol
 
 from msgspec import Struct
 
 from ackctl.core.gtid import GtidSet
 from ackctl.sim.records import Batch, encode_batch
+from ackctl.sim.replies import ReplyQueue, flush_queues
 from ackctl.sim.resp import OK_REPLY, encode_error
 from ackctl.sim.storage import Storage
 from ackctl.sim.switches import Faults
@@ -24,13 +24,7 @@ MAX_GROUP_SIZE = 1024**2
 logger = logging.getLogger(__name__)
 
 
-class Writer(Protocol):
-    replies: list[bytes]
-
-    def flush_write_replies(self) -> None: ...
-
-
-Writers = list[tuple[Writer | None, bool]]
+Writers = list[tuple[ReplyQueue | None, bool]]
 """For each transaction its connection, None for a marker, and whether the reply names the GTID."""
 
 
@@ -76,7 +70,7 @@ class Committer:
     def effective_ack_count(self) -> int:
         return 0 if self.has_fallen_back else self.ack_count or 0
 
-    def submit_write(self, key: bytes, value: bytes, writer: Writer | None, names_gtid: bool) -> None:
+    def submit_write(self, key: bytes, value: bytes, writer: ReplyQueue | None, names_gtid: bool) -> None:
         """Add a write to the group that is logged after this turn of the event loop."""
         if not self._keys:
             self._loop.call_soon(self.flush_group)
@@ -158,7 +152,7 @@ class Committer:
     def _release_groups(self) -> None:
         position = self._get_acked_position(self.effective_ack_count)
         groups, storage = self.waiting_groups, self._storage
-        answered: dict[Writer, None] = {}
+        answered: dict[ReplyQueue, None] = {}
         while groups and groups[0].end_position <= position:
             group = groups.popleft()
             storage.table.apply_batch(group.batch)
@@ -176,8 +170,7 @@ class Committer:
             for completion in group.completions:
                 if not completion.done():
                     completion.set_result(None)
-        for writer in answered:
-            writer.flush_write_replies()
+        flush_queues(answered)
 
     def abandon_writers(self, reply: bytes) -> None:
         """Answer every waiting client with `reply`. The transactions go on waiting."""
@@ -228,4 +221,4 @@ def _send_errors(writers: Writers, reply: bytes) -> None:
     for writer, _ in writers:
         if writer is not None:
             writer.replies.append(reply)
-            writer.flush_write_replies()
+            writer.flush_replies()
