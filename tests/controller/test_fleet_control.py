@@ -5,6 +5,8 @@ import signal
 import pytest
 
 from ackctl.api import types as api
+from ackctl.api.client import ApiError
+from ackctl.core.limits import FleetLimits
 from ackctl.lab.verdict import find_logged_exceptions
 from ackctl.lab.waiting import wait_until
 
@@ -79,3 +81,40 @@ def test_drain_empties_a_host_and_cordon_blocks_growth_until_uncordon(start_flee
     fleet.wait_for_status("c0", lambda status: status.reason_code == "no_capacity")
     fleet.run_command("uncordon", host)
     fleet.wait_until_ready()
+
+
+def test_lost_host_is_retired_only_after_its_drain(start_fleet):
+    fleet = start_fleet(create_fleet_file(1), host_count=3)
+    replica = next(instance for instance in fleet.get_status("c0").instances if instance.role == "replica")
+    request = api.HostsRequest(hosts=(replica.host,))
+    with pytest.raises(ApiError, match="is in use"):
+        fleet.client.call(api.RETIRE, request)
+    fleet.kill_nodes([fleet.layout.get_node(replica.host)])
+    fleet.client.call(api.DRAIN, request)
+    fleet.wait_for_status("c0", lambda status: replica.name not in {item.name for item in status.instances})
+    fleet.client.call(api.RETIRE, request)
+    fleet.wait_until_ready()
+    assert replica.host not in {host.name for host in fleet.client.call(api.FLEET, api.Request()).hosts}
+    assert find_logged_exceptions(fleet) == []
+
+
+def test_lost_zone_causes_no_rebuild_before_the_grace_period(start_fleet):
+    fleet_file = """
+    [limits]
+    mass_failure_hosts = 2
+    [clusters.pay]
+    engine = "sim"
+    replicas = 2
+    ack_count = 1
+    ack_floor = 1
+    replace_after = "2s"
+    """
+    fleet = start_fleet(fleet_file, host_count=6)
+    replica = next(instance for instance in fleet.get_status("pay").instances if instance.role == "replica")
+    fleet.kill_nodes([node for node in fleet.layout.get_nodes("agent") if node.zone == replica.zone])
+    # This reason appears after the failure grace period, which is longer than replace_after.
+    status = fleet.wait_for_status("pay", lambda status: status.reason_code == "instance_unhealthy")
+    assert [instance.replacement_cause for instance in status.instances] == [None] * 3
+    fleet.client.call(api.APPLY, api.ApplyRequest(limits=FleetLimits(mass_failure_grace=0)))
+    fleet.wait_until_ready()
+    assert replica.zone not in {instance.zone for instance in fleet.get_status("pay").instances}

@@ -105,5 +105,6 @@ def test_only_hosts_that_fail_together_hold_rebuilds():
     resources.unreachable_since = {"b1": 0.0, "a1": 1000.0, "a2": 1001.0}
     assert resources.get_rebuild_hold("a1") is None
     resources.unreachable_since["a3"] = 1002.0
+    assert [resources.get_rebuild_hold(host) for host in ("a1", "a2", "b1")] == [1500.0, 1501.0, None]
     resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
-    assert [resources.get_rebuild_hold(host) for host in ("a1", "a2", "b1")] == [1500.0, None, None]
+    assert [resources.get_rebuild_hold(host) for host in ("a1", "a2")] == [None, None]

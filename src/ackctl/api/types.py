@@ -207,6 +207,8 @@ class FleetResponse(Struct, frozen=True, kw_only=True):
     limits: FleetLimits
     clone_count: int
     queued_clone_count: int
+    is_store_available: bool
+    """If False, the other fields are the last known state."""
 
 
 class Event(Struct, frozen=True, kw_only=True):
@@ -295,6 +297,7 @@ ADOPT = Route("POST", "/v1/adopt", AdoptRequest, ChangeResponse, "Adopt clusters
 CORDON = Route("POST", "/v1/cordon", HostsRequest, ChangeResponse, "Exclude hosts from placement")
 UNCORDON = Route("POST", "/v1/uncordon", HostsRequest, ChangeResponse, "End a cordon or a drain")
 DRAIN = Route("POST", "/v1/drain", HostsRequest, ChangeResponse, "Cordon hosts and replace their instances")
+RETIRE = Route("POST", "/v1/retire", HostsRequest, ChangeResponse, "Unregister drained hosts")
 
 ROUTES: tuple[Route[Any, Any], ...] = (
     STATUS,
@@ -313,4 +316,5 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     CORDON,
     UNCORDON,
     DRAIN,
+    RETIRE,
 )

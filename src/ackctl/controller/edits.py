@@ -17,7 +17,7 @@ from ackctl.controller.selection import create_not_found_error, select_clusters
 from ackctl.controller.transactions import Edit
 from ackctl.core import commands
 from ackctl.core.adoption import adopt_cluster, is_adoption_required
-from ackctl.core.record import ClusterRecord
+from ackctl.core.record import ClusterRecord, InstanceRecord
 from ackctl.core.spec import ClusterSpec, HostSpec
 from ackctl.core.validation import ValidationError, validate_cluster, validate_fleet
 
@@ -47,7 +47,7 @@ def create_apply_edits(cache: StoreCache, request: api.ApplyRequest, inventory: 
 
     def declare_host(name: str, spec: HostSpec) -> tuple[StoredHost, NewEvent]:
         host = cache.hosts.values.get(name, StoredHost(spec=spec))
-        if (host.spec.address, host.spec.zone) != (spec.address, spec.zone) and _has_instances(cache, name):
+        if (host.spec.address, host.spec.zone) != (spec.address, spec.zone) and _find_instances(cache, name):
             raise ValidationError(
                 f"host {name}: address={host.spec.address!r} and zone={host.spec.zone!r} cannot change "
                 "while the host has instances; drain it and wait for removal_retention first"
@@ -70,14 +70,21 @@ def create_apply_edits(cache: StoreCache, request: api.ApplyRequest, inventory: 
 
 
 def create_host_edits(cache: StoreCache, command: str, request: api.HostsRequest) -> list[Edit]:
-    """`command` is cordon, uncordon or drain."""
+    """`command` is cordon, uncordon, drain or retire."""
 
-    def change_host(name: str) -> tuple[StoredHost, NewEvent]:
+    def change_host(name: str) -> tuple[StoredHost | None, NewEvent]:
         if (host := cache.hosts.values.get(name)) is None:
             raise create_not_found_error("host", name, cache.hosts.values)
+        event = NewEvent(command, f"{command} host {name}", {"host": name})
+        if command == "retire":
+            if not host.is_cordoned or any(
+                not instance.is_removed for instance in _find_instances(cache, name)
+            ):
+                raise ValidationError(f"host {name} is in use; run `ackctl drain {name} --wait` first")
+            return None, event
         is_draining = command == "drain" or (command == "cordon" and host.is_draining)
         host = replace(host, is_cordoned=command != "uncordon", is_draining=is_draining)
-        return host, NewEvent(command, f"{command} host {name}", {"host": name})
+        return host, event
 
     return [Edit("host", name, functools.partial(change_host, name)) for name in dict.fromkeys(request.hosts)]
 
@@ -158,12 +165,13 @@ def _check_generation(name: str, cluster: StoredCluster | None, expected_generat
         )
 
 
-def _has_instances(cache: StoreCache, host: str) -> bool:
-    return any(
-        instance.placement.host == host
+def _find_instances(cache: StoreCache, host: str) -> list[InstanceRecord]:
+    return [
+        instance
         for cluster in cache.clusters.values.values()
         for instance in cluster.record.instances.values()
-    )
+        if instance.placement.host == host
+    ]
 
 
 def _format(values: dict[str, object]) -> str:

@@ -93,7 +93,7 @@ class QueryService:
         return api.EventsResponse(events=tuple(events), cursor=cursor)
 
     async def get_fleet(self, _request: api.Request) -> api.FleetResponse:
-        await self._try_catch_up()
+        revision = await self._try_catch_up()
         resources, clusters = self._supervisor.resources, self._cache.clusters.values
         instances_by_host: defaultdict[str, dict[str, str]] = defaultdict(dict)
         for cluster_name, cluster in clusters.items():
@@ -125,6 +125,7 @@ class QueryService:
             limits=resources.limits,
             clone_count=resources.ledger.count_claims(FLEET_CLONE_POOL),
             queued_clone_count=len(resources.queue),
+            is_store_available=revision is not None,
         )
 
     def get_local_statuses(self) -> list[api.ClusterStatus]:

@@ -130,7 +130,8 @@ class FleetResources:
             return None
         outage_size = sum(
             abs(other_failed_at - failed_at) <= MASS_FAILURE_WINDOW
-            for other_failed_at in self.unreachable_since.values()
+            for other_host, other_failed_at in self.unreachable_since.items()
+            if not self.is_draining(other_host)
         )
         if outage_size < self.limits.mass_failure_hosts:
             return None

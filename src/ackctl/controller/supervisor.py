@@ -62,7 +62,8 @@ class Supervisor:
         task_group.create_task(self._wake_waiting_clusters())
 
     def reaches_most_hosts(self) -> bool:
-        return 2 * len(self.resources.unreachable_since) <= len(self.streams)
+        hosts = {name for name, host in self.resources.hosts.items() if not host.is_draining}
+        return 2 * len(hosts & self.resources.unreachable_since.keys()) <= len(hosts)
 
     def handle_observation(self, previous: Observation | None, observation: Observation) -> None:
         if reconciler := self.reconcilers.get(observation.cluster):

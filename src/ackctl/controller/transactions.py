@@ -27,7 +27,7 @@ from ackctl.controller.schema import (
 from ackctl.controller.writer import commit_cluster
 from ackctl.core.commands import CommandError
 from ackctl.core.validation import ValidationError
-from ackctl.store.interface import ABSENT, Put
+from ackctl.store.interface import ABSENT, Delete, Put
 
 MAX_CONCURRENT_EDITS = 64
 MAX_ATTEMPT_COUNT = 100
@@ -39,8 +39,8 @@ class Edit:
     kind: Literal["cluster", "host", "limits"]
     name: str
     """The name in the cache's table."""
-    compute_value: Callable[[], tuple[StoredValue, NewEvent]]
-    """Derives the new value from the cache. It is called again after each conflict."""
+    compute_value: Callable[[], tuple[StoredValue | None, NewEvent]]
+    """Derives the new value, or None for a deletion, from the cache. It runs again after a conflict."""
 
 
 class Transaction:
@@ -64,7 +64,7 @@ class Transaction:
         if problems:
             raise ValidationError(*problems)
 
-    def create_result(self, edit: Edit, value: StoredValue) -> ChangeResult:
+    def create_result(self, edit: Edit, value: StoredValue | None) -> ChangeResult:
         previous = self._get_table(edit).values.get(edit.name)
         return ChangeResult(
             kind=edit.kind,
@@ -107,7 +107,7 @@ class Transaction:
         raise RequestError("unavailable", f"{edit.kind} {edit.name}: {MAX_ATTEMPT_COUNT} attempts conflicted")
 
     async def _commit_value(
-        self, edit: Edit, value: StoredValue, result: ChangeResult, events: list[NewEvent]
+        self, edit: Edit, value: StoredValue | None, result: ChangeResult, events: list[NewEvent]
     ) -> bool:
         created_keys = {}
         if self._idempotency_key is not None:
@@ -121,7 +121,8 @@ class Transaction:
             )
         table = self._get_table(edit)
         key = table.prefix + edit.name
-        writes = [create_put(key, value), *(Put(*item) for item in created_keys.items())]
+        writes: list[Put | Delete] = [Delete(key) if value is None else create_put(key, value)]
+        writes += (Put(*item) for item in created_keys.items())
         if events:
             writes.append(create_event_put(None, self._actor, events))
         expected_revisions = dict.fromkeys(created_keys, ABSENT) | {key: table.get_revision(edit.name)}
