@@ -1,12 +1,21 @@
 PYTHON ?= python3
+ENGINE ?= sim
 BIN := .venv/bin
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: test lint
+# An integration test runs about ten processes, so a worker gets two cores.
+WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(1, len(os.sched_getaffinity(0)) // 2))')
 
-.venv/installed: pyproject.toml requirements-dev.txt
-	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --requirement requirements-dev.txt --editable .
-	touch $@
+.PHONY: demo test lint bench tools
+
+demo: .venv/installed
+	$(BIN)/ackctl lab run examples/demo.toml --engine $(ENGINE)
+
+test: lint tools
+	$(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
+
+bench: .venv/installed
+	$(BIN)/python -m benchmarks $(BENCHMARKS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .
@@ -14,5 +23,10 @@ lint: .venv/installed
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint
-	$(BIN)/pytest --numprocesses auto
+tools: .venv/installed
+	$(BIN)/python scripts/install_tools.py
+
+.venv/installed: pyproject.toml requirements-dev.txt
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --requirement requirements-dev.txt --editable .
+	touch $@

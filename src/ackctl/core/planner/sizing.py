@@ -33,6 +33,7 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
     can_cancel = is_short or any(not instance.has_data and not instance.clone_order for instance in retained)
     for instance in view.instances:
         cause, is_draining = instance.replacement_cause, resources.is_draining(instance.placement.host)
+        has_returned = instance is view.primary or view.is_ready(instance)
         if instance.is_leaving:
             is_usable = not instance.is_defective and view.get_live_observation(instance)
             if is_usable and (not has_quorum or (is_short and cause is None)):
@@ -41,12 +42,8 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
             yield ScheduleReplacement(instance.name, ReplacementCause.DRAINED)
         elif cause is None and instance is not view.primary:
             yield from _plan_loss(view, instance, resources, has_quorum)
-        elif cause is ReplacementCause.DRAINED and not is_draining:
-            yield CancelReplacement(instance.name)
-        elif (
-            cause is ReplacementCause.LOST
-            and can_cancel
-            and (instance is view.primary or view.is_ready(instance))
+        elif (cause is ReplacementCause.DRAINED and not is_draining) or (
+            cause is ReplacementCause.LOST and has_returned and can_cancel
         ):
             yield CancelReplacement(instance.name)
 
