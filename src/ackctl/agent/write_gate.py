@@ -142,6 +142,8 @@ class WriteGate:
             return None
         if role.is_donor and self._shortage_since is not None:
             return "so that a clone can read from this primary"
+        if status.are_logins_blocked and _get_age(self._waiting_since, now) >= BLOCKED_LOG_TIMEOUT:
+            return "because they block logins"
         if _get_age(self._unlogged_marker_since, now) >= BLOCKED_LOG_TIMEOUT:
             return "because they block the log"
         if len(self._markers) >= MAX_PENDING_MARKER_COUNT:

@@ -73,6 +73,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     ack_wait_seconds: float
     """Cumulative with `ack_wait_count`; both count commit groups."""
     retains_logs: bool
+    are_logins_blocked: bool = False
+    """A login waits for a lock that a waiting commit can hold, so no replica can attach to ack it."""
 
     source_address: str | None
     """None when the receiver is stopped, by order or by an error."""

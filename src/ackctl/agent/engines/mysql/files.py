@@ -66,8 +66,10 @@ FLUSH PRIVILEGES;
 
 
 def _write_private_file(path: Path, text: str) -> None:
-    with open(path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    temporary_path = path.with_name(f"{path.name}.tmp")
+    with open(temporary_path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(text)
+    temporary_path.replace(path)
 
 
 def _write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:

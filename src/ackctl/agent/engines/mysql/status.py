@@ -40,7 +40,8 @@ _VARIABLE_NAMES = (
 _STATUS_QUERIES = f"""
     SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync%';
     {UNLOCKED_USERS_QUERY};
-    SELECT user AS user FROM information_schema.processlist WHERE {IS_DUMP_THREAD};
+    SELECT user AS user, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
+        WHERE {IS_DUMP_THREAD} OR (command = 'Connect' AND state = 'Waiting for acl cache lock');
     SHOW REPLICA STATUS;
     SELECT @@global.gtid_owned AS gtid_owned;
     SELECT {", ".join(f"@@global.{name} AS {name}" for name in _VARIABLE_NAMES)}
@@ -92,7 +93,7 @@ class StatusReader:
         if time.monotonic() >= self._data_size_expiry:
             self._data_size = await asyncio.to_thread(_measure_tablespaces, self._context.data_directory)
             self._data_size_expiry = time.monotonic() + DATA_SIZE_INTERVAL
-        counter_rows, accounts, dump_threads, channels, (owned,), (variables,) = await session.execute_batch(
+        counter_rows, accounts, threads, channels, (owned,), (variables,) = await session.execute_batch(
             _STATUS_QUERIES
         )
         counters = {row["Variable_name"].removeprefix("Rpl_semi_sync_"): row["Value"] for row in counter_rows}
@@ -105,7 +106,7 @@ class StatusReader:
             # An applier also owns the GTID of a partial transaction, which the server does not hold.
             owned_set = GtidSet.parse(_OWNER_PATTERN.sub("", owned["gtid_owned"]))
             held_set |= owned_set - owned_set.exclude_uuid(variables["server_uuid"])
-        connected_replicas = self._get_instances(dump_threads)
+        connected_replicas = self._get_instances([row for row in threads if row["is_dump_thread"]])
         return EngineStatus(
             incarnation=variables["server_uuid"],
             held_set=held_set,
@@ -125,6 +126,7 @@ class StatusReader:
             ack_wait_count=int(counters["source_tx_waits"]),
             ack_wait_seconds=int(counters["source_tx_wait_time"]) / 1e6,
             retains_logs=not variables["binlog_expire_logs_auto_purge"],
+            are_logins_blocked=any(not row["is_dump_thread"] for row in threads),
             source_address=(
                 format_address(channel["Source_Host"], channel["Source_Port"])
                 if is_receiver_running
