@@ -129,3 +129,14 @@ async def test_evidence_outlives_purging_and_shows_receipt_before_success(cluste
     first, *others = (item for batch in replica_run.read_batches() for item in batch.iterate_transactions())
     assert (f"+{first.origin}:{first.number} 1", first.key, len(others)) == (reply, b"first", 2000)
     assert sent_at < first.received_at < replied_at
+
+
+async def test_log_that_ends_before_the_snapshot_prevents_a_start(cluster):
+    (primary,) = await cluster.start_members(0, None)
+    assert await (await primary.open_client()).run_command("SET", "key", "intact") == "+OK"
+    await cluster.clone_instance(primary)
+    await primary.stop()
+    (path,) = list_segment_files(primary)
+    path.write_bytes(path.read_bytes().replace(b"intact", b"broken"))
+    with pytest.raises(EngineError, match="the log ends before the snapshot"):
+        await primary.start_and_connect()

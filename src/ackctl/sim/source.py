@@ -24,9 +24,23 @@ class Source:
         self.storage = storage
         self.committer = committer
         self.link = link
-        self.heartbeat_interval = heartbeat_interval
+        self._heartbeat_interval = heartbeat_interval
         self.allowed_replicas: frozenset[str] = frozenset()
         self.sessions: dict[str, ReplicaSession] = {}
+        self._heartbeat_timer: asyncio.TimerHandle | None = None
+
+    def schedule_heartbeats(self) -> None:
+        """One timer serves all sessions, and none runs without a session."""
+        if self.sessions and self._heartbeat_timer is None:
+            loop = asyncio.get_running_loop()
+            self._heartbeat_timer = loop.call_later(self._heartbeat_interval, self._send_heartbeats)
+
+    def _send_heartbeats(self) -> None:
+        self._heartbeat_timer = None
+        for session in self.sessions.values():
+            if not session.is_socket_full:
+                session.send_frame(HEARTBEAT_FRAME)
+        self.schedule_heartbeats()
 
     def count_ackers(self) -> int:
         return sum(session.is_acking for session in self.sessions.values())
@@ -61,7 +75,6 @@ class ReplicaSession(PeerConnection):
         self._instance = instance
         self._replica_set = GtidTracker(replica_set)
         self._catch_up_task: asyncio.Task[None] | None = None
-        self._heartbeat_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -69,7 +82,8 @@ class ReplicaSession(PeerConnection):
             previous_session.close_connection("the replica has reconnected")
         self._source.sessions[self._instance] = self
         self._source.storage.cursors.add(self)
-        self._send_heartbeat()
+        self.send_frame(HEARTBEAT_FRAME)
+        self._source.schedule_heartbeats()
         self._catch_up_task = asyncio.create_task(self._send_old_records())
 
     def close_connection(self, reason: str) -> None:
@@ -77,21 +91,12 @@ class ReplicaSession(PeerConnection):
             logger.info("replica %s disconnected: %s", self._instance, reason)
             del self._source.sessions[self._instance]
             self._source.storage.cursors.discard(self)
-            if self._heartbeat_timer is not None:
-                self._heartbeat_timer.cancel()
         super().close_connection(reason)
 
     def handle_frame(self, kind: int, number: int, body: bytes) -> None:
         if kind != FrameKind.ACK or not self.is_acking or number > self.position:
             raise ProtocolError(f"unexpected frame: kind={kind}, position={number}, sent={self.position}")
         self._source.committer.record_ack(self._instance, number)
-
-    def _send_heartbeat(self) -> None:
-        if not self.is_socket_full:
-            self.send_frame(HEARTBEAT_FRAME)
-        self._heartbeat_timer = asyncio.get_running_loop().call_later(
-            self._source.heartbeat_interval, self._send_heartbeat
-        )
 
     def send_new_records(self, frame: bytes, position: int, window_size: int) -> None:
         if self._catch_up_task is not None:

@@ -7,6 +7,7 @@ from typing import NamedTuple, Protocol
 
 from ackctl.sim import files
 from ackctl.sim.evidence import EvidenceWriter
+from ackctl.sim.gtid_tracker import GtidTracker
 from ackctl.sim.log import Log, LogReader, Segment, find_first_segment, list_segments
 from ackctl.sim.options import Options
 from ackctl.sim.records import Batch, FormatError
@@ -43,9 +44,13 @@ def recover_data(data_directory: Path) -> Recovery:
         missing_set = segments[0].previous_set - table.applied.get_set()
         raise FormatError(f"{data_directory}: neither the snapshot nor the log holds {missing_set}")
     reader = LogReader(segments[index:])
+    logged = GtidTracker(segments[index].previous_set)
     for batch in reader:
+        logged.add_range(batch.origin, batch.first_number, batch.count)
         if not table.applied.contains_gtid(batch.origin, batch.first_number):
             table.apply_batch(batch)
+    if missing_set := table.applied.get_set() - logged.get_set():
+        raise FormatError(f"{segments[-1].path}: the log ends before the snapshot; it lacks {missing_set}")
     return Recovery(table, segments, segments[index].start_position, reader.end_position)
 
 
