@@ -19,6 +19,8 @@ STARTUP_GROWTH = 0.06
 """For each `REFERENCE_INTERVAL`. It bounds the queue that builds before the first back-off."""
 IDLE_GROWTH_FACTOR = 4.0
 BACK_OFF_FACTOR = 0.7
+SURGE_FACTOR = 3.0
+"""One window at this multiple of the threshold lowers the share at once, until the next window is fast."""
 DRAINING_FACTOR = 0.9
 """Latency below this multiple of the previous window's shows that the last back-off was enough."""
 SAFE_SHARE_FACTOR = 0.92
@@ -47,6 +49,7 @@ class RateController:
         self._tolerance = 1.0
         """Multiplies the primary's threshold."""
         self._previous_latency = 0.0
+        self._share_before_surge = 0.0
 
     def update_share(self, latency: float | None, threshold: float | None, elapsed: float) -> None:
         """Take one window of `elapsed` seconds: its mean ack wait, or None if nothing was committed."""
@@ -57,10 +60,15 @@ class RateController:
             return
         self._tolerance = max(1.0, self._tolerance * 0.5 ** (elapsed / TOLERANCE_HALF_LIFE))
         threshold = (threshold or DEFAULT_THRESHOLD) * self._tolerance
+        share_before_surge, self._share_before_surge = self._share_before_surge, 0.0
         if latency <= threshold:
+            self._set_share(max(self.share, share_before_surge))
             self._raise_share(elapsed)
         elif previous_latency <= threshold and elapsed < MAX_FILTERED_WINDOW:
             self._uncongested_seconds += elapsed
+            if latency > threshold * SURGE_FACTOR:
+                self._share_before_surge = self.share
+                self._set_share(self.share * BACK_OFF_FACTOR)
         elif latency >= previous_latency * DRAINING_FACTOR:
             self._lower_share()
 
