@@ -21,6 +21,12 @@ Polling `PRAGMA data_version` trades latency for idle CPU, inotify exists only o
 paths are limited to 108 bytes, which test directories exceed. Each open store therefore has a FIFO, and a
 0.5 s poll covers a writer that dies between its commit and its notification.
 
+## A wrong guess about the gateway
+
+The first client read a prefix in one request. etcd 3.4's gateway refuses responses above 4 MiB, so
+controllers could not start with about 400 clusters. Reads are now paged at the first page's revision, with
+a page size that halves on that error, and watches request fragments and join them.
+
 ## Restores
 
 A restored store reuses revision numbers, so "the revision went down" misses a restore that is followed

@@ -74,6 +74,29 @@ async def test_read_prefix_bounds_and_order(store):
     assert await read_keys(limit=0) == []
 
 
+async def test_large_prefix_is_read_at_one_revision_and_watched_whole(store, create_mirror):
+    """The 12 MB here exceed what etcd's gateway puts in one response."""
+    mirror = await create_mirror(store, "", {})
+    values = {f"{index:04}": bytes(10_000) for index in range(1200)}
+    keys = list(values)
+    for start in range(0, len(keys), 100):
+        await store.compare_and_swap({}, [Put(key, values[key]) for key in keys[start : start + 100]])
+    await mirror.wait_for_values(values)
+    assert mirror.snapshot_count == 1
+    assert all(len(state) % 100 == 0 for state in mirror.history)
+
+    async def rewrite_first_and_last_key():
+        for _ in range(50):
+            await store.compare_and_swap({}, [Put(keys[0], b""), Put(keys[-1], b"")])
+
+    snapshot, _ = await asyncio.gather(store.read_prefix(""), rewrite_first_and_last_key())
+    assert [entry.key for entry in snapshot.entries] == keys
+    assert snapshot.entries[0].value == snapshot.entries[-1].value
+    assert max(entry.revision for entry in snapshot.entries) == snapshot.revision
+    tail = await store.read_prefix("", reverse=True, limit=1000)
+    assert [entry.key for entry in tail.entries] == keys[::-1][:1000]
+
+
 async def test_transaction_limits(store):
     assert await store.compare_and_swap({}, [Put(str(index), b"") for index in range(128)])
     with pytest.raises(ValueError, match="129 writes"):

@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, Mapping, Sequence
 
 import structlog
 
-from ackctl.store.etcd.gateway import Body, Gateway, MemberError
+from ackctl.store.etcd.gateway import Body, Gateway, MemberError, ResponseTooLargeError
 from ackctl.store.etcd.messages import (
     Event,
     KeepAliveResponse,
@@ -30,6 +30,7 @@ from ackctl.store.interface import (
 )
 from ackctl.store.settings import StoreSettings
 
+MAX_PAGE_SIZE = 512
 WATCH_RETRY_DELAY_SECONDS = 0.2
 WATCH_PROBE_INTERVAL_SECONDS = 1.0
 
@@ -48,12 +49,25 @@ class EtcdStore(Store):
     async def read_prefix(
         self, prefix: str, *, start_key: str = "", limit: int | None = None, reverse: bool = False
     ) -> Snapshot:
-        body = {**self._encode_range(prefix, start_key), "limit": limit or 0}
-        if reverse:
-            body["sort_order"] = "DESCEND"
-        response = await self._gateway.send_request("kv/range", body, RangeResponse)
-        # etcd reads limit=0 as unlimited.
-        return Snapshot(tuple(map(self._convert_entry, response.kvs[:limit])), response.header.revision)
+        body = {**self._encode_range(prefix, start_key), "sort_order": "DESCEND" if reverse else "NONE"}
+        pairs: list[KeyValue] = []
+        page_size, revision = MAX_PAGE_SIZE, 0
+        while True:
+            # etcd reads limit=0 as unlimited, and revision=0 as the latest.
+            body["limit"] = page_size if limit is None else max(1, min(page_size, limit - len(pairs)))
+            body["revision"] = revision
+            try:
+                page = await self._gateway.send_request("kv/range", body, RangeResponse)
+            except ResponseTooLargeError:
+                if page_size == 1:
+                    raise
+                page_size //= 2
+                continue
+            pairs += page.kvs
+            revision = revision or page.header.revision
+            if not page.more or (limit is not None and len(pairs) >= limit):
+                return Snapshot(tuple(map(self._convert_entry, pairs[:limit])), revision)
+            body |= {"range_end": pairs[-1].key} if reverse else {"key": pairs[-1].key + b"\0"}
 
     async def compare_and_swap(
         self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
@@ -108,16 +122,20 @@ class EtcdStore(Store):
 
     async def _stream_changes(self, url: str, prefix: str, revision: int) -> AsyncGenerator[Changes]:
         """Yield changes after revision. Return if etcd cancels the watch, as it does after compaction."""
-        body = {"create_request": {**self._encode_range(prefix), "start_revision": revision + 1}}
+        body = {
+            "create_request": {**self._encode_range(prefix), "start_revision": revision + 1, "fragment": True}
+        }
+        events: list[Event] = []
         async with contextlib.aclosing(
             self._gateway.stream_responses(url, "watch", body, WatchResponse)
         ) as stream:
             while (response := await self._receive_response(url, stream, revision)) is not None:
                 if response.result.canceled:
                     return
-                if response.result.events:
-                    changes = self._merge_events(response.result.events)
-                    revision = changes.revision
+                events += response.result.events
+                if events and not response.result.fragment:
+                    changes = self._merge_events(events)
+                    revision, events = changes.revision, []
                     yield changes
 
     async def _receive_response(

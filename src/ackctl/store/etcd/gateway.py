@@ -21,6 +21,8 @@ MAX_CONCURRENT_REQUESTS_PER_ROUTE = 64
 # The gRPC codes InvalidArgument, PermissionDenied, ResourceExhausted and Unauthenticated.
 _REFUSAL_CODES = frozenset({3, 7, 8, 16})
 _LEASE_NOT_FOUND = "etcdserver: requested lease not found"
+_RESPONSE_TOO_LARGE = "grpc: received message larger than max"
+_OUT_OF_RANGE_CODE = 11
 _NO_LEADER = "etcdserver: no leader"
 
 
@@ -30,6 +32,10 @@ class MemberError(Exception):
     def __init__(self, url: str, reason: str, *, may_have_applied: bool = True) -> None:
         super().__init__(f"{url}: {reason}")
         self.may_have_applied = may_have_applied
+
+
+class ResponseTooLargeError(StoreError):
+    """The response exceeds the gateway's limit, which is 4 MiB in etcd 3.4."""
 
 
 class Gateway:
@@ -123,6 +129,10 @@ def _convert_error(url: str, status: int, body: bytes) -> Exception:
         error = ErrorResponse()
     if error.message == _LEASE_NOT_FOUND:
         return LeaseExpiredError(error.message)
+    if error.message.startswith(_RESPONSE_TOO_LARGE):
+        return ResponseTooLargeError(f"{url}: {error.message}")
+    if error.code == _OUT_OF_RANGE_CODE:
+        return StoreUnavailableError(f"{url} was compacted or restored during a read: {error.message}")
     if error.code in _REFUSAL_CODES:
         return StoreError(f"{url} refused the request: {error.message}")
     reason = error.message or f"HTTP {status}: {body[:200].decode(errors='replace')}"

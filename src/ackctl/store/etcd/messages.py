@@ -16,6 +16,7 @@ class KeyValue(Struct):
 class RangeResponse(Struct):
     header: Header
     kvs: list[KeyValue] = []
+    more: bool = False
 
 
 class TransactionResponse(Struct):
@@ -39,6 +40,8 @@ class Event(Struct):
 
 class WatchResult(Struct):
     canceled: bool = False
+    fragment: bool = False
+    """The next response continues this one."""
     events: list[Event] = []
 
 
