@@ -168,6 +168,7 @@ def wait_for_empty_queue(product: Product) -> None:
 def create_stall_case(description: str, cause_stall: Callable[[Product], None], limit: float) -> Case:
     def run_stalls(product: Product) -> None:
         measure_baseline(product)
+        time.sleep(SETTLE_DURATION)
         for _ in range(STALL_RUN_COUNT):
             with product.measure_phase("event"):
                 cause_stall(product)

@@ -170,7 +170,21 @@ def test_loss_is_excused_only_if_more_than_ack_count_copies_are_destroyed(
 ) -> None:
     evidence.faults = [Fault(41, instance, destroys_data=True) for instance in destroyed]
     evidence.final_states = {"e": PRIMARY_STATE._replace(held_set=GtidSet.parse("a:1-39"))}
+    assert get_kinds(evidence) == {"lost"}
+    evidence.allows_loss = True
     assert get_kinds(evidence) == expected
+
+
+def test_restored_instance_counts_again_once_it_has_caught_up(evidence: ClusterEvidence) -> None:
+    delete_after_other_copy_is_destroyed(evidence)
+    evidence.incarnations.append(Incarnation("c", "restored", list_receipts(start=33), started_at=33))
+    assert get_kinds(evidence) == set()
+
+
+def test_raised_floor_binds_writes_after_ack_count_has_reached_it(evidence: ClusterEvidence) -> None:
+    evidence.declarations[1] = Declaration(10.5, 3, 2, ack_floor=2)
+    change_write(evidence, 25, ack_count=1)
+    assert get_kinds(evidence) == {"below_floor"}
 
 
 def test_stopped_cluster_needs_a_reason_and_a_remaining_copy(evidence: ClusterEvidence) -> None:

@@ -82,6 +82,7 @@ class Checker:
         histories: Mapping[str, History],
         stopped: Mapping[str, str] | None = None,
         max_p99_ratio: float | None = None,
+        allows_loss: bool = False,
     ) -> Report:
         """Call while the instances still run. `stopped` has the reported reason of each unfinished resize."""
         if self._error or not self._thread.is_alive():
@@ -90,6 +91,7 @@ class Checker:
         for history in histories.values():
             collection = self._collect_evidence(history, (stopped or {}).get(history.cluster))
             evidence = asyncio.run_coroutine_threadsafe(collection, self._loop.result()).result()
+            evidence.allows_loss = allows_loss
             reports.append(check_cluster(evidence, max_p99_ratio))
         report = Report(reports)
         self._output_directory.mkdir(parents=True, exist_ok=True)

@@ -50,6 +50,7 @@ class Incarnation:
     uuid: str
     receipts: list[Receipt] = field(default_factory=list)
     ack_count_changes: list[AckCountChange] = field(default_factory=list)
+    started_at: float = 0.0
     unobserved_interval: tuple[float, float] | None = None
     """From the last sample until the process was known to be gone. It may have received any write."""
 
@@ -77,6 +78,8 @@ class ClusterEvidence:
     """Read from the final primary, if one takes clients."""
     stop_reason: str | None = None
     """Why the resize stopped, as reported to the operator. None if it was reported as complete."""
+    allows_loss: bool = False
+    """The faults were meant to destroy more than K copies of some writes together."""
 
     def get_open_primaries(self) -> list[str]:
         return [name for name, state in self.final_states.items() if state.is_primary and state.is_gate_open]

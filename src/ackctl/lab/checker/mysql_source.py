@@ -62,7 +62,7 @@ class MysqlSampler:
 
     def record_sample(self, uuid: str, state: FinalState, started: float, finished: float) -> None:
         if not self.incarnations or self.incarnations[-1].uuid != uuid:
-            self.incarnations.append(Incarnation(self._location.name, uuid))
+            self.incarnations.append(Incarnation(self._location.name, uuid, started_at=started))
             self._sampled_at, self._held_set = self._absent_at, EMPTY_GTID_SET
         incarnation = self.incarnations[-1]
         new_set = state.held_set - self._held_set

@@ -51,7 +51,7 @@ def check_cluster(evidence: ClusterEvidence, max_p99_ratio: float | None = None)
 
 
 def check_replica_counts(timeline: Timeline, replica_counts: Counts) -> Iterator[Violation]:
-    required = np.maximum(timeline.lowest_ack_counts, _compute_lowest_floors(timeline))
+    required = np.maximum(timeline.lowest_ack_counts, _compute_floors(timeline))
     yield from _report_writes(
         timeline,
         replica_counts < required,
@@ -78,9 +78,9 @@ def check_final_copies(timeline: Timeline) -> Iterator[Violation]:
         is_present = np.all([held[name] for name in primaries], axis=0)
         location = f"primary {', '.join(primaries)}"
     else:
-        gone = {*evidence.deletion_times, *_get_destroyed_instances(evidence, math.inf)}
-        unreachable = timeline.receipt_times.keys() - gone - held.keys()
-        is_present = np.any([timeline.count_holders(unreachable, _END_OF_TIME) > 0, *held.values()], axis=0)
+        unreachable = timeline.receipt_times.keys() - evidence.deletion_times.keys() - held.keys()
+        unreachable_counts = timeline.count_intact_holders(unreachable, _END_OF_TIME, _END_OF_TIME)
+        is_present = np.any([unreachable_counts > 0, *held.values()], axis=0)
         location = "any remaining instance"
     yield from _report_writes(
         timeline,
@@ -120,7 +120,7 @@ def check_stored_values(timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_ack_floor(timeline: Timeline) -> Iterator[Violation]:
-    floors = _compute_lowest_floors(timeline)
+    floors = _compute_floors(timeline)
     yield from _report_writes(
         timeline,
         timeline.highest_ack_counts < floors,
@@ -151,17 +151,15 @@ def check_deletions(timeline: Timeline) -> Iterator[Violation]:
     evidence = timeline.evidence
     changes = timeline.get_ack_count_changes()
     for instance, time in evidence.deletion_times.items():
-        if instance in _get_destroyed_instances(evidence, time) or instance not in timeline.receipt_times:
-            continue
         deleted = {name for name, deletion_time in evidence.deletion_times.items() if deletion_time <= time}
-        destroyed = _get_destroyed_instances(evidence, time - REMOVAL_DELAY)
-        holder_counts = timeline.count_holders(timeline.receipt_times.keys() - deleted - destroyed, time)
+        remaining = timeline.receipt_times.keys() - deleted
+        holder_counts = timeline.count_intact_holders(remaining, time, time - REMOVAL_DELAY)
         required = np.maximum(timeline.lowest_ack_counts, 1)
         for change in changes:
             if change.earliest <= time:
                 is_earlier = timeline.writes["sent"] <= change.latest
                 required[is_earlier] = np.minimum(required[is_earlier], change.ack_count)
-        was_held = (timeline.finished <= time) & (timeline.receipt_times[instance] <= time)
+        was_held = (timeline.finished <= time) & (timeline.count_intact_holders([instance], time, time) > 0)
         description = f"were left on fewer than K + 1 copies by the deletion of {instance}"
         yield from _report_writes(
             timeline,
@@ -247,27 +245,34 @@ def _report_writes(
         yield Violation(promise, timeline.evidence.history.cluster, kind, message, count)
 
 
-def _get_destroyed_instances(evidence: ClusterEvidence, time: float) -> set[str]:
-    faults = evidence.faults
-    return {
-        fault.instance for fault in faults if fault.instance and fault.destroys_data and fault.time <= time
-    }
-
-
 def _find_excused_writes(timeline: Timeline) -> Mask:
-    """Return the writes for which faults destroyed more than K copies."""
-    destroyed_counts = timeline.count_holders(
-        _get_destroyed_instances(timeline.evidence, math.inf), _END_OF_TIME
-    )
-    return destroyed_counts > np.maximum(timeline.lowest_ack_counts, _compute_lowest_floors(timeline))
+    """With `allows_loss`, return the writes for which faults destroyed more than K copies."""
+    evidence = timeline.evidence
+    faults = [fault for fault in evidence.faults if fault.destroys_data and evidence.allows_loss]
+    counts = timeline.count_holders({fault.instance for fault in faults if fault.instance}, _END_OF_TIME)
+    return counts > np.maximum(timeline.lowest_ack_counts, _compute_floors(timeline))
 
 
-def _compute_lowest_floors(timeline: Timeline) -> Counts:
-    """Return the lowest floor declared before each write. A higher one binds only once K has reached it."""
-    declarations = timeline.evidence.declarations
-    floors = np.minimum.accumulate([spec.ack_floor for spec in declarations])
-    indexes = np.searchsorted([spec.time for spec in declarations[1:]], timeline.finished, side="right")
-    return np.take(floors, indexes)
+def _compute_floors(timeline: Timeline) -> Counts:
+    """Return the floor that binds each write. A raised floor binds once K has reached it."""
+    specs = timeline.evidence.declarations
+    floors = np.full(len(timeline.writes), min(spec.ack_floor for spec in specs))
+    changes = timeline.get_ack_count_changes()
+    change_ends = [*(change.earliest for change in changes[1:]), math.inf]
+    for index, spec in enumerate(specs):
+        start = -math.inf
+        if index > 0:
+            effective_at = spec.time + DECLARATION_DELAY
+            reached_times = [
+                max(change.latest, effective_at)
+                for change, change_end in zip(changes, change_ends, strict=False)
+                if change.ack_count >= spec.ack_floor and change_end > effective_at
+            ]
+            start = min(reached_times, default=math.inf)
+        end = next((later.time for later in specs[index:] if later.ack_floor < spec.ack_floor), math.inf)
+        is_bound = (timeline.writes["sent"] >= start) & (timeline.finished < end)
+        floors[is_bound] = np.maximum(floors[is_bound], spec.ack_floor)
+    return floors
 
 
 def _get_active_specs(timeline: Timeline, start: float, end: float) -> list[Declaration]:

@@ -57,4 +57,4 @@ def _convert_run(run: RunEvidence) -> Incarnation:
         for event in run.events
         if event.name == "ack_count"
     ]
-    return Incarnation(run.instance, run.incarnation, receipts, changes)
+    return Incarnation(run.instance, run.incarnation, receipts, changes, run.started_at)

@@ -32,11 +32,11 @@ class Timeline:
         }
         self.receipt_times: dict[str, Times] = {}
         """When each instance first held each write; infinite if it never did."""
-        for incarnation in evidence.incarnations:
-            earlier_times = self.receipt_times.get(incarnation.instance, np.inf)
-            self.receipt_times[incarnation.instance] = np.minimum(
-                earlier_times, self._compute_receipt_times(incarnation)
-            )
+        self._times_by_incarnation = [
+            (run, self._compute_receipt_times(run)) for run in evidence.incarnations
+        ]
+        for run, times in self._times_by_incarnation:
+            self.receipt_times[run.instance] = np.minimum(self.receipt_times.get(run.instance, np.inf), times)
         self.lowest_ack_counts, self.highest_ack_counts = self._compute_ack_count_bounds()
         """Bounds of the K in effect at each commit."""
 
@@ -46,6 +46,23 @@ class Timeline:
         for instance in instances:
             if instance in self.receipt_times:
                 counts += self.receipt_times[instance] <= times
+        return counts
+
+    def count_intact_holders(self, instances: Iterable[str], time: float, fault_cutoff: float) -> Counts:
+        """Like `count_holders`, without the runs whose data a fault had destroyed by `fault_cutoff`."""
+        faults = [
+            fault for fault in self.evidence.faults if fault.destroys_data and fault.time <= fault_cutoff
+        ]
+        counts = np.zeros(len(self.writes), np.int64)
+        for instance in instances:
+            destroyed_at = max(
+                (fault.time for fault in faults if fault.instance == instance), default=-np.inf
+            )
+            is_held = np.zeros(len(self.writes), np.bool_)
+            for run, times in self._times_by_incarnation:
+                if run.instance == instance and run.started_at > destroyed_at:
+                    is_held |= times <= time
+            counts += is_held
         return counts
 
     def find_writes_in(self, gtid_set: GtidSet) -> Mask:
