@@ -2,6 +2,8 @@ import base64
 import contextlib
 import io
 import ssl
+import subprocess
+import sys
 from pathlib import Path
 
 import aiohttp
@@ -132,3 +134,18 @@ def test_settings_errors_name_the_file_and_the_key(tmp_path, content, message):
     path.write_text(content)
     with pytest.raises(SettingsError, match=rf"settings\.toml.*{message}"):
         load_settings(path, SecuritySettings)
+
+
+def test_logging_to_a_full_disk_raises_nothing():
+    program = """
+import logging, structlog
+from ackctl.transport.logs import configure_logging
+configure_logging()
+for _ in range(1000):
+    structlog.get_logger().exception("failure")
+    logging.error("failure")
+print("finished", flush=True)
+"""
+    with open("/dev/full", "w") as full_device:
+        process = subprocess.run([sys.executable, "-c", program], stdout=subprocess.PIPE, stderr=full_device)
+    assert process.stdout == b"finished\n"

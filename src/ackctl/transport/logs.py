@@ -1,5 +1,6 @@
 """Structured logging for the daemons."""
 
+import contextlib
 import logging
 import sys
 from typing import Literal
@@ -8,6 +9,16 @@ import structlog
 from structlog.typing import Processor
 
 LogLevel = Literal["debug", "info", "warning", "error"]
+
+
+class _StderrLogger:
+    def write_line(self, line: str) -> None:
+        """Drop the line if stderr is on a full disk or a closed pipe: logging must not fail its caller."""
+        with contextlib.suppress(OSError):
+            sys.stderr.write(f"{line}\n")
+            sys.stderr.flush()
+
+    debug = info = warning = error = exception = critical = write_line
 
 
 def configure_logging(level: LogLevel = "info") -> None:
@@ -27,7 +38,7 @@ def configure_logging(level: LogLevel = "info") -> None:
     structlog.configure(
         processors=[*processors, renderer],
         wrapper_class=structlog.make_filtering_bound_logger(level),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=lambda *_: _StderrLogger(),
         cache_logger_on_first_use=True,
     )
     handler = logging.StreamHandler(sys.stderr)
