@@ -156,6 +156,14 @@ class AwaitingApply(Reason, frozen=True):
     transaction_count: int
 
 
+class CandidateCannotApply(Reason, frozen=True):
+    message_template = "only {instance} can be promoted, and it cannot apply {transaction_count} transactions"
+    action_template = "repair {instance}, or run `ackctl failover {cluster} --accept-data-loss`"
+    cluster: str
+    instance: str
+    transaction_count: int
+
+
 class FailoverUnsafe(Reason, frozen=True):
     message_template = "no promotion is provably safe: acknowledged writes may exist only on {instances}"
     action_template = "bring back {instances}, or run `ackctl failover {cluster} --accept-data-loss`"

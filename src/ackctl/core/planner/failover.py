@@ -9,6 +9,7 @@ from ackctl.core.reasons import (
     AwaitingConfirmation,
     AwaitingPrimaryRestart,
     Blocked,
+    CandidateCannotApply,
     FailoverUnsafe,
     PrimaryUnreachable,
     Wait,
@@ -41,12 +42,17 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
     observation = view.get_current_observation(primary)
     if view.record.primary_role is None or (observation and observation.state is InstanceState.DOWN):
         return StartFailover(f"the process of {primary.name} has exited")
-    witnesses = [live for replica in view.replicas if (live := view.get_live_observation(replica))]
-    if witnesses and not any(witness.is_source_connected for witness in witnesses):
+    replicas = [(replica, live) for replica in view.replicas if (live := view.get_live_observation(replica))]
+    is_connected = any(live.is_source_connected for _, live in replicas)
+    # A replica that was never attached, or has been detached, is disconnected from a healthy primary too.
+    has_witness = any(replica.is_caught_up or view.is_past_grace_period(primary) for replica, _ in replicas)
+    if has_witness and not is_connected:
         return StartFailover(f"the controller and the replicas have lost {primary.name}")
-    cause = "replicas are still connected to it" if witnesses else "no replica is reachable either"
+    cause = (
+        "replicas are still connected to it" if is_connected else "no attached replica is reachable either"
+    )
     reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
-    return Wait(reason) if witnesses or not view.is_past_grace_period(primary) else Blocked(reason)
+    return Wait(reason) if is_connected or not view.is_past_grace_period(primary) else Blocked(reason)
 
 
 def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Decisions:
@@ -98,7 +104,10 @@ class _Election:
         )
         if unconfirmed and not self._has_elapsed(FENCE_TIMEOUT):
             return Wait(AwaitingConfirmation(unconfirmed))
-        if decision := self._plan_promotion() or self._plan_resumption() or self._plan_lossy_promotion():
+        decision = self._plan_promotion() or self._plan_resumption()
+        if decision is None or isinstance(decision, Blocked):
+            decision = self._plan_lossy_promotion() or decision
+        if decision:
             return decision
         reason = FailoverUnsafe(self.view.record.name, self._get_missing_instances())
         return Blocked(reason) if self._has_elapsed(FAILOVER_TIMEOUT) else Wait(reason)
@@ -201,9 +210,11 @@ class _Election:
         evidence = self.fenced[max(candidates, key=get_rank).name]
         return Member(evidence.instance, str(evidence.incarnation)), evidence
 
-    @staticmethod
-    def _await_apply(evidence: Observation) -> Wait | None:
+    def _await_apply(self, evidence: Observation) -> Wait | Blocked | None:
         backlog = evidence.held_set - evidence.applied_set
+        has_failed = evidence.is_applier_failed or evidence.is_log_failed
+        if backlog and has_failed and self._has_elapsed(FAILOVER_TIMEOUT):
+            return Blocked(CandidateCannotApply(self.view.record.name, evidence.instance, len(backlog)))
         return Wait(AwaitingApply(evidence.instance, len(backlog))) if backlog else None
 
     def _get_missing_instances(self) -> tuple[str, ...]:
