@@ -26,7 +26,9 @@ class ModelResources:
         self._world = world
 
     def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
-        if not self._world.has_capacity:
+        if not self._world.has_capacity or (
+            self._world.has_single_spare_host and self._is_spare_host_used(record)
+        ):
             return None
         zone_sizes = Counter(
             instance.placement.zone
@@ -35,6 +37,17 @@ class ModelResources:
         )
         host = f"{record.name}-{record.instance_count + 1}"
         return Placement(host, min(ZONES, key=zone_sizes.__getitem__), host)
+
+    def _is_spare_host_used(self, record: ClusterRecord) -> bool:
+        """The operator provides a new host for each one that is broken or drained."""
+        nodes = (
+            self._world.nodes.get(name) for name, instance in record.instances.items() if instance.holds_slot
+        )
+        used_count = sum(
+            not (node and (node.is_destroyed or node.is_draining or node.permanent_conditions))
+            for node in nodes
+        )
+        return used_count >= record.spec.replicas + 2
 
     def is_draining(self, host: str) -> bool:
         return host in self._world.nodes and self._world.nodes[host].is_draining

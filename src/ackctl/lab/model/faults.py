@@ -31,8 +31,20 @@ def split_cluster(world: World, isolated_names: tuple[str, ...], unreachable_nam
 
 def heal_node(world: World, name: str) -> bool:
     node = world.nodes[name]
-    had_conditions, node.conditions = bool(node.conditions), frozenset()
-    return had_conditions
+    healed_conditions = node.conditions - node.permanent_conditions
+    node.conditions -= healed_conditions
+    return bool(healed_conditions)
+
+
+def add_permanent_condition(world: World, name: str, condition: str) -> bool:
+    """At most one instance stays faulty for ever, and the cluster must converge without it."""
+    if any(node.permanent_conditions for node in world.nodes.values()) or not add_condition(
+        world, name, condition
+    ):
+        return False
+    world.nodes[name].permanent_conditions = frozenset({condition})
+    world.failure_count += 1
+    return True
 
 
 def kill_process(world: World, name: str) -> bool:

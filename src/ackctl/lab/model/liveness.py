@@ -6,6 +6,7 @@ from ackctl.core.commands import create_record
 from ackctl.core.configuration import PrimaryRole
 from ackctl.core.reasons import (
     Blocked,
+    CandidateCannotApply,
     Converged,
     FailoverUnsafe,
     PrimaryUnreachable,
@@ -64,9 +65,9 @@ def check_completion(execution: Execution) -> str:
     if world.restored_record:
         run_until_idle(execution)
         if not execution.run_action((restore.adopt_cluster, ())):
-            if any(node.lost for node in world.nodes.values()):
-                return "adoption refused after disk loss"
-            raise ViolationError("liveness", "the adoption is refused although no disk has failed")
+            if any(node.lost or node.conditions for node in world.nodes.values()):
+                return "adoption refused after a permanent failure"
+            raise ViolationError("liveness", "the adoption is refused although every instance is intact")
     execution.run_action((commands.set_paused, (False,)))
     run_until_idle(execution)
     ending = "ready"
@@ -88,22 +89,24 @@ def check_completion(execution: Execution) -> str:
 
 def _is_failover_blocked(world: World) -> bool:
     outcome = world.controllers[0].outcome
-    return isinstance(outcome, Blocked) and isinstance(outcome.reason, FailoverUnsafe | PrimaryUnreachable)
+    return isinstance(outcome, Blocked) and isinstance(
+        outcome.reason, FailoverUnsafe | PrimaryUnreachable | CandidateCannotApply
+    )
 
 
 def _has_lost_too_many_copies(world: World) -> bool:
     """Blocking is correct only if data was destroyed or diverged, and more than K instances have failed."""
     record = world.record
     is_protected = record.established_ack_count > 0 and not record.durability.is_exposed
-    is_damaged = any(node.lost or node.is_destroyed for node in world.nodes.values()) or any(
-        instance.is_defective for instance in record.instances.values()
-    )
+    is_damaged = any(
+        node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values()
+    ) or any(instance.is_defective for instance in record.instances.values())
     return is_damaged and world.failure_count > (world.lowest_ack_count if is_protected else 0)
 
 
 def _has_usable_copy(world: World) -> bool:
     return any(
-        world.nodes[name].incarnation and not instance.is_defective
+        world.nodes[name].incarnation and not world.nodes[name].conditions and not instance.is_defective
         for name, instance in world.record.instances.items()
     )
 

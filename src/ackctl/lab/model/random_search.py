@@ -13,6 +13,7 @@ from ackctl.lab.model.state import Action
 REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 """For 1 to 8 replicas. A few faults reach the limits of a small cluster's quorum more often."""
 ROUND_DURATION = 0.002
+PERMANENT_CONDITIONS = (state.PAUSED, state.APPLIER_STALLED, state.LOG_FAILED, state.START_FAILS)
 
 
 def _has_protocol_step(before: ClusterRecord, after: ClusterRecord) -> bool:
@@ -34,6 +35,7 @@ class RandomSchedule:
         create_world = liveness.create_world if generator.random() < 0.03 else liveness.create_ready_world
         cross_zone_acks = ack_count <= (replicas + 1) // 2 and generator.random() < 0.08
         self.world = create_world(replicas, ack_count, ack_floor, cross_zone_acks)
+        self.world.has_single_spare_host = generator.random() < 0.4
         self.execution = (TracedExecution if is_traced else Execution)(self.world)
         self._write_probability = generator.choice((0.2, 0.5, 1.0))
         self._delay_probability = generator.choice((0.0, 0.1, 0.3, 0.5))
@@ -141,6 +143,11 @@ class RandomSchedule:
         return self._random.choices(actions, (10, 3, 3, 1, 1, 1, 1))[0]
 
     def _choose_condition(self) -> Action:
+        if self._random.random() < 0.2:
+            return faults.add_permanent_condition, (
+                self._choose_name(),
+                self._random.choice(PERMANENT_CONDITIONS),
+            )
         return faults.add_condition, (self._choose_name(), self._random.choice(state.CONDITIONS))
 
     def _choose_node_fault(self) -> Action:

@@ -24,7 +24,7 @@ def adopt_cluster(world: World) -> bool:
     inventory = adoption.Inventory(
         placements={node.name: Placement(node.name, node.zone, node.name) for node in nodes},
         entries={node.name: _list_entries(world, node) for node in nodes if controller.is_reachable(node)},
-        lost_hosts=[node.name for node in nodes if node.is_destroyed],
+        lost_hosts=[node.name for node in nodes if node.is_destroyed or node.permanent_conditions],
     )
     try:
         world.record = adoption.adopt_cluster(world.restored_record, inventory, world.now)

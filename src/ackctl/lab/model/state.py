@@ -65,6 +65,7 @@ class Node(Struct):
     name: str
     zone: str
     conditions: frozenset[str] = frozenset()
+    permanent_conditions: frozenset[str] = frozenset()
     is_destroyed: bool = False
     is_draining: bool = False
 
@@ -121,6 +122,7 @@ class World(Struct):
     """What the store holds between a restore and the adoption."""
     now: float = START_TIME
     has_capacity: bool = True
+    has_single_spare_host: bool = False
     origins: tuple[tuple[str, int], ...] = ()
     """Each UUID with the transactions that it has written, sorted."""
     transaction_count: int = 0
