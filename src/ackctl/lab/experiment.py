@@ -25,6 +25,7 @@ from ackctl.lab.instances import InstanceLocation, MysqlAccount
 from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, distribute_rate
 from ackctl.lab.local.mysql import ensure_application_account, reduce_footprint
 from ackctl.lab.verdict import Phase, Verdict, find_logged_exceptions, summarize_phases
+from ackctl.lab.waiting import wait_until
 
 
 class Traffic(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -59,6 +60,8 @@ class Experiment:
         self.started_at = time.monotonic()
         self.stopped_clusters: dict[str, str] = {}
         """Clusters that are expected not to become ready, each with the reason that its status reports."""
+        self.allows_loss = False
+        """Excuse the loss of a write if faults have destroyed more than K of its copies."""
         self.max_p99_ratio: float | None = None
         self.problems: list[str] = []
         self.verdict: Verdict | None = None
@@ -151,12 +154,15 @@ class Experiment:
         clusters = [name for name in self.specs if name not in self.stopped_clusters]
         try:
             self._wait_for_recovery(clusters, timeout)
-        except (WaitTimeoutError, TimeoutError) as error:
+        except (WaitTimeoutError, ApiError) as error:
             problems.append(f"after the last fault: {error}")
         stopped_at = time.monotonic()
         histories = self.load.stop()
         report = self.checker.check(
-            histories, stopped=self.stopped_clusters, max_p99_ratio=self.max_p99_ratio
+            histories,
+            stopped=self.stopped_clusters,
+            max_p99_ratio=self.max_p99_ratio,
+            allows_loss=self.allows_loss,
         )
         problems += find_logged_exceptions(self.fleet)
         self.verdict = Verdict(
@@ -184,6 +190,21 @@ class Experiment:
                 self.wait_for_writes(name, 1, timeout)
         # A cluster is ready until the controller notices a fault that was injected just before.
         self.fleet.wait_for_statuses((), is_recovered, timeout, "the state ready")
+        wait_until(
+            lambda: not self._find_orphans(clusters),
+            lambda: f"the exit of {self._find_orphans(clusters)}, which no status lists",
+            timeout,
+        )
+
+    def _find_orphans(self, clusters: list[str]) -> list[str]:
+        listed_names = {
+            instance.name for status in self.fleet.get_statuses() for instance in status.instances
+        }
+        return [
+            instance.name
+            for instance in self.fleet.list_instances()
+            if instance.cluster in clusters and instance.name not in listed_names and instance.find_process()
+        ]
 
     def _declare_specs(
         self, specs: dict[str, ClusterSpec], route: api.Route[Any, Any], request: api.Change

@@ -18,12 +18,13 @@ HOST_COUNT = 8
 MAX_REPLICAS: dict[EngineName, int] = {"sim": 5, "mysql": 4}
 MAX_ACK_COUNTS: dict[EngineName, int] = {"sim": 3, "mysql": 2}
 RECOVERY_TIMEOUTS: dict[EngineName, str] = {"sim": "90s", "mysql": "240s"}
-EVENT_TIMEOUTS: dict[EngineName, str] = {"sim": "4s", "mysql": "20s"}
+EVENT_TIMEOUTS: dict[EngineName, str] = {"sim": "6s", "mysql": "20s"}
 
 INSTANCE_TARGETS = ("primary", "primary", "acker", "acker", "replica", "donor", "recipient")
 GROWTH_EVENTS = ("add_instance", "start_clone", "finish_provisioning", "start_acking")
 REMOVAL_EVENTS = ("begin_removal", "stop_acking", "stop_instance")
-SWITCHOVER_EVENTS = ("start_switchover", "gate_writes", "make_primary_read_only", "promote")
+FAILOVER_EVENTS = ("start_failover", "fence_instance", "promote")
+SWITCHOVER_EVENTS = ("gate_writes", "make_primary_read_only", "promote")
 
 
 def generate_scenario(seed: int, engine: EngineName, round_count: int = 3) -> str:
@@ -33,6 +34,11 @@ def generate_scenario(seed: int, engine: EngineName, round_count: int = 3) -> st
 
 def format_seconds(seconds: float) -> str:
     return f"{seconds:.3f}s"
+
+
+def causes_failover(fault: Table) -> bool:
+    is_fatal = fault["kind"] in ("kill", "pause", "power_loss", "wipe", "destroy", "full_disk", "partition")
+    return is_fatal and fault.get("target") in ("primary", "host:primary") and not fault.get("peers")
 
 
 class ScenarioGenerator:
@@ -80,16 +86,21 @@ class ScenarioGenerator:
             return self._generate_store_restore()
         action, events = self._draw_action()
         steps = [action]
-        faults = [self._draw_fault(may_restart=kind == "crash") for _ in range(self._random.randint(1, 3))]
+        faults = [
+            self._draw_fault(may_restart=kind == "crash") for _ in range(self._random.choice((1, 2, 2, 3, 3)))
+        ]
         if kind == "data_loss":
             preparation, fault = self._draw_data_loss()
             steps = [self._wait_for("stable"), *preparation, action]
             faults = [fault, *faults[1:]]
-        for index, fault in enumerate(faults):
-            steps.append(self._schedule_fault(fault, events if index == 0 else ("start_failover", "promote")))
+        for fault in faults:
+            steps.append(self._schedule_fault(fault, events))
+            events = FAILOVER_EVENTS if causes_failover(fault) else ()
         if self._random.random() < 0.2:
             steps.insert(len(steps) - self._random.randint(0, 1), self._draw_action()[0])
         steps.append({"wait": "healed"})
+        if any(step.get("command", [""])[0] == "drain" for step in steps):
+            steps.append({"command": ["uncordon", *(f"host-{index + 1}" for index in range(HOST_COUNT))]})
         if kind == "data_loss":
             # The controller needs `host_timeout` to notice a silent loss.
             steps.append({"delay": "3s", **self._wait_for("stable")})
@@ -111,7 +122,13 @@ class ScenarioGenerator:
 
     def _draw_action(self) -> tuple[Table, tuple[str, ...]]:
         """Return a step, and events that it is likely to cause."""
-        kind = self._random.choices(("resize", "replace", "switchover"), weights=(6, 3, 1))[0]
+        kind = self._random.choices(
+            ("resize", "replace", "drain", "switchover", "failover"), weights=(12, 5, 1, 3, 1)
+        )[0]
+        if kind == "failover":
+            return {"command": ["failover", CLUSTER], "is_optional": True}, FAILOVER_EVENTS
+        if kind == "drain":
+            return {"command": ["drain", "{agent:instance}"], "is_optional": True}, GROWTH_EVENTS
         if kind == "switchover":
             return {"command": ["switchover", CLUSTER], "is_optional": True}, SWITCHOVER_EVENTS
         if kind == "replace":
@@ -128,8 +145,8 @@ class ScenarioGenerator:
     def _schedule_fault(self, fault: Table, events: tuple[str, ...]) -> Table:
         duration = self._random.choice((0.05, 0.5, 2.0, 4.0, 7.0)) * self._random.uniform(0.5, 1.2)
         step: Table = {"fault": fault, "duration": format_seconds(duration), "is_optional": True}
-        if events and self._random.random() < (0.4 if "start_failover" in events else 0.7):
-            timeout = "4s" if "start_failover" in events else EVENT_TIMEOUTS[self._engine]
+        if events and self._random.random() < 0.7:
+            timeout = "5s" if events == FAILOVER_EVENTS else EVENT_TIMEOUTS[self._engine]
             return {"on_event": self._random.choice(events), "timeout": timeout, **step}
         return {"delay": format_seconds(self._random.expovariate(1.5)), **step}
 
@@ -156,7 +173,7 @@ class ScenarioGenerator:
         directed_link = {**link, "direction": choose(("both", "both", "outbound", "inbound"))}
         faults: list[Table] = [
             {"kind": "partition", **directed_link},
-            {"kind": "partition", "target": instance},
+            {"kind": "partition", "target": choose(("primary", instance))},
             {"kind": "delay", **directed_link, "latency": choose(("20ms", "300ms", "1500ms"))},
             {"kind": "limit_bandwidth", **directed_link, "bandwidth": choose(("10kB/s", "200kB/s"))},
             {"kind": choose(("hold", "half_open", "reset")), **link},

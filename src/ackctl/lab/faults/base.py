@@ -19,7 +19,8 @@ from msgspec import Struct
 from ackctl.lab.errors import InvalidLabInputError
 from ackctl.lab.faults.targets import Selector, TargetResolver, Targets
 from ackctl.lab.fleet import LocalFleet
-from ackctl.lab.local.processes import send_signal
+from ackctl.lab.local.processes import is_process_stopped, send_signal
+from ackctl.lab.waiting import wait_until
 
 
 def get_snake_case_name(class_name: str) -> str:
@@ -122,6 +123,9 @@ class FaultInjector:
             self._pause_counts.update(processes)
             send_signal(processes, signal.SIGSTOP)
         try:
+            wait_until(
+                lambda: all(map(is_process_stopped, processes)), "SIGSTOP to take effect", interval=0.001
+            )
             yield
         finally:
             with self._lock:

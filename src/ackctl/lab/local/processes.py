@@ -62,6 +62,14 @@ def is_process_alive(process: psutil.Process) -> bool:
     return False
 
 
+def is_process_stopped(process: psutil.Process) -> bool:
+    """Return whether it is stopped by a signal or has exited."""
+    try:
+        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
+    except psutil.NoSuchProcess:
+        return True
+
+
 def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signals) -> None:
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
