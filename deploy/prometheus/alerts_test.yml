@@ -4,6 +4,7 @@ evaluation_interval: 15s
 
 tests:
   - name: a closed gate alerts, except briefly and during creation
+    interval: 1m
     input_series:
       - { series: 'ackctl_cluster_write_gate_open{cluster="closed"}', values: "1 0x5" }
       - { series: 'ackctl_cluster_completed_generation{cluster="closed"}', values: "1x6" }
@@ -18,6 +19,7 @@ tests:
             exp_annotations: { summary: "closed refuses writes; run: ackctl status closed" }
 
   - name: states alert across a change of controller
+    interval: 1m
     input_series:
       - { series: 'ackctl_cluster_state{cluster="a",state="degraded",instance="one"}', values: "1x2 stale" }
       - { series: 'ackctl_cluster_state{cluster="a",state="degraded",instance="two"}', values: "_x3 1x5" }
@@ -37,6 +39,7 @@ tests:
             exp_annotations: { summary: "b needs an operator; run: ackctl status b" }
 
   - name: the control plane alerts only when every controller is affected
+    interval: 1m
     input_series:
       - { series: 'ackctl_fleet_controllers{instance="one"}', values: "2 stale" }
       - { series: 'ackctl_fleet_controllers{instance="two"}', values: "1x3 stale" }
@@ -58,6 +61,7 @@ tests:
               summary: No controller reaches the store; clusters keep committing but cannot fail over
 
   - name: only a running clone without progress alerts
+    interval: 1m
     input_series:
       - { series: 'ackctl_clone_copied_bytes{cluster="a",replica="stalled"}', values: "0 100x20" }
       - { series: 'ackctl_clone_attempt{cluster="a",replica="stalled"}', values: "1x21" }
@@ -74,6 +78,7 @@ tests:
             exp_annotations: { summary: The clone of stalled has not advanced for 10 minutes }
 
   - name: an unreachable host alerts unless it is cordoned
+    interval: 1m
     input_series:
       - { series: 'ackctl_host_reachable{host="down"}', values: "0x5" }
       - { series: 'ackctl_host_reachable{host="retired"}', values: "0x5" }

@@ -30,9 +30,12 @@ change_options = options.combine_decorators(
 def read_fleet_file(path: Path) -> Fleet:
     """Read `path`, or stdin if it is `-`."""
     try:
-        return parse_fleet_file(sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes())
+        fleet = parse_fleet_file(sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes())
     except OSError as error:
         raise ValidationError(f"{path}: cannot read the fleet file: {error.strerror}") from error
+    if fleet == Fleet():
+        raise ValidationError(f"{path}: the fleet file declares no cluster, host or limits")
+    return fleet
 
 
 def submit_change(

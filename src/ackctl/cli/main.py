@@ -3,7 +3,6 @@
 import importlib
 import os
 import sys
-from typing import Any
 
 import click
 
@@ -60,8 +59,8 @@ class _LazyGroup(click.Group):
         if cmd_name not in _COMMAND_PATHS:
             return None
         module, _, attribute = _COMMAND_PATHS[cmd_name].partition(".")
-        command = getattr(importlib.import_module(f"ackctl.cli.{module}"), attribute)
-        return command if isinstance(command, click.Command) else _wrap_typer_app(cmd_name, command)
+        command: click.Command = getattr(importlib.import_module(f"ackctl.cli.{module}"), attribute)
+        return command
 
     def resolve_command(
         self, ctx: click.Context, args: list[str]
@@ -81,17 +80,6 @@ class _LazyGroup(click.Group):
                         if command
                     ]
                 )
-
-
-def _wrap_typer_app(name: str, app: Any) -> click.Command:
-    @click.command(
-        name, help=app.info.help, add_help_option=False, context_settings={"ignore_unknown_options": True}
-    )
-    @click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
-    def run_app(arguments: tuple[str, ...]) -> None:
-        app(list(arguments), prog_name=f"ackctl {name}")
-
-    return run_app
 
 
 @click.group(

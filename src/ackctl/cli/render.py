@@ -178,8 +178,6 @@ def format_change(response: ChangeResponse, is_detailed: bool = False) -> str:
 
 
 def _format_results(results: Sequence[ChangeResult], verb: str = "") -> str:
-    if not results:
-        return "nothing is declared"
     if len(results) > MAX_DETAILED_CLUSTERS:
         counts = Counter((result.kind, result.outcome) for result in results)
         return "\n".join(

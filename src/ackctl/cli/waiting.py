@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+import click
+
 from ackctl.api import types
 from ackctl.api.client import ApiError, Client
 from ackctl.api.types import ClusterStatus
@@ -90,7 +92,7 @@ def _get_progress_key(pending: Sequence[ClusterStatus]) -> object:
 
 def _describe_pending(clusters: Sequence[ClusterStatus], pending: Sequence[ClusterStatus]) -> str:
     lines = [render.format_headline(cluster) for cluster in render.sort_by_urgency(pending)]
-    return "\n".join(lines) or render.format_state_counts(clusters)
+    return click.unstyle("\n".join(lines) or render.format_state_counts(clusters))
 
 
 def _format_progress(clusters: Sequence[ClusterStatus], pending: Sequence[ClusterStatus]) -> str:

@@ -22,8 +22,8 @@ METRICS_PATH = "/metrics"
 # Each table maps a metric name to its description and its getter. A getter returns None for no sample.
 _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None]]] = {
     "write_gate_open": ("1 if the primary accepts writes", lambda cluster: cluster.is_gate_open),
-    "ack_count": ("K in the primary's configuration", lambda cluster: cluster.ack_count),
-    "declared_ack_count": ("K in the spec", lambda cluster: cluster.spec.ack_count),
+    "required_acks": ("K in the primary's configuration", lambda cluster: cluster.ack_count),
+    "declared_acks": ("K in the spec", lambda cluster: cluster.spec.ack_count),
     "ack_floor": ("The lowest K during failures", lambda cluster: cluster.spec.ack_floor),
     "connected_ackers": (
         "Acking replicas that are connected to the primary",
@@ -114,6 +114,11 @@ class SnapshotCollector(Collector):
             )
         for name, (description, get_fleet_value) in _FLEET_GAUGES.items():
             yield GaugeMetricFamily(f"ackctl_fleet_{name}", description, value=get_fleet_value(self._fleet))
+        yield GaugeMetricFamily(
+            "ackctl_store_available",
+            "1 if this controller reaches the store",
+            value=self._fleet.is_store_available,
+        )
 
 
 def _create_gauge(

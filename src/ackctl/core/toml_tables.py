@@ -2,7 +2,9 @@
 
 import difflib
 import json
+import re
 import tomllib
+import unicodedata
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cache
 from typing import Any, TypeVar, cast
@@ -28,7 +30,18 @@ def parse_toml(content: bytes) -> dict[str, Any]:
             f"line {line_number} is not valid UTF-8; save the file with the encoding UTF-8"
         ) from error
     except (tomllib.TOMLDecodeError, RecursionError) as error:
-        raise ValidationError(f"invalid TOML: {error}") from error
+        raise ValidationError(f"invalid TOML: {error}{_explain_character(content, str(error))}") from error
+
+
+def _explain_character(content: bytes, message: str) -> str:
+    """Name a non-ASCII character at the position in `message`, such as a no-break space or a curly quote."""
+    if not (position := re.search(r"line (\d+), column (\d+)", message)):
+        return ""
+    line = content.decode("utf-8-sig").split("\n")[int(position[1]) - 1]
+    character = line[int(position[2]) - 1 :][:1]
+    if character.isascii():
+        return ""
+    return f"; the character there is U+{ord(character):04X} {unicodedata.name(character, '')}"
 
 
 def suggest_name(name: str, known_names: Collection[str]) -> str:
@@ -58,6 +71,12 @@ def convert_table(
 def _format_assignment(path: str, value: object) -> str:
     text = json.dumps(value, default=str, ensure_ascii=False)
     return f"{path}={text}" if path else text
+
+
+def _explain_unknown_key(key: str, value: object, known_keys: Collection[str]) -> str:
+    if isinstance(value, dict) and not difflib.get_close_matches(key.lower(), known_keys):
+        return f'a name with dots needs quotes, as in [table."a.b"]; {suggest_name(key, known_keys)}'
+    return suggest_name(key, known_keys)
 
 
 _SCALAR_TYPES: dict[type[inspect.Type], tuple[tuple[type, ...], str]] = {
@@ -111,7 +130,9 @@ class _Converter:
             if key == expected.tag_field:
                 yield key, value
             elif key not in fields:
-                self.problems.append(f"unknown key {prefix + key!r}; {suggest_name(key, fields)}")
+                self.problems.append(
+                    f"unknown key {prefix + key!r}; {_explain_unknown_key(key, value, fields)}"
+                )
             elif unit := self._units.get(key):
                 yield key, self._parse_quantity(value, unit, prefix + key)
             else:

@@ -18,7 +18,7 @@ _SECONDS_BY_SUFFIX = {
     for suffix in suffixes.split()
 }
 _DURATION_TERM = rf"{_NUMBER}\s*([a-z]+)\s*"
-_SIZE = rf"{_NUMBER}\s*(?:([kmgt])(i?))?(b)"
+_SIZE = rf"{_NUMBER}\s*(?:((?a:[kmgt]))((?a:i)?))?(b)"
 _SIZE_PREFIXES = "kmgt"
 
 
@@ -34,7 +34,7 @@ def parse_duration(text: str) -> float:
 
 
 def _parse_bytes(text: str, suffix_pattern: str, expectation: str) -> int:
-    match = re.fullmatch(_SIZE + suffix_pattern, text.strip(), re.IGNORECASE | re.ASCII)
+    match = re.fullmatch(_SIZE + suffix_pattern, text.strip(), re.IGNORECASE)
     if not match:
         raise ValueError(expectation)
     number, prefix, binary_marker, byte_marker = match.groups("")
@@ -56,7 +56,7 @@ def parse_rate(text: str) -> int:
 
 
 def format_duration(seconds: float) -> str:
-    if 0 < seconds < 1:
+    if 0 < seconds < 0.9995:
         return f"{seconds * 1000:.3g}ms"
     if seconds < 60:
         return f"{seconds:.3g}s"

@@ -1,0 +1,59 @@
+import re
+import subprocess
+
+from msgspec.structs import replace
+from prometheus_client import CollectorRegistry, generate_latest
+
+from ackctl.controller.metrics import SnapshotCollector
+from tests.support.api_statuses import FLEET, create_status
+from tests.support.programs import CHECKOUT, find_utility
+
+PROMETHEUS_DIRECTORY = CHECKOUT / "deploy/prometheus"
+
+
+def create_registry(fleet=FLEET):
+    registry = CollectorRegistry()
+    clusters = [
+        create_status(state="resizing"),
+        create_status("closed", "degraded", is_gate_open=False),
+        create_status("unobserved", "degraded", is_gate_open=None),
+    ]
+    registry.register(SnapshotCollector(clusters, fleet))
+    return registry
+
+
+def run_promtool(*arguments, text=""):
+    result = subprocess.run(
+        [find_utility("promtool"), *arguments], input=text, capture_output=True, text=True
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_unobserved_gate_is_neither_open_nor_closed():
+    registry = create_registry()
+    values = [
+        registry.get_sample_value("ackctl_cluster_write_gate_open", {"cluster": name})
+        for name in ("payments", "closed", "unobserved")
+    ]
+    assert values == [1, 0, None]
+
+
+def test_state_clone_and_store_are_exported():
+    get_value = create_registry(replace(FLEET, is_store_available=False)).get_sample_value
+    assert get_value("ackctl_cluster_state", {"cluster": "closed", "state": "degraded"}) == 1
+    assert get_value("ackctl_cluster_state", {"cluster": "closed", "state": "ready"}) == 0
+    assert get_value("ackctl_clone_copied_bytes", {"cluster": "payments", "replica": "payments-4"}) == 5e11
+    assert get_value("ackctl_store_available") == 0
+
+
+def test_metrics_pass_promtool_and_include_all_that_the_alerts_use():
+    registry = create_registry()
+    run_promtool("check", "metrics", text=generate_latest(registry).decode())
+    used_names = set(re.findall(r"ackctl_\w+", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
+    assert used_names <= {metric.name for metric in registry.collect() if metric.samples}
+
+
+def test_alerts_fire_as_specified():
+    run_promtool("check", "config", "--syntax-only", PROMETHEUS_DIRECTORY / "prometheus.yml")
+    run_promtool("check", "rules", PROMETHEUS_DIRECTORY / "alerts.yml")
+    run_promtool("test", "rules", PROMETHEUS_DIRECTORY / "alerts_test.yml")

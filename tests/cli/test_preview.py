@@ -1,0 +1,125 @@
+"""Dry runs in virtual time. `test_commands.py` compares a plan with a real resize."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.controller.preview import preview_changes
+from ackctl.controller.preview.agents import ModeledAgents
+from ackctl.core import commands
+from ackctl.core.observation import CloneProgress
+from ackctl.core.planner import advance_record
+from ackctl.core.spec import ClusterSpec, SimSettings
+from tests.support.controller_records import create_resources
+
+CLONE_SECONDS = 10_000
+SPEC = ClusterSpec(engine="sim", replicas=2, ack_count=1, ack_floor=1, sim=SimSettings(data_size=2 * 10**12))
+HOSTS = " ".join(f"{zone}{number}" for zone in "abc" for number in range(4))
+NOW = 1e6
+
+
+class ModeledFleet:
+    """Clusters that have reached `SPEC`."""
+
+    def __init__(self, *names, hosts=HOSTS, **resource_settings):
+        self.resources = create_resources(hosts, **resource_settings)
+        self.records, self.observations = {}, {}
+        for name in names:
+            self.advance_cluster(commands.create_record(name, SPEC, "secret"), range(0, 10**6, 10**4))
+
+    def advance_cluster(self, record, times):
+        agents = ModeledAgents(record, self.observations.get(record.name, {}))
+        for now in times:
+            for _ in range(5):
+                record = advance_record(
+                    record, agents.create_observations(record, now), now, self.resources
+                ).record
+                self.resources.put_record(record)
+        self.records[record.name] = record
+        self.observations[record.name] = agents.create_observations(record, now)
+
+    def preview_resize(self, *names, **changes):
+        records = [commands.declare_spec(self.records[name], replace(SPEC, **changes)) for name in names]
+        return preview_changes(records, self.observations, self.resources, NOW)
+
+
+def get_kinds(plan):
+    return [step.kind for step in plan.steps]
+
+
+def test_unchanged_cluster_has_no_step():
+    (plan,) = ModeledFleet("pay").preview_resize("pay").clusters
+    assert (plan.steps, plan.estimated_seconds, plan.blocked_reason, plan.warnings) == ((), 0, None, ())
+
+
+@pytest.mark.parametrize(("replicas", "wave_count"), [(3, 1), (4, 1), (5, 2), (8, 2)])
+def test_growth_takes_one_clone_time_for_each_wave_and_raises_ack_count_last(replicas, wave_count):
+    (plan,) = ModeledFleet("pay").preview_resize("pay", replicas=replicas, ack_count=2).clusters
+    assert plan.estimated_seconds == pytest.approx(wave_count * CLONE_SECONDS, rel=0.01)
+    assert get_kinds(plan)[-2:] == ["raise_ack_count", "complete_resize"]
+    assert plan.clone_count == len(set(plan.hosts)) == replicas - 2
+    assert "pay-1" not in plan.donors
+    assert plan.tolerated_failures == 1
+
+
+def test_lowering_ack_count_sets_the_weakest_step():
+    fleet = ModeledFleet("pay")
+    fleet.advance_cluster(commands.declare_spec(fleet.records["pay"], replace(SPEC, ack_count=2)), [NOW])
+    assert fleet.preview_resize("pay", ack_count=2, replicas=3).clusters[0].tolerated_failures == 2
+    assert fleet.preview_resize("pay", ack_count=1).clusters[0].tolerated_failures == 1
+
+
+def test_clusters_share_the_clone_budget():
+    names = [f"pay{index}" for index in range(6)]
+    plan = ModeledFleet(*names, clones_per_fleet=2).preview_resize(*names, replicas=3)
+    assert plan.estimated_seconds == pytest.approx(3 * CLONE_SECONDS, rel=0.01)
+    assert not any(cluster.blocked_reason or cluster.warnings for cluster in plan.clusters)
+
+
+def test_budget_that_another_cluster_holds_is_a_warning():
+    fleet = ModeledFleet("pay", "ads", clones_per_fleet=1)
+    fleet.advance_cluster(commands.declare_spec(fleet.records["ads"], replace(SPEC, replicas=3)), [NOW])
+    (plan,) = fleet.preview_resize("pay", replicas=3).clusters
+    assert (plan.blocked_reason, plan.clone_count) == (None, 1)
+    assert "clusters outside this plan" in plan.warnings[0]
+
+
+def test_running_clone_counts_its_remaining_bytes_at_its_measured_rate():
+    fleet = ModeledFleet("pay")
+    fleet.advance_cluster(commands.declare_spec(fleet.records["pay"], replace(SPEC, replicas=3)), [NOW])
+    progress = CloneProgress(attempt=1, copied_bytes=19 * 10**11, total_bytes=2 * 10**12, rate=1e8)
+    fleet.observations["pay"]["pay-4"] = replace(fleet.observations["pay"]["pay-4"], clone=progress)
+    assert fleet.preview_resize("pay", replicas=3).estimated_seconds == pytest.approx(1000, rel=0.01)
+
+
+def test_growth_uses_the_slot_that_a_shrink_in_the_same_plan_releases():
+    fleet = ModeledFleet("ads", "pay", hosts="a1 a2 b1 b2 c1 c2", slots=1)
+    records = [
+        commands.declare_spec(fleet.records[name], replace(SPEC, replicas=count))
+        for name, count in (("ads", 3), ("pay", 1))
+    ]
+    grown, shrunk = preview_changes(records, fleet.observations, fleet.resources, NOW).clusters
+    assert (grown.blocked_reason, grown.clone_count) == (None, 1)
+    assert "leaves no spare acker; one failed replica stops writes" in shrunk.warnings[0]
+    assert "no spare host" in shrunk.warnings[1]
+
+
+def test_missing_capacity_blocks_the_plan():
+    (plan,) = ModeledFleet("pay", hosts="a1 b1 c1").preview_resize("pay", replicas=3).clusters
+    assert "no reachable host has a free slot" in plan.blocked_reason
+
+
+def test_unreachable_replica_is_no_donor_and_is_replaced():
+    fleet = ModeledFleet("pay")
+    del fleet.observations["pay"]["pay-2"]
+    (plan,) = fleet.preview_resize("pay", replicas=3).clusters
+    assert "schedule_replacement" in get_kinds(plan)
+    assert (plan.blocked_reason, plan.clone_count) == (None, 2)
+    assert "pay-2" not in plan.donors
+
+
+def test_paused_cluster_takes_no_step():
+    fleet = ModeledFleet("pay")
+    fleet.records["pay"] = commands.set_paused(fleet.records["pay"], True)
+    (plan,) = fleet.preview_resize("pay", replicas=3).clusters
+    assert (plan.steps, plan.blocked_reason) == ((), None)
+    assert "paused" in plan.warnings[0]

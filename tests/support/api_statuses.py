@@ -1,0 +1,67 @@
+"""API responses for the tests of what displays them."""
+
+from ackctl.api import types as api
+from ackctl.core.limits import FleetLimits
+from ackctl.core.spec import ClusterSpec
+
+CLONE = api.CloneStatus(
+    donor="payments-2",
+    attempt=1,
+    copied_bytes=500 * 10**9,
+    total_bytes=2 * 10**12,
+    rate=2e8,
+    remaining_seconds=7500,
+)
+FLEET = api.FleetResponse(
+    hosts=(
+        api.HostStatus(
+            name="db-1",
+            address="db-1:7400",
+            zone="a",
+            slots=4,
+            used_slots=1,
+            clone_count=1,
+            is_cordoned=False,
+            is_draining=False,
+            is_reachable=True,
+            instances=("payments-1",),
+            clusters=("payments",),
+        ),
+    ),
+    controllers=(api.ControllerStatus(name="first", address="127.0.0.1:7300", cluster_count=1),),
+    limits=FleetLimits(),
+    clone_count=1,
+    queued_clone_count=0,
+    is_store_available=True,
+)
+
+
+def create_status(name: str = "payments", state: str = "ready", **fields: object) -> api.ClusterStatus:
+    """Return a cluster with two acking replicas, and in the state `resizing` a third that is cloned."""
+
+    def create_instance(number: int, **instance_fields: object) -> api.InstanceStatus:
+        defaults = {
+            "role": "replica",
+            "state": "serving",
+            "acking": False,
+            "zone": "a",
+            "address": "db:20000",
+        }
+        return api.InstanceStatus(name=f"{name}-{number}", host=f"db-{number}", **defaults | instance_fields)
+
+    instances = [create_instance(1, role="primary")]
+    instances += [create_instance(number, acking=True, lag_seconds=0.012) for number in (2, 3)]
+    if state == "resizing":
+        instances.append(create_instance(4, state="cloning", clone=CLONE))
+    defaults = {
+        "reason": f"reason of {name}",
+        "generation": 1,
+        "spec": ClusterSpec(engine="sim", replicas=len(instances) - 1, ack_count=1, ack_floor=1),
+        "primary": f"{name}-1",
+        "ack_count": 1,
+        "connected_acker_count": 2,
+        "is_gate_open": True,
+        "commit_latency": 0.0015,
+        "instances": tuple(instances),
+    }
+    return api.ClusterStatus(name=name, state=state, **defaults | fields)
