@@ -84,6 +84,7 @@ async def test_21_open_sessions_work_while_an_account_statement_blocks_logins(my
     statement = primary.start_task(primary.execute_as_root("CREATE USER auditor"))
     await primary.wait_for_status(lambda status: status.has_waiting_commits)
     assert await is_blocked(primary.start_task(primary.read_row("key")))
+    await primary.wait_for_status(lambda status: status.are_logins_blocked)
     await get_result(primary.engine.set_gate(is_open=False))
     with pytest.raises(EngineError, match="Lost connection"):
         await get_result(statement)
