@@ -19,6 +19,8 @@ from benchmarks.product import Product
 SETTLE_DURATION = 1.5
 STALL_RUN_COUNT = 10
 BURST_DURATION = 6.0
+SATURATION_DURATION = 3.0
+MAX_RUN_DURATION = 3600.0
 OVERLOAD_DURATION = 600.0
 BUSY_PROCESSES_PER_CORE = 4
 _BUSY_LOOP = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: sum(range(100_000))"
@@ -104,17 +106,36 @@ def run_control(product: Product) -> None:
         time.sleep(product.parameters.clone_duration)
 
 
-def run_saturation(product: Product) -> None:
-    """Offer more than the cluster can commit. The queue drains before any write times out."""
-    measure_baseline(product)
-    duration = 3.0
-    product.load.start_burst(CLUSTER, duration + 1, product.parameters.peak_factor)
+def measure_saturation(product: Product) -> float:
+    """Offer more than the cluster can commit, and return the commit rate."""
+    product.load.start_burst(CLUSTER, SATURATION_DURATION + 1, product.parameters.peak_factor)
     time.sleep(1)
+    product.figures["saturation (writes/s)"] = rate = measure_commit_rate(product, SATURATION_DURATION)
+    product.figures["offered (writes/s)"] = product.parameters.write_rate * product.parameters.peak_factor
+    return rate
+
+
+def measure_commit_rate(product: Product, duration: float) -> float:
     first_count, started = product.load.count_successes(CLUSTER), time.monotonic()
     time.sleep(duration)
-    success_count = product.load.count_successes(CLUSTER) - first_count
-    product.figures["saturation (writes/s)"] = success_count / (time.monotonic() - started)
-    product.figures["offered (writes/s)"] = product.parameters.write_rate * product.parameters.peak_factor
+    return (product.load.count_successes(CLUSTER) - first_count) / (time.monotonic() - started)
+
+
+def run_saturation(product: Product) -> None:
+    measure_baseline(product)
+    measure_saturation(product)
+
+
+def run_mysql(product: Product) -> None:
+    product.preload_mysql()
+    saturation_rate = measure_saturation(product)
+    wait_for_empty_queue(product)
+    product.load.start_burst(CLUSTER, MAX_RUN_DURATION, saturation_rate / 2 / product.parameters.write_rate)
+    measure_baseline(product)
+    with product.measure_phase("no resize"):
+        time.sleep(product.parameters.baseline_duration)
+    product.figures["data size (MiB)"] = product.get_data_size() / MIB
+    measure_resize(product, "grow", replicas=4, ack_count=2)
 
 
 def wait_for_new_primary(product: Product, previous_primary: str | None) -> None:
@@ -156,13 +177,10 @@ def wait_for_one_second_of_writes(product: Product) -> None:
 def wait_for_empty_queue(product: Product) -> None:
     """Wait until the commit rate is back at the offered rate, so that no run inherits a backlog."""
 
-    def has_normal_rate() -> bool:
-        first_count, started = product.load.count_successes(CLUSTER), time.monotonic()
-        time.sleep(0.5)
-        rate = (product.load.count_successes(CLUSTER) - first_count) / (time.monotonic() - started)
-        return 0.8 < rate / product.parameters.write_rate < 1.2
-
-    wait_until(has_normal_rate, "the commit rate to equal the offered rate")
+    wait_until(
+        lambda: 0.8 < measure_commit_rate(product, 0.5) / product.parameters.write_rate < 1.2,
+        "the commit rate to equal the offered rate",
+    )
 
 
 def create_stall_case(description: str, cause_stall: Callable[[Product], None], limit: float) -> Case:
@@ -184,8 +202,11 @@ def create_stall_case(description: str, cause_stall: Callable[[Product], None], 
 def run_overload(product: Product) -> None:
     measure_baseline(product)
     with contextlib.ExitStack() as stack:
-        for _ in range(BUSY_PROCESSES_PER_CORE * (os.cpu_count() or 1)):
-            process = stack.enter_context(subprocess.Popen([sys.executable, "-Sc", _BUSY_LOOP]))
+        for _ in range(BUSY_PROCESSES_PER_CORE * len(os.sched_getaffinity(0))):
+            # Linux can share the CPU by session, and each instance has its own.
+            process = stack.enter_context(
+                subprocess.Popen([sys.executable, "-Sc", _BUSY_LOOP], start_new_session=True)
+            )
             stack.callback(process.kill)
         with product.measure_phase("overload"):
             time.sleep(OVERLOAD_DURATION)
@@ -266,6 +287,13 @@ CASES = {
     "runbook-blocks": create_failure_case(runbook_failures.raise_ack_count_first),
     "runbook-loses": create_failure_case(runbook_failures.remove_only_acker),
     "runbook-async": create_failure_case(runbook_failures.fall_back_to_async),
+    "mysql": Case(
+        "Grow MySQL from 2 replicas at K=1 to 4 at K=2, at half its saturation rate",
+        run_mysql,
+        Parameters(engine="mysql", write_rate=500, peak_factor=32),
+        SCALE_UP_TARGETS,
+        is_default=False,
+    ),
     "large": Case(
         "Add one replica with ten times the data",
         create_grow_procedure(replicas=3, ack_count=1),

@@ -1,20 +1,29 @@
 """A cluster that ackctl operates, on a local fleet at default settings."""
 
+import asyncio
 import contextlib
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from ackctl.agent.engines.mysql import connect_as_root
 from ackctl.api import types as api
 from ackctl.lab.checker import Report
 from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.load import History
+from ackctl.sim.faults import call_admin
 from benchmarks.deployment import CLUSTER, MIB, Deployment, Parameters
 
 MIN_OPERATION_TIMEOUT = 120.0
 TIMEOUT_CLONE_COUNT = 20
+SETUP_RATE = 1024 * MIB
+"""The clone cap and link bandwidth while the cluster is created."""
+PRELOAD_ROW_SIZE = 1024
+PRELOAD_BATCH_ROW_COUNT = 1000
 
 
 class Product(Deployment):
@@ -23,6 +32,31 @@ class Product(Deployment):
         self.experiment = experiment
         self.fleet = experiment.fleet
         self.load = experiment.load
+
+    def apply_rate_limits(self) -> None:
+        """A running instance keeps the link bandwidth with which it started, so each is set directly."""
+        self.experiment.apply(format_fleet_file(self.parameters, self.parameters.data_size))
+        for instance in self.fleet.list_instances() if self.parameters.engine == "sim" else ():
+            runtime_directory = Path(instance.location.runtime_directory)
+            call_admin(runtime_directory, "set_link_bandwidth", bandwidth=self.parameters.link_bandwidth)
+        self.wait_until_ready()
+
+    def preload_mysql(self) -> None:
+        """Insert rows until a clone has about `data_size` bytes to copy."""
+        primary = self.fleet.get_instance(self.experiment.select_name("primary"))
+
+        async def insert_rows() -> None:
+            connection = await connect_as_root(Path(primary.location.runtime_directory))
+            with contextlib.closing(connection):
+                await connection.query("CREATE TABLE app.preload (id SERIAL, content BLOB)")
+                rows = ",".join([f"(RANDOM_BYTES({PRELOAD_ROW_SIZE}))"] * PRELOAD_BATCH_ROW_COUNT)
+                while self.get_data_size() < self.parameters.data_size:
+                    await connection.query(f"INSERT INTO app.preload (content) VALUES {rows}")
+
+        asyncio.run(insert_rows())
+
+    def get_data_size(self) -> int:
+        return max(instance.data_size for instance in self.fleet.get_status(CLUSTER).instances)
 
     def resize_cluster(self, replicas: int, ack_count: int) -> None:
         self.experiment.resize(CLUSTER, replicas=replicas, ack_count=ack_count)
@@ -55,7 +89,7 @@ class Product(Deployment):
         return verdict.histories[CLUSTER], verdict.report, verdict.problems
 
 
-def format_fleet_file(parameters: Parameters) -> str:
+def format_fleet_file(parameters: Parameters, data_size: int) -> str:
     text = f"""
         [clusters.{CLUSTER}]
         engine = "{parameters.engine}"
@@ -67,7 +101,7 @@ def format_fleet_file(parameters: Parameters) -> str:
     """
     sim_table = f"""
         [clusters.{CLUSTER}.sim]
-        data_size = "{parameters.data_size}B"
+        data_size = "{data_size}B"
         link_bandwidth = "{parameters.link_bandwidth}B/s"
     """
     return text + sim_table if parameters.engine == "sim" else text
@@ -76,6 +110,10 @@ def format_fleet_file(parameters: Parameters) -> str:
 @contextlib.contextmanager
 def start_product(directory: Path, parameters: Parameters) -> Iterator[Product]:
     traffic = Traffic(rate=parameters.write_rate, bursts=parameters.bursts)
-    fleet_file = format_fleet_file(parameters)
+    fleet_file = format_fleet_file(
+        replace(parameters, clone_rate=SETUP_RATE, link_bandwidth=SETUP_RATE), parameters.data_size
+    )
     with run_experiment(directory, fleet_file, FleetOptions(), traffic, print_line=lambda line: None) as run:
-        yield Product(run, parameters)
+        product = Product(run, parameters)
+        product.apply_rate_limits()
+        yield product
