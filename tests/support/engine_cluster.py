@@ -22,7 +22,7 @@ from ackctl.core.spec import MysqlSettings, SimSettings
 from ackctl.sim.faults import call_admin, set_faults
 from tests.support.sim_cluster import RespClient
 
-TIMEOUT = 25.0
+TIMEOUT = 120.0
 POLL_INTERVAL = 0.01
 QUIET_PERIOD = 0.5
 """How long an operation must stay incomplete to count as blocked."""

@@ -1,6 +1,7 @@
 """Applies a role to a running engine. Only settings that differ from its status are written."""
 
 import asyncio
+import contextlib
 import time
 
 from ackctl.agent.engines.interface import EngineError, EngineStatus
@@ -11,6 +12,7 @@ from ackctl.core.configuration import PrimaryRole, ReplicaRole, Role, WriteMode
 
 DRAIN_TIMEOUT = 0.05
 """How long waiting commits get to receive their acks before a change to read-only releases them."""
+READ_ONLY_TIMEOUT = 0.25
 
 
 def get_source_address(instance: Instance, role: Role) -> str | None:
@@ -139,9 +141,12 @@ async def _make_read_only(instance: Instance, status: EngineStatus) -> EngineSta
     while status.has_waiting_commits and time.monotonic() < deadline:
         await asyncio.sleep(MIN_POLL_INTERVAL)
         status = await instance.engine.read_status()
-    if status.is_read_only and not status.has_waiting_commits:
-        return status
-    # A commit can begin to wait after any status was read, and it would block `set_read_only`.
+    if not status.has_waiting_commits:
+        # Disabling semi-sync takes up to 1 s on MySQL, so it is only the fallback. The timeout covers a
+        # commit that began to wait after `status` was read, which blocks `set_read_only`.
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(instance.engine.set_read_only(is_read_only=True), READ_ONLY_TIMEOUT)
+            return await instance.engine.read_status()
     await disable_semi_sync(instance, status, "to become read-only")
     await instance.engine.set_read_only(is_read_only=True)
     return await instance.engine.read_status()

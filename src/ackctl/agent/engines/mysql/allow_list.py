@@ -46,13 +46,17 @@ async def _end_pending_logins(session: Session) -> None:
     while thread_ids and asyncio.get_running_loop().time() < deadline:
         await asyncio.sleep(POLL_INTERVAL)
         thread_ids &= await session.list_threads(is_pending)
-    await session.end_threads(thread_ids)
+    await session.kill_threads(thread_ids)
 
 
 async def disconnect_other_replicas(session: Session, allowed_users: Collection[str]) -> None:
-    """End the sessions of denied replica accounts, and the dump threads of all other accounts."""
+    """Kill the sessions of denied replica accounts, and the dump threads of all other accounts.
+
+    KILL closes the socket before it returns, so the replica receives no later transaction. The thread
+    itself can need another second to exit, until the ack receiver's poll times out.
+    """
     await _end_pending_logins(session)
-    await session.end_threads(
+    await session.kill_threads(
         await session.list_threads(
             f"(user LIKE %s OR {IS_DUMP_THREAD}) AND user NOT IN %s",
             f"{REPLICA_USER_PREFIX}%",

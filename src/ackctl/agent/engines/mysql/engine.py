@@ -183,6 +183,8 @@ class MysqlEngine(Engine):
     async def set_read_only(self, *, is_read_only: bool) -> None:
         async with self._connection.control.acquire() as session:
             await replication.discard_partial_transaction(session)
+            if not is_read_only:
+                await replication.prepare_channel(session, self.context)
             # The first assignment also sets read_only, and the second also clears super_read_only.
             await session.execute(
                 "SET GLOBAL super_read_only = ON" if is_read_only else "SET GLOBAL read_only = OFF"

@@ -67,6 +67,12 @@ async def set_source(
     await session.execute("START REPLICA IO_THREAD")
 
 
+async def prepare_channel(session: Session, context: InstanceContext) -> None:
+    """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
+    if await read_channel(session) is None:
+        await set_source(session, context, None, acking=False)
+
+
 async def _create_channel(session: Session, context: InstanceContext) -> None:
     """The applier starts only on a channel that has a source. This placeholder is never contacted."""
     user = get_replica_user(context, context.instance)
