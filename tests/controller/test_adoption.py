@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.core.adoption import Inventory, InventoryEntry, adopt_cluster
+from ackctl.core.adoption import Inventory, InventoryEntry, adopt_cluster, adopt_orphan
 from ackctl.core.commands import CommandError
 from ackctl.core.configuration import (
     FENCED_ROLE,
@@ -100,3 +100,9 @@ def test_name_of_a_deleted_instance_is_not_reused():
     tombstone = create_entry(4, FENCED_ROLE, lifecycle=Lifecycle.DELETED)
     record = adopt_entries(create_primary(1, [2]) | create_acker(2, source=1) | {"a3": []} | tombstone)
     assert record.instance_count == 4 and "pay-4" not in record.instances
+
+
+def test_unlisted_instance_that_is_newer_than_the_record_blocks_the_cluster():
+    record = replace(RECORD, needs_adoption=False, cluster_secret="agents' secret")
+    (entry,) = create_primary(4, [2], version=record.version.number + 1)["a4"]
+    assert adopt_orphan(record, PLACEMENTS["a4"], entry, 0.0) == replace(record, needs_adoption=True)

@@ -8,7 +8,9 @@ import pytest
 from ackctl.api import types as api
 from ackctl.controller.backup import back_up_store, restore_store
 from ackctl.lab.experiment import run_experiment
+from ackctl.lab.faults import RestoreDisk, SnapshotDisk
 from ackctl.lab.fleet import FleetOptions
+from ackctl.lab.waiting import wait_until
 from ackctl.store.interface import StoreError
 
 FLEET_FILE = """
@@ -93,3 +95,16 @@ def test_restore_is_refused_while_a_controller_runs(start_fleet, tmp_path):
     with pytest.raises(StoreError, match="stop them before a restore"):
         restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
     fleet.wait_until_ready()
+
+
+def test_deleted_instance_that_returns_with_an_old_disk_is_deleted_again(tmp_path):
+    with run_experiment(tmp_path / "fleet", FLEET_FILE, FleetOptions(host_count=3)) as experiment:
+        fleet = experiment.fleet
+        instance = fleet.get_instance("pay-3")
+        experiment.inject(SnapshotDisk("host:pay-3")).heal()
+        experiment.resize("pay", remove=["pay-3"])
+        wait_until(lambda: not instance.data_directory.exists(), "the first deletion")
+        fleet.wait_until_ready()
+        experiment.inject(RestoreDisk()).heal()
+        wait_until(lambda: "orphan" in {event.kind for event in fleet.get_events()}, "the orphan event")
+        wait_until(lambda: not instance.data_directory.exists(), "the second deletion")

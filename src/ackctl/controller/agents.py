@@ -55,12 +55,12 @@ class AgentClient:
 
     async def read_inventory(self, hosts: Mapping[str, StoredHost], timeout: float) -> FleetInventory:
         answers = await asyncio.gather(
-            *(self._read_entries(host.spec.address, timeout) for host in hosts.values())
+            *(self.read_entries(host.spec.address, timeout) for host in hosts.values())
         )
         entries = {name: answer for name, answer in zip(hosts, answers, strict=True) if answer is not None}
         return FleetInventory(hosts, entries)
 
-    async def _read_entries(self, address: str, timeout: float) -> list[InventoryEntry] | None:
+    async def read_entries(self, address: str, timeout: float) -> list[InventoryEntry] | None:
         try:
             # The entries hold secrets, and only a POST requires the operator role.
             async with (

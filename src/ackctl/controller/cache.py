@@ -22,9 +22,6 @@ from ackctl.store.interface import (
     StoreUnavailableError,
 )
 
-MAX_CONCURRENT_TRANSACTIONS = 64
-"""Keeps the store's queue short, so that a lease renewal is not delayed by a large apply."""
-
 ValueT = TypeVar("ValueT", bound=schema.StoredValue)
 
 
@@ -82,7 +79,6 @@ class StoreCache:
         self.updates = Notifier()
         tables = (self.clusters, self.hosts, self.limits, self.controllers, self.requests)
         self._tables = {table.prefix.rstrip("/"): table for table in tables}
-        self._transaction_limit = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
 
     async def follow_store(self) -> None:
         async with contextlib.aclosing(self.store.watch_prefix("")) as updates:
@@ -114,13 +110,11 @@ class StoreCache:
         self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
     ) -> bool:
         """Compare and swap. Afterward the tables hold the written values, or else the conflicting ones."""
-        async with self._transaction_limit:
-            head = Put(schema.HEAD_KEY, b"")
-            revision = await self.store.compare_and_swap(expected_revisions, [*writes, head])
-            if revision is None:
-                for key in filter(self._find_table_name, expected_revisions):
-                    await self.refresh_key(key)
-                return False
+        revision = await self.store.compare_and_swap(expected_revisions, [*writes, Put(schema.HEAD_KEY, b"")])
+        if revision is None:
+            for key in filter(self._find_table_name, expected_revisions):
+                await self.refresh_key(key)
+            return False
         for write in writes:
             if isinstance(write, Put):
                 self._put_in_table(Entry(write.key, write.value, revision))

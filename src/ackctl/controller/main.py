@@ -14,6 +14,7 @@ from ackctl.controller.agents import AgentClient
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.changes import ChangeService
 from ackctl.controller.membership import Membership
+from ackctl.controller.orphans import OrphanCollector
 from ackctl.controller.queries import QueryService
 from ackctl.controller.retention import prune_periodically
 from ackctl.controller.server import create_api
@@ -77,6 +78,7 @@ async def serve_controller(
         tasks.create_task(cache.follow_store())
         tasks.create_task(membership.keep_lease(supervisor.reaches_most_hosts))
         tasks.create_task(prune_periodically(cache, membership, settings.max_event_batches))
+        tasks.create_task(OrphanCollector(supervisor.context, membership, agents).check_hosts_periodically())
         logger.info("controller is listening", name=settings.name, address=server.address)
         if on_listening:
             on_listening(server.address)

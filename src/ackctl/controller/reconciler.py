@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -26,8 +27,11 @@ from ackctl.core.planner import Progress, advance_record
 from ackctl.core.reasons import Blocked
 from ackctl.store.interface import StoreError
 
-MAX_CONCURRENT_PASSES = 16
-"""Bounds the planning work in one iteration of the event loop, so that leases and streams are served."""
+MAX_CONCURRENT_PASSES = 24
+"""Bounds the planning work in one iteration of the event loop, and the transactions ahead of a request.
+
+A pass waits for its turn before it plans, so it never stores a plan that has aged in a queue.
+"""
 MAX_IDLE_INTERVAL = 10.0
 RETRY_INTERVAL = 0.25
 CONFLICT_RETRY_INTERVAL = 0.02
@@ -44,7 +48,10 @@ class ReconcilerContext:
     clock: RunningClock
     has_pending_host: Callable[[], bool]
     state_changes: Notifier = field(default_factory=Notifier)
-    pass_limit: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_PASSES))
+    pass_limits: Mapping[bool, asyncio.Semaphore] = field(
+        default_factory=lambda: defaultdict(lambda: asyncio.Semaphore(MAX_CONCURRENT_PASSES))
+    )
+    """By urgency, so that a failover does not queue behind the resizes of the fleet."""
 
 
 class Reconciler:
@@ -79,11 +86,11 @@ class Reconciler:
     async def run_passes(self) -> None:
         try:
             while True:
-                async with self._context.pass_limit:
+                async with self._context.pass_limits[self._is_urgent()]:
                     await asyncio.sleep(0)
-                self._is_woken.clear()
-                self._cancel_timer()
-                await self._run_guarded_pass()
+                    self._is_woken.clear()
+                    self._cancel_timer()
+                    await self._run_guarded_pass()
                 self.schedule_pass(MAX_IDLE_INTERVAL * random.uniform(0.5, 1))
                 await self._is_woken.wait()
         finally:
@@ -125,6 +132,14 @@ class Reconciler:
 
     def _get_cluster(self) -> StoredCluster:
         return self._context.cache.clusters.values[self.name]
+
+    def _is_urgent(self) -> bool:
+        """Whether clients may be unable to write."""
+        record = self._get_cluster().record
+        if record.primary is None or not record.established_ack_count:
+            return False
+        primary = self.link.get_observations(record).get(record.primary.instance)
+        return bool(record.failover or record.switchover or primary is None or not primary.is_gate_open)
 
     def _cancel_timer(self) -> None:
         if self._timer:

@@ -86,6 +86,31 @@ def adopt_cluster(record: ClusterRecord, inventory: Inventory, now: float) -> Cl
     return _Adoption(record, inventory, now).create_record()
 
 
+def is_orphan(record: ClusterRecord, entry: InventoryEntry) -> bool:
+    """`record` must have been read after `entry`."""
+    return not (
+        record.needs_adoption
+        or entry.configuration.instance in record.instances
+        or entry.configuration.lifecycle is Lifecycle.DELETED
+    )
+
+
+def adopt_orphan(
+    record: ClusterRecord, placement: Placement, entry: InventoryEntry, now: float
+) -> ClusterRecord:
+    """List the instance as stopped, so that rule 10 governs the deletion of its data."""
+    configuration = entry.configuration
+    if configuration.version > record.version or configuration.cluster_secret != record.cluster_secret:
+        return replace(record, needs_adoption=True)
+    instance = InstanceRecord(
+        placement=placement, configuration=configuration, has_data=True, is_leaving=True, stopped_at=now
+    )
+    record = replace(record, instances={**record.instances, configuration.instance: instance})
+    return edits.configure_instance(
+        record, configuration.instance, lifecycle=Lifecycle.STOPPED, role=FENCED_ROLE, provisioning=None
+    )
+
+
 class _Adoption:
     def __init__(self, record: ClusterRecord, inventory: Inventory, now: float) -> None:
         self.record, self.inventory, self.now = record, inventory, now
