@@ -48,7 +48,7 @@ def measure_latency(directory: Path, rate: float, duration: float) -> bool:
         time.sleep(duration)
         end, end_count = time.monotonic(), runbook.load.count_successes(runbook.servers[0].context.cluster)
         usage = [
-            f"{(read_cpu_seconds(process) - cpu) / (end - start):.2f} cores, "
+            f"{(read_cpu_seconds(process) - cpu) / (end - start):.2f} cores (main thread), "
             f"{process.memory_full_info().uss / MIB:.0f} MiB"
             for process, cpu in zip(processes, start_cpu, strict=True)
         ]

@@ -123,8 +123,10 @@ async def test_ack_timeout_falls_back_to_async_and_resumes(cluster):
 
 
 async def test_closed_gate_ends_waiting_writes_and_refuses_new_ones(cluster):
-    primary, _ = await cluster.start_members(1, 2)
+    primary, replica = await cluster.start_members(1, 2)
     client = await start_waiting_write(primary)
+    waiting_set = (await primary.read_status()).held_set
+    await replica.wait_for_status(lambda status: waiting_set <= status.applied_set)
     await primary.set_gate(is_open=False)
     counts = "required acks: 2, available acks: 1"
     reply = await client.read_reply()

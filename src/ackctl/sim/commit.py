@@ -143,6 +143,11 @@ class Committer:
         elif self.waiting_groups and position >= self.waiting_groups[0].end_position:
             self._release_groups()
 
+    def is_ack_outstanding(self, instance: str) -> bool:
+        """Return whether the oldest waiting commit lacks the ack of `instance`."""
+        groups = self.waiting_groups
+        return bool(groups) and self._ack_positions.get(instance, 0) < groups[0].end_position
+
     def _get_acked_position(self, ack_count: int) -> int:
         if not ack_count:
             return self._last_position

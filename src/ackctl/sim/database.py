@@ -49,7 +49,8 @@ class Database:
                 self._read_only_request = None
 
     def describe_acks(self) -> str:
-        return f"required acks: {self.committer.ack_count or 0}, available acks: {self.source.count_ackers()}"
+        required_count, available_count = self.committer.ack_count or 0, self.source.count_responsive_ackers()
+        return f"required acks: {required_count}, available acks: {available_count}"
 
     def get_write_refusal(self, *, is_marker: bool = False) -> str | None:
         if self.is_read_only:

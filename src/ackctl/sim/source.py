@@ -45,6 +45,13 @@ class Source:
     def count_ackers(self) -> int:
         return sum(session.is_acking for session in self.sessions.values())
 
+    def count_responsive_ackers(self) -> int:
+        """A session outlives a partition, so a connected acker is not necessarily available."""
+        return sum(
+            session.is_acking and not self.committer.is_ack_outstanding(instance)
+            for instance, session in self.sessions.items()
+        )
+
     def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         self.allowed_replicas = instances
         for instance in self.sessions.keys() - instances:
