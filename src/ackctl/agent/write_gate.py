@@ -67,11 +67,7 @@ class WriteGate:
             if cause := self._find_closure_cause(role, status, now):
                 self._has_marker_committed, self._has_reported_closure = False, True
                 status = await close_gate(self._instance)
-                self._instance.add_notice(
-                    "gate_closed",
-                    f"writes are refused: {cause}; required acks={role.ack_count}, "
-                    f"available acks={status.connected_acker_count}",
-                )
+                self._report_closure(role, status, cause, now)
         elif self._has_marker_committed and self._may_open(role) and not self._is_stalled(role, now):
             status = await self._open_gate(role, status)
         if not status.is_gate_open and (purpose := self._find_release_purpose(role, status, now)):
@@ -79,6 +75,14 @@ class WriteGate:
         if self._needs_marker(role, status, now):
             self._start_marker(now)
         return status
+
+    def _report_closure(self, role: PrimaryRole, status: EngineStatus, cause: str, now: float) -> None:
+        available = f"available acks={status.connected_acker_count}"
+        if self._is_stalled(role, now) and status.connected_acker_count >= role.ack_count:
+            # The engine keeps a silent replica connected, and does not tell which one has not acked.
+            available = f"available acks<{role.ack_count}, connected ackers={status.connected_acker_count}"
+        message = f"writes are refused: {cause}; required acks={role.ack_count}, {available}"
+        self._instance.add_notice("gate_closed", message)
 
     def _track_progress(self, role: PrimaryRole, status: EngineStatus, now: float) -> None:
         previous, self._previous_status = self._previous_status, status

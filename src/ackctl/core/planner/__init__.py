@@ -134,7 +134,9 @@ def _plan_with_primary(
     resources: Resources,
 ) -> Decisions:
     record = view.record
-    gate_wait = Wait(GateClosed(record.ack_count, observation.connected_acker_count))
+    # The primary keeps a silent replica connected, so its count alone can be too high.
+    available_count = min(observation.connected_acker_count, len(view.get_working_ackers()))
+    gate_wait = Wait(GateClosed(record.ack_count, available_count))
     if not observation.is_gate_open and record.established_ack_count:
         yield gate_wait
     yield from replication.plan_purged_replicas(view, observation)
