@@ -32,8 +32,12 @@ class ControllerStream:
         self._unconfirmed_clusters: list[str] = []
         self._has_news = asyncio.Event()
 
-    async def serve(self, request: web.Request) -> web.WebSocketResponse:
-        await self._socket.prepare(request)
+    async def serve(self, request: web.Request) -> web.StreamResponse:
+        try:
+            await self._socket.prepare(request)
+        except ConnectionError:
+            # The controller timed out while a partition or a pause delayed its request.
+            return web.Response(status=web.HTTPRequestTimeout.status_code)
         self._host.listeners.add(self._queue_observation)
         sender = asyncio.create_task(self._send_reports())
         try:

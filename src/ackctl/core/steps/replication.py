@@ -5,7 +5,7 @@ from typing import ClassVar
 from msgspec.structs import replace
 
 from ackctl.core import edits
-from ackctl.core.configuration import PrimaryRole, ReplicaRole
+from ackctl.core.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.core.gtid import GtidSet
 from ackctl.core.observation import Notice
 from ackctl.core.record import ClusterRecord, Member, ReplacementCause
@@ -99,6 +99,10 @@ class ConfigureReplica(Step, frozen=True):
     role: ReplicaRole
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        instance = record.instances[self.instance]
+        if instance.configuration.role == FENCED_ROLE and instance.unhealthy_since is not None:
+            # The grace period for connecting starts when the replica is given a source.
+            record = edits.update_instance(record, self.instance, unhealthy_since=now)
         return edits.configure_instance(record, self.instance, role=self.role)
 
     def describe(self) -> str:
