@@ -1,0 +1,65 @@
+# Planner: barriers, evidence and lag
+
+These choices were made by reasoning about the protocol, before anything ran. The model checker and the
+fault scenarios then tested them; the last section lists what they found.
+
+## One barrier for each version of the primary
+
+Problem: a barrier is void once the configuration that it follows changes, and it must exclude the members
+that were told to stop acking before it.
+
+| Option | Result |
+|---|---|
+| A barrier request with its own ID and its own set of excluded members | Three more fields, and every step that touches the primary must remember to void it. |
+| The agent writes one barrier after each version that it confirms | Chosen. Voiding is automatic. Asking for a barrier is a version bump with no other change. |
+
+The cost is one fsync of the agent's state and one marker for each change of the primary.
+
+## Acks stop at the primary only
+
+Rule 5 allows two ways to stop a replica's acks. Only denial at the primary works for an unreachable replica,
+so it is the only one implemented. A first draft derived the excluded members from the allow list alone. That
+deadlocks with one replica: after it restarts, its name must be allowed again for the new incarnation to ack,
+while the old incarnation is still in `ack_set`. `Durability.retiring` stores the excluded members instead.
+
+## A stale observation must not end an incarnation
+
+A second controller with a delayed stream can see an incarnation that no longer runs. Remembering the previous
+incarnation and ignoring it fails when an unknown one arrives late: the real one is then ignored for ever.
+Instead, registering an incarnation denies the name at the primary, and only evidence at the new version
+admits it again. A wrong registration then costs a reconnect and is never unsafe. It is also rare, because
+the observation must carry the recorded version.
+
+## Lag is the round trip of a barrier
+
+| Option | Result |
+|---|---|
+| Difference of GTID counts | Observations are up to 1 s apart, which is 20,000 transactions at peak. |
+| The engine's lag in seconds | Compares the clocks of two hosts, and is 0 while the receiver is behind. |
+| Time from requesting a barrier to evidence that it is applied | Chosen. An upper bound, on the controller's clock alone. |
+
+A replica that applies a barrier too late gets another one. The same check guards catch-up, raising K,
+detaching an acker and closing the gate for a switchover. Its weakness: a controller that restarts more often
+than `max_replica_lag` never sees a timely barrier, so the crash test declares 30 s.
+
+## Errant sets without a race
+
+Comparing a replica's set with the primary's reports false positives, because the two are read at different
+times. Every foreign GTID of the primary is in `checkpoint` from its promotion on, and every GTID with its own
+UUID is its own. The errant set is therefore computed from the record and one observation.
+
+## Operations are generators
+
+A chain of `if` statements that returns the first decision lets one waiting operation (a 3-hour clone) hide
+another (restoring K). Each operation yields its decisions, the first step wins, and waits only supply the
+status text and the next deadline. Several steps share one compare-and-swap, which is safe because no
+observation can confirm a version that is not stored yet.
+
+## What testing found
+
+- Any live replica counted as a witness of a lost primary. A fenced one, such as a new clone, is never
+  connected, so a controller that had lost only the primary started a failover (model seeds 21667, 16225).
+  A witness must now be caught up.
+- A candidate whose applier had failed for good left the failover waiting, not `blocked`.
+- Under a partition, errors said "required acks: 1, available acks: 1", because the engine keeps a silent
+  replica connected. The simulator now counts the ackers that have acked the oldest waiting commit.

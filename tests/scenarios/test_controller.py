@@ -1,0 +1,129 @@
+"""Fault scenarios 4 and 13: crashed, stale and duplicate controllers. docs/safety.md lists the scenarios."""
+
+import asyncio
+import contextlib
+import itertools
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import msgspec
+from msgspec.structs import replace
+
+from ackctl.api.client import read_client_settings
+from ackctl.core.configuration import Lifecycle
+from ackctl.core.messages import Configure, Report, Subscribe
+from ackctl.lab import faults
+from ackctl.transport.client import create_session
+from tests.support import crashing_controller
+from tests.support.scenario import CLUSTER, assert_throughout
+
+
+@contextlib.contextmanager
+def run_crashing_controller(scenario, marker_directory):
+    """Restart the controller after each crash point, and kill one replica each time."""
+    launcher, node = scenario.fleet.launcher, scenario.fleet.layout.nodes["controller-1"]
+    command = [sys.executable, crashing_controller.__file__, launcher.get_config_path(node), marker_directory]
+    stop_requested = Event()
+
+    def supervise_controller():
+        for replica in itertools.cycle(scenario.replicas):
+            with (
+                launcher.get_log_path(node).open("a") as log,
+                subprocess.Popen(command, stderr=log) as process,
+            ):
+                while process.poll() is None:
+                    if stop_requested.wait(0.01):
+                        process.kill()
+                        return
+            assert process.returncode == crashing_controller.CRASH_EXIT_CODE
+            with contextlib.suppress(faults.targets.NoTargetError):
+                scenario.inject(faults.Kill(replica))
+
+    with scenario.inject(faults.Kill(node.name)), ThreadPoolExecutor(1) as executor:
+        supervision = executor.submit(supervise_controller)
+        try:
+            yield
+        finally:
+            stop_requested.set()
+            supervision.result()
+
+
+def test_04_resize_survives_a_controller_crash_around_every_step(start_scenario, tmp_path_factory):
+    marker_directory = tmp_path_factory.mktemp("crash-points")
+    # A restart takes longer than the default lag bound, which is measured from the barrier's request.
+    with start_scenario(max_replica_lag="30s") as scenario:
+        with run_crashing_controller(scenario, marker_directory):
+            for replicas, ack_count in [(3, 2), (2, 1)]:
+                scenario.resize(replicas=replicas, ack_count=ack_count)
+                status = scenario.wait_until_ready()
+                assert (len(status.instances), status.ack_count) == (replicas + 1, ack_count)
+        crash_points = {path.name for path in marker_directory.iterdir()}
+        kinds = [
+            "add_instance",
+            "start_clone",
+            "start_acking",
+            "raise_ack_count",
+            "lower_ack_count",
+            "pass_barrier",
+        ]
+        kinds += ["begin_removal", "stop_instance", "delete_instance"]
+        assert crash_points >= {f"{position}-{kind}" for position in ("before", "after") for kind in kinds}
+
+
+def deliver_configuration(scenario, configuration):
+    """Send `configuration` as a controller would, and return the version that the agent then reports."""
+    fleet = scenario.fleet
+    address = fleet.layout.nodes[fleet.get_instance(configuration.instance).host].address
+
+    async def exchange_messages():
+        async with (
+            create_session(read_client_settings(fleet.launcher.client_config_path).security) as session,
+            session.ws_connect(f"http://{address}/v1/stream") as stream,
+        ):
+            for message in (Configure(configuration), Subscribe((CLUSTER,))):
+                await stream.send_bytes(msgspec.msgpack.encode(message))
+            async for frame in stream:
+                for observation in msgspec.msgpack.decode(frame.data, type=Report).observations:
+                    if observation.instance == configuration.instance:
+                        return observation.accepted_version
+        raise AssertionError(f"the agent at {address} closed the stream")
+
+    return asyncio.run(exchange_messages())
+
+
+def test_13_held_messages_of_a_stale_controller_are_rejected(start_scenario):
+    with start_scenario(ack_count=2, commit_timeout="10s") as scenario:
+        fleet, replica = scenario.fleet, scenario.replicas[0]
+        scenario.resize(ack_count=1)
+        scenario.wait_until_ready()
+        stale_configurations = [
+            fleet.get_instance(scenario.primary).configuration,
+            replace(fleet.get_instance(replica).configuration, lifecycle=Lifecycle.DELETED),
+        ]
+        scenario.resize(ack_count=2)
+        scenario.wait_until_ready()
+
+        with scenario.inject(faults.Hold("controller-1", peers="agents", direction="outbound")):
+            scenario.resize(ack_count=1)
+            scenario.wait_for_events("lower_ack_count", 2)
+            with scenario.inject(faults.Pause("controller-1")):
+                fleet.add_controller()
+                scenario.resize(replicas=3, ack_count=2, ack_floor=2)
+                scenario.wait_until_ready()
+                scenario.fleet.run_command("switchover", CLUSTER, "--to", scenario.replicas[1], "--wait")
+        expected = scenario.wait_until_ready()
+
+        for restarts_agents in (False, True):
+            if restarts_agents:
+                agents = scenario.inject(faults.Kill("agents"))
+                agents.heal()
+                fleet.start_process(*agents.targets.names)
+                scenario.wait_until_ready()
+            for configuration in stale_configurations:
+                assert deliver_configuration(scenario, configuration) > configuration.version
+            assert_throughout(1, lambda: fleet.find_process(replica))
+            status = scenario.wait_until_ready()
+            assert (status.primary, status.ack_count) == (expected.primary, 2)
+            assert [item.name for item in status.instances] == [item.name for item in expected.instances]

@@ -1,0 +1,146 @@
+"""Fault scenarios 3, 10 to 12 and 18, and other losses of the primary. docs/safety.md lists the scenarios."""
+
+from ackctl.core.gtid import GtidSet
+from ackctl.lab import faults
+from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
+
+
+def wait_for_promotion(scenario):
+    return scenario.wait_for_status(lambda status: status.primary != scenario.primary).primary
+
+
+def check_promotion_waits_for(scenario, holders):
+    with scenario.inject(faults.Partition(holders)):
+        scenario.inject(faults.Destroy(scenario.primary))
+        status = scenario.wait_for_status(
+            lambda status: status.reason_code == "failover_unsafe" and status.state == "blocked"
+        )
+        assert all(holder in status.reason for holder in holders)
+        assert not scenario.get_events("promote")
+    assert wait_for_promotion(scenario) in holders
+
+
+def test_03_no_promotion_while_the_holders_are_being_removed_and_cut_off(start_scenario):
+    with start_scenario(replicas=4, ack_count=2, ack_floor=2, host_count=6) as scenario:
+        holders, others = scenario.replicas[:2], scenario.replicas[2:]
+        scenario.inject(faults.Partition(others, peers=scenario.primary))
+        scenario.wait_for_writes(100)
+        scenario.resize(remove=holders)
+        check_promotion_waits_for(scenario, holders)
+
+
+def test_03_no_promotion_while_ack_count_rises_and_the_holder_is_cut_off(start_scenario):
+    with start_scenario() as scenario:
+        holder, other = scenario.replicas
+        scenario.inject(faults.Partition(other, peers=scenario.primary))
+        scenario.wait_for_writes(100)
+        scenario.resize(ack_count=2)
+        check_promotion_waits_for(scenario, (holder,))
+
+
+def test_10_commit_on_an_isolated_primary_never_succeeds(start_scenario):
+    with start_scenario(commit_timeout="120s") as scenario:
+        with scenario.inject(faults.Partition(scenario.primary)):
+            write = scenario.start_write(scenario.primary)
+            wait_for_promotion(scenario)
+            scenario.wait_for_writes()
+        assert write.result(180) != SUCCESS
+        scenario.wait_until_ready()
+
+
+def test_11_promotion_waits_for_stalled_appliers(start_scenario):
+    # Without a spare host, repair finds both replicas lost but can add no other candidate.
+    with start_scenario(host_count=3, replace_after="1s") as scenario:
+        with scenario.inject(faults.StallApplier(scenario.replicas)):
+            scenario.wait_for_events("schedule_replacement", 2)
+            scenario.wait_for_writes(100)
+            outage = scenario.inject(faults.Destroy(scenario.primary))
+            scenario.wait_for_status(lambda status: status.reason_code == "awaiting_apply")
+            assert_throughout(7, lambda: scenario.get_status().primary == scenario.primary)
+        wait_for_promotion(scenario)
+        outage.heal()
+
+
+def test_12_old_primary_with_an_unsent_transaction_is_errant(start_scenario):
+    with start_scenario() as scenario:
+        with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
+            assert scenario.write(scenario.primary) != SUCCESS
+            outage = scenario.inject(faults.Kill(f"host:{scenario.primary}"))
+            wait_for_promotion(scenario)
+        outage.heal()
+        event = scenario.wait_for_events("mark_errant")[0]
+        assert event.details["instance"] == scenario.primary
+        assert GtidSet.parse(event.message.rpartition(" ")[2])
+        scenario.resize(replicas=3)
+        status = scenario.wait_until_ready()
+        assert scenario.primary not in [instance.name for instance in status.instances]
+        assert all(
+            scenario.primary not in scenario.get_donors(instance.name) for instance in status.instances
+        )
+        assert all(
+            event.details["member"][0] != scenario.primary for event in scenario.get_events("start_acking")
+        )
+        assert scenario.wait_for_events("errant_export")
+
+
+def test_18_killed_primary_resumes_without_a_clone(start_scenario):
+    with start_scenario(ack_count=2, ack_floor=2) as scenario:
+        scenario.inject(faults.Kill(scenario.primary))
+        scenario.wait_for_events("promote")
+        scenario.wait_until_ready()
+        scenario.wait_for_writes()
+        assert not scenario.get_events("start_clone")
+
+
+def test_sigterm_while_commits_wait_keeps_the_primary_log(start_scenario):
+    with start_scenario(commit_timeout="60s") as scenario:
+        with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
+            write = scenario.start_write(scenario.primary)
+            assert_throughout(0.5, lambda: not write.done())
+            scenario.inject(faults.Terminate(scenario.primary))
+            scenario.wait_for_events("mark_exposed")
+            [promotion] = scenario.wait_for_events("promote")
+            assert promotion.details["member"][0] == scenario.primary
+        scenario.wait_until_ready()
+        # The engine itself may report success for the waiting commits (promise 1); none of them may be lost.
+        verdict = scenario.experiment.finish()
+        assert not verdict.problems
+        assert not [violation for violation in verdict.report.violations if "lost" in violation.message]
+
+
+def test_cluster_resumes_after_a_power_loss_of_every_host(start_scenario):
+    with start_scenario(host_count=3) as scenario:
+        scenario.inject(faults.PowerLoss(("agents", "controllers"))).heal()
+        scenario.wait_for_events("resume_primary")
+        assert scenario.wait_until_ready().primary == scenario.primary
+
+
+def test_blocked_failover_proceeds_only_with_accepted_data_loss(start_scenario):
+    with start_scenario() as scenario:
+        lost, survivor = scenario.replicas
+        scenario.inject(faults.Destroy((scenario.primary, lost)))
+        scenario.wait_for_status(lambda status: status.reason_code == "failover_unsafe")
+        assert scenario.fleet.run_command("failover", CLUSTER, check=False).returncode in (0, 1)
+        assert_throughout(2, lambda: scenario.get_status().primary == scenario.primary)
+        scenario.experiment.allows_loss = True
+        scenario.fleet.run_command("failover", CLUSTER, "--accept-data-loss", check=False)
+        assert wait_for_promotion(scenario) == survivor
+        assert lost in scenario.get_events("promote_with_data_loss")[0].message
+
+
+def test_loss_of_only_the_primary_agent_causes_no_failover(start_scenario):
+    with start_scenario() as scenario:
+        with scenario.inject(faults.Kill(f"agent:{scenario.primary}")):
+            scenario.wait_for_status(lambda status: status.reason_code == "primary_unreachable")
+            assert_throughout(6, lambda: not scenario.get_events("start_failover"))
+            scenario.wait_for_writes()
+        assert scenario.wait_until_ready().primary == scenario.primary
+
+
+def test_primary_is_replaced_through_a_switchover(start_scenario):
+    with start_scenario() as scenario:
+        scenario.fleet.run_command("replace", CLUSTER, scenario.primary, "--wait")
+        status = scenario.wait_until_ready()
+        assert len(status.instances) == 3
+        assert scenario.primary not in [instance.name for instance in status.instances]
+        assert not scenario.get_events("start_failover")

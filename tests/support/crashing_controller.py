@@ -1,0 +1,44 @@
+"""Run a controller that exits before, and after, the first store write of each kind of step.
+
+Usage: crashing_controller.py CONFIG MARKER_DIRECTORY. An exit after a write precedes the sending of its
+configurations, and an exit before a write follows the sending of the previous ones.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+from ackctl.controller import reconciler
+from ackctl.controller.main import run_controller
+
+CRASH_EXIT_CODE = 77
+
+
+def install_crash_points(marker_directory):
+    advance_record, commit_cluster = reconciler.advance_record, reconciler.commit_cluster
+    step_kinds = []
+
+    def crash_once(position):
+        markers = [marker_directory / f"{position}-{kind}" for kind in step_kinds]
+        if new_markers := [marker for marker in markers if not marker.exists()]:
+            for marker in new_markers:
+                marker.touch()
+            os._exit(CRASH_EXIT_CODE)
+
+    def record_step_kinds(*arguments):
+        progress = advance_record(*arguments)
+        step_kinds[:] = [step.kind for step in progress.steps]
+        return progress
+
+    async def commit_with_crashes(*arguments):
+        crash_once("before")
+        if is_committed := await commit_cluster(*arguments):
+            crash_once("after")
+        return is_committed
+
+    reconciler.advance_record, reconciler.commit_cluster = record_step_kinds, commit_with_crashes
+
+
+if __name__ == "__main__":
+    install_crash_points(Path(sys.argv[2]))
+    run_controller(Path(sys.argv[1]))

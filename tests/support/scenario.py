@@ -1,0 +1,157 @@
+"""Operations on the one cluster of a fault scenario, for both engines."""
+
+import asyncio
+import dataclasses
+import time
+import uuid
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import asyncmy
+import redis
+from asyncmy.errors import MySQLError
+
+from ackctl.agent.engines.mysql import connect_as_root
+from ackctl.api.client import ApiError
+from ackctl.lab.local.mysql import ensure_application_account
+from ackctl.lab.waiting import wait_until
+from ackctl.sim.faults import call_admin
+from ackctl.transport.addresses import parse_address
+from tests.support.fleet_files import format_fleet_file
+
+CLUSTER = "payments"
+TIMEOUT = 180.0
+SUCCESS = "OK"
+
+
+class Scenario:
+    def __init__(self, experiment, engine, settings):
+        self.experiment = experiment
+        self.fleet = experiment.fleet
+        self.inject = experiment.inject
+        self.engine = engine
+        self.settings = settings
+        self.executor = ThreadPoolExecutor(4)
+        status = self.get_status()
+        self.primary = status.primary
+        self.replicas = tuple(instance.name for instance in status.instances if instance.role == "replica")
+        self.addresses = {instance.name: instance.address for instance in status.instances}
+        self.first_sequence = self.fleet.get_events(CLUSTER)[-1].sequence + 1
+        if engine == "mysql":
+            self.run_as_root(self.primary, "CREATE TABLE app.single_write (id CHAR(32) PRIMARY KEY)")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception_info):
+        self.executor.shutdown(wait=False)
+
+    def get_status(self):
+        return self.wait_for_status(lambda status: True)
+
+    def wait_for_status(self, predicate):
+        return self.fleet.wait_for_status(CLUSTER, predicate)
+
+    def wait_until_ready(self):
+        return self.wait_for_status(lambda status: status.state == "ready")
+
+    def wait_for_writes(self, count=20):
+        self.experiment.wait_for_writes(CLUSTER, count)
+
+    def count_successes(self):
+        return self.experiment.load.count_successes(CLUSTER)
+
+    def resize(self, **changes):
+        self.experiment.resize(CLUSTER, **changes)
+
+    def declare(self, **settings):
+        self.settings |= settings
+        self.experiment.apply(format_fleet_file(engine=self.engine, **self.settings))
+
+    def get_events(self, kind):
+        """Return the events of `kind` since the cluster was first ready."""
+        events = self.fleet.get_events(CLUSTER)
+        return [event for event in events if event.kind == kind and event.sequence >= self.first_sequence]
+
+    def wait_for_events(self, kind, count=1):
+        def find_events():
+            try:
+                events = self.get_events(kind)
+            except ApiError:
+                return None
+            return events if len(events) >= count else None
+
+        return wait_until(find_events, f"{count} events of kind {kind}", TIMEOUT)
+
+    def get_donors(self, recipient):
+        clones = [event.details for event in self.get_events("start_clone")]
+        return [clone["order"]["donor"]["instance"] for clone in clones if clone["instance"] == recipient]
+
+    def declare_slow_clones(self, duration, **settings):
+        """Declare `settings` with a clone rate at which one copy takes about `duration` seconds."""
+        status = self.wait_for_status(lambda status: status.instances[0].data_size)
+        self.declare(max_clone_rate=f"{status.instances[0].data_size // duration}B/s", **settings)
+
+    def finish(self):
+        """Heal all faults, require a positive verdict, and return the errors of the scheduled writes."""
+        verdict = self.experiment.finish()
+        assert verdict.is_ok, verdict.describe()
+        history = verdict.histories[CLUSTER]
+        return dataclasses.replace(history, writes=history.writes[~history.writes["is_probe"]]).count_errors()
+
+    def start_write(self, instance) -> Future:
+        """Send one write. The result is `SUCCESS` or the text of the error."""
+        write = self._write_to_sim if self.engine == "sim" else self._write_to_mysql
+        return self.executor.submit(write, *parse_address(self.addresses[instance]))
+
+    def write(self, instance):
+        return self.start_write(instance).result(TIMEOUT)
+
+    def _write_to_sim(self, host, port):
+        connection = redis.Connection(host, port, socket_timeout=TIMEOUT, protocol=2)
+        try:
+            connection.send_command("SET", f"single:{uuid.uuid4().hex}", "1")
+            return connection.read_response().decode()
+        except redis.RedisError as error:
+            return f"{type(error).__name__}: {error}"
+        finally:
+            connection.disconnect()
+
+    def _write_to_mysql(self, host, port):
+        account = ensure_application_account(self.fleet.directory)
+
+        async def insert_row():
+            async with asyncmy.connect(
+                host=host, port=port, user=account.user, password=account.password, autocommit=True, ssl=True
+            ) as connection:
+                await connection.query(f"INSERT INTO app.single_write VALUES ('{uuid.uuid4().hex}')")
+
+        try:
+            asyncio.run(insert_row())
+        except (MySQLError, OSError) as error:
+            return f"{type(error).__name__}: {error}"
+        return SUCCESS
+
+    def run_as_root(self, instance, statement):
+        async def run_statement():
+            connection = await connect_as_root(self.fleet.get_instance(instance).runtime_directory)
+            try:
+                await connection.query(statement)
+            finally:
+                connection.close()
+
+        asyncio.run(run_statement())
+
+    def disable_semi_sync(self, instance):
+        """Act as an operator behind the agent's back. The engine reports success for every waiting commit."""
+        if self.engine == "mysql":
+            self.run_as_root(instance, "SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+        else:
+            call_admin(self.fleet.get_instance(instance).runtime_directory, "set_ack_count", ack_count=None)
+
+
+def assert_throughout(duration, predicate):
+    """The absence of an effect has no event to wait for, so `predicate` is sampled for `duration` seconds."""
+    deadline = time.monotonic() + duration
+    while time.monotonic() < deadline:
+        assert predicate()
+        time.sleep(0.05)
