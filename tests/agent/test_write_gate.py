@@ -3,8 +3,10 @@
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.agent import write_gate
+from ackctl.agent.engines.interface import EngineError
 from ackctl.agent.engines.sim import SimEngine
 from ackctl.core.configuration import FENCED_ROLE
 from ackctl.core.observation import InstanceState
@@ -194,3 +196,20 @@ async def test_killed_primary_restarts_fenced_on_its_port_without_an_exposure(ag
     assert after.client_address == before.client_address
     assert get_notice_kinds(after) == ["restart"]
     assert await agent.write_key() == "READONLY"
+
+
+async def test_gate_closes_while_a_configuration_cannot_be_applied(agent, monkeypatch):
+    await agent.create_cluster(REPLICA, commit_timeout=1.0)
+
+    async def refuse_operation(engine, *, retains_logs):
+        raise EngineError("log retention is refused")
+
+    monkeypatch.setattr(SimEngine, "set_log_retention", refuse_operation)
+    await agent.send_configuration(
+        PRIMARY, role=replace(agent.configurations[PRIMARY].role, retains_logs=False)
+    )
+    await agent.wait_until(PRIMARY, lambda seen: seen.error == "log retention is refused")
+
+    write = await agent.start_waiting_write()
+
+    assert await write == "UNKNOWN"

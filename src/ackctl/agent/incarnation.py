@@ -96,7 +96,9 @@ class IncarnationMonitor:
         self._error = description
         try:
             async with asyncio.timeout(UNRESPONSIVE_TIMEOUT):
-                status = await self._read_status()
+                status = await self._check_guarantee(await self._read_status())
+                if isinstance(self._role, PrimaryRole):
+                    status = await self._gate.close_gate_if_required(self._role, status)
         except OPERATION_ERRORS:
             return
         if find_differences(self._instance, self._role, status):

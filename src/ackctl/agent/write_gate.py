@@ -58,22 +58,28 @@ class WriteGate:
 
     async def enforce_policy(self, role: PrimaryRole, status: EngineStatus) -> EngineStatus:
         """Act on `status`, which must confirm `role`, and return the status after that."""
+        status = await self.close_gate_if_required(role, status)
         now = time.monotonic()
-        self._track_progress(role, status, now)
         if role.write_mode is WriteMode.READ_ONLY:
             return status
         if status.is_gate_open:
             await self._store_guarantee(role, status)
-            if cause := self._find_closure_cause(role, status, now):
-                self._has_marker_committed, self._has_reported_closure = False, True
-                status = await close_gate(self._instance)
-                self._report_closure(role, status, cause, now)
         elif self._has_marker_committed and self._may_open(role) and not self._is_stalled(role, now):
             status = await self._open_gate(role, status)
         if not status.is_gate_open and (purpose := self._find_release_purpose(role, status, now)):
             return await self._release_commits(role, status, purpose)
         if self._needs_marker(role, status, now):
             self._start_marker(now)
+        return status
+
+    async def close_gate_if_required(self, role: PrimaryRole, status: EngineStatus) -> EngineStatus:
+        """The part of the policy that also holds while a new configuration cannot be applied."""
+        now = time.monotonic()
+        self._track_progress(role, status, now)
+        if status.is_gate_open and (cause := self._find_closure_cause(role, status, now)):
+            self._has_marker_committed, self._has_reported_closure = False, True
+            status = await close_gate(self._instance)
+            self._report_closure(role, status, cause, now)
         return status
 
     def _report_closure(self, role: PrimaryRole, status: EngineStatus, cause: str, now: float) -> None:

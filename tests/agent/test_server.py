@@ -1,0 +1,160 @@
+"""The HTTP routes, invalid input and the command line."""
+
+import asyncio
+import sys
+
+import aiohttp
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from ackctl.agent.health import HAPROXY_STATE_HEADER
+from ackctl.agent.settings import AgentSettings
+from ackctl.core.configuration import FENCED_ROLE, Bootstrap, WriteMode
+from ackctl.core.messages import Configure, Report, Subscribe
+from ackctl.core.observation import InstanceState
+from ackctl.lab.toml_writer import format_toml
+from ackctl.transport.settings import SettingsError, load_settings
+from tests.support.agent_harness import CLUSTER, PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT
+
+
+async def get_status_code(agent, path, headers=None):
+    """Send no token."""
+    async with aiohttp.request("GET", agent.base_url + path, headers=headers) as response:
+        return response.status
+
+
+async def run_agent_command(agent, tmp_path, *options):
+    config_path = tmp_path / "agent.toml"
+    config_path.write_text(format_toml(msgspec.to_builtins(agent.settings)))
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "ackctl.agent", *options, config_path, stderr=asyncio.subprocess.PIPE
+    )
+    try:
+        _, error_output = await asyncio.wait_for(process.communicate(), WAIT_TIMEOUT)
+    finally:
+        if process.returncode is None:
+            process.kill()
+    return process.returncode, error_output.decode()
+
+
+async def test_health_checks_follow_the_gate_and_the_role(agent):
+    await agent.create_cluster(REPLICA)
+    primary_port = agent.observations[PRIMARY].client_address.rpartition(":")[2]
+    haproxy_headers = {HAPROXY_STATE_HEADER: f"UP 2/3; address=127.0.0.1; port={primary_port}; name=a/b"}
+    assert await get_status_code(agent, f"/primary?cluster={CLUSTER}", haproxy_headers) == 200
+    assert await get_status_code(agent, "/primary?cluster=other", haproxy_headers) == 503
+    assert await get_status_code(agent, "/replica", haproxy_headers) == 503
+    assert await get_status_code(agent, f"/replica?instance={REPLICA}") == 200
+    assert await get_status_code(agent, f"/primary?instance={REPLICA}") == 503
+    assert await get_status_code(agent, "/primary") == 400
+
+    await agent.change_role(PRIMARY, write_mode=WriteMode.GATED)
+    await agent.confirm_role(REPLICA, FENCED_ROLE)
+
+    assert await get_status_code(agent, f"/primary?instance={PRIMARY}") == 503
+    assert await get_status_code(agent, f"/replica?instance={REPLICA}") == 503
+
+
+@pytest.mark.parametrize("path", ["/v1/stream", "/v1/instances", f"/v1/instances/{PRIMARY}/ack-waits"])
+async def test_route_requires_the_token(agent, path):
+    assert await get_status_code(agent, path) == 401
+
+
+async def test_only_the_inventory_holds_the_cluster_secret(agent):
+    await agent.bootstrap_primary()
+    secret = agent.configurations[PRIMARY].cluster_secret
+    async with agent.session.get(f"{agent.base_url}/v1/instances") as response:
+        assert PRIMARY in await response.text()
+        assert secret not in await response.text()
+    async with agent.session.post(f"{agent.base_url}/v1/inventory") as response:
+        assert secret in await response.text()
+
+
+@pytest.mark.parametrize("changes", [None, {"instance": "../outside"}, {"cluster": "other"}])
+async def test_invalid_message_closes_only_its_stream(agent, changes):
+    await agent.bootstrap_primary()
+    configuration = replace(agent.configurations[PRIMARY], version=(9, 9), **changes or {})
+    frame = msgspec.msgpack.encode(Configure(configuration)) if changes else b"\xc1 malformed"
+
+    async with agent.session.ws_connect(f"{agent.base_url}/v1/stream") as socket:
+        await socket.send_bytes(frame)
+        async with asyncio.timeout(WAIT_TIMEOUT):
+            async for _ in socket:
+                pass
+        assert socket.close_code == aiohttp.WSCloseCode.UNSUPPORTED_DATA
+
+    await agent.change_role(PRIMARY)
+    assert list(agent.host.instances) == [PRIMARY]
+
+
+async def test_stream_reports_only_subscribed_clusters_and_sends_keepalives(agent):
+    async with agent.session.ws_connect(f"{agent.base_url}/v1/stream") as socket:
+        await socket.send_bytes(msgspec.msgpack.encode(Subscribe(added_clusters=("other",))))
+        await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
+        reports = [
+            msgspec.msgpack.decode(await socket.receive_bytes(timeout=WAIT_TIMEOUT), type=Report)
+            for _ in range(3)
+        ]
+    assert Report(subscribed_clusters=("other",)) in reports
+    assert reports.count(Report()) == 2
+
+
+async def test_clone_backs_off_while_commits_wait_on_the_primary(agent):
+    await agent.create_cluster(REPLICA)
+    max_rate = 16 * 1024
+    await agent.send_configuration(SECOND_REPLICA, provisioning=agent.create_clone_order(max_rate=max_rate))
+    await agent.wait_until(SECOND_REPLICA, lambda seen: seen.clone and seen.clone.rate_limit == max_rate)
+
+    write = await agent.start_waiting_write()
+
+    await agent.wait_until(SECOND_REPLICA, lambda seen: seen.clone and seen.clone.rate_limit < max_rate)
+    agent.set_faults(REPLICA, lose_acks=False)
+    assert await write == "OK"
+
+
+async def test_second_agent_on_a_state_directory_is_refused(agent, tmp_path):
+    exit_code, error_output = await run_agent_command(agent, tmp_path)
+    assert exit_code == 2
+    assert "is in use by another agent" in error_output
+
+
+async def test_host_shutdown_reports_no_success_and_the_next_agent_restarts_the_instances(agent, tmp_path):
+    await agent.create_cluster(REPLICA)
+    write = await agent.start_waiting_write()
+    await agent.stop_agent()
+
+    assert await run_agent_command(agent, tmp_path, "--stop-instances") == (0, "")
+
+    assert await write != "OK"
+    assert not any(instance.has_process() for instance in agent.host.instances.values())
+    await agent.start_agent()
+    assert (await agent.wait_for_state(PRIMARY, InstanceState.RUNNING)).exposure is None
+
+
+@pytest.mark.parametrize(
+    ("content", "message"), [("{", "cannot read"), ('{"format_version": 2}', "format_version=2")]
+)
+async def test_unreadable_state_file_stops_the_agent(agent, tmp_path, content, message):
+    await agent.stop_agent()
+    agent.get_directory(PRIMARY).mkdir()
+    (agent.get_directory(PRIMARY) / "state.json").write_text(content)
+
+    exit_code, error_output = await run_agent_command(agent, tmp_path)
+
+    assert exit_code == 2
+    assert message in error_output
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("port_range = [2000, 1000]", r"port_range=\[2000, 1000\]"),
+        ('bind_host = "0.0.0.0"', "advertised_host"),
+    ],
+)
+def test_impossible_setting_is_rejected(tmp_path, line, message):
+    config_path = tmp_path / "agent.toml"
+    config_path.write_text(f'state_directory = "state"\n{line}\n[security]\ntoken_file = "token"\n')
+    with pytest.raises(SettingsError, match=message):
+        load_settings(config_path, AgentSettings)
