@@ -133,8 +133,9 @@ async def test_source_change_is_refused_while_it_would_delete_the_relay_log(mysq
 async def test_drifted_settings_are_restored_and_persisted_ones_are_ignored(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=1)
     await primary.execute_as_root(
+        "STOP REPLICA; "
         "SET PERSIST sync_binlog = 0, binlog_format = MIXED, rpl_semi_sync_source_wait_point = AFTER_COMMIT, "
-        "binlog_order_commits = OFF, offline_mode = OFF, read_only = OFF"
+        "binlog_order_commits = OFF, offline_mode = OFF, read_only = OFF; START REPLICA SQL_THREAD"
     )
     assert len((await primary.engine.read_status()).unsafe_settings) == 4
     await primary.engine.restore_safe_settings()

@@ -49,6 +49,7 @@ SMALL_FOOTPRINT_OPTIONS = {
     "innodb_write_io_threads": "2",
     "innodb_purge_threads": "1",
     "innodb_log_writer_threads": "OFF",
+    "replica_parallel_workers": "32",
     "table_open_cache": "400",
     "performance_schema_digests_size": "0",
     "performance_schema_error_size": "0",

@@ -231,6 +231,9 @@ class MysqlEngine(Engine):
         unsafe_settings = (await self.read_status()).unsafe_settings
         async with self._connection.control.acquire() as session:
             for name, _, _ in (setting.partition("=") for setting in unsafe_settings):
+                if name == "binlog_format":
+                    # The server refuses the change while an applier runs. `set_source` restarts it.
+                    await session.execute("STOP REPLICA SQL_THREAD")
                 await session.execute(f"SET GLOBAL {name} = {SAFE_SETTINGS[name]}")
 
     async def write_marker(self) -> GtidSet:

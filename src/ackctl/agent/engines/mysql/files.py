@@ -37,7 +37,8 @@ SERVER_ID_OFFSET = 2**31
 """The ID is the same in every run, so the source never counts two runs of one instance as two acks."""
 
 DEFAULT_OPTIONS = {
-    "replica_parallel_workers": "32",
+    # Workers commit in order, so their number bounds how many transactions share an fsync.
+    "replica_parallel_workers": "64",
     "max_connections": "1000",
     # The built-in default differs between distributions, and a clone requires equal values.
     "character_set_server": "utf8mb4",
