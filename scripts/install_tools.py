@@ -1,11 +1,10 @@
 """Install the programs that the tests, demos and benchmarks run into `.tools/NAME/bin`, without root.
 
 Usage: install_tools.py [NAME...]. Without a name it installs every tool except mysql-9. The programs of the
-utilities (redis, haproxy, sysbench) are linked into `.tools/bin`, and skipped if they are already on PATH.
+utilities are linked into `.tools/bin`, and skipped if they are already on PATH.
 """
 
 import argparse
-import asyncio
 import fcntl
 import shlex
 import shutil
@@ -14,29 +13,23 @@ import sys
 import tempfile
 from pathlib import Path
 
-import rattler
+from ackctl.lab.tools import get_tools_directory, install_package
 
-TOOLS_DIRECTORY = Path(__file__).resolve().parent.parent / ".tools"
+TOOLS_DIRECTORY = get_tools_directory()
 
-CONDA_SPECS = {
-    "mysql-8.4": ["mysql-server 8.4.*", "mysql-client 8.4.*"],
-    "mysql-9": ["mysql-server 9.*", "mysql-client 9.*"],
-    "etcd": ["etcd"],
-    "redis": ["redis-server"],
+CONDA_PACKAGES = ["mysql-8.4", "mysql-9", "etcd", "redis-server"]
+DEBIAN_PROGRAMS = {
+    "haproxy": ("haproxy", "usr/sbin/haproxy"),
+    "sysbench": ("sysbench", "usr/bin/sysbench"),
+    "promtool": ("prometheus", "usr/bin/promtool"),
+    "chromium": ("chromium", "usr/lib/chromium/chromium"),
 }
-DEBIAN_PROGRAMS = {"haproxy": "usr/sbin/haproxy", "sysbench": "usr/bin/sysbench"}
-UTILITY_PROGRAMS = {
-    "redis": ["redis-cli", "redis-benchmark"],
-    "haproxy": ["haproxy"],
-    "sysbench": ["sysbench"],
+"""The package of each program that conda-forge lacks, and the program's path in it."""
+UTILITY_PROGRAMS = {"redis-server": ["redis-cli", "redis-benchmark"]} | {
+    name: [name] for name in DEBIAN_PROGRAMS
 }
-TOOL_NAMES = [*CONDA_SPECS, *DEBIAN_PROGRAMS]
+TOOL_NAMES = [*CONDA_PACKAGES, *DEBIAN_PROGRAMS]
 DEFAULT_TOOL_NAMES = [name for name in TOOL_NAMES if name != "mysql-9"]
-
-
-async def install_conda_packages(specs: list[str], prefix: Path) -> None:
-    records = await rattler.solve(["conda-forge"], specs, virtual_packages=rattler.VirtualPackage.detect())
-    await rattler.install(records, target_prefix=prefix, show_progress=False)
 
 
 def install_debian_package(name: str, prefix: Path) -> None:
@@ -55,7 +48,7 @@ def install_debian_package(name: str, prefix: Path) -> None:
         ]
         subprocess.run([*apt_command, "update"], check=True)
         download_options = ["--download-only", "--reinstall", "--no-install-recommends"]
-        subprocess.run([*apt_command, "install", *download_options, name], check=True)
+        subprocess.run([*apt_command, "install", *download_options, DEBIAN_PROGRAMS[name][0]], check=True)
         (prefix / "bin").mkdir(parents=True, exist_ok=True)
         for archive in Path(state_directory, "archives").glob("*.deb"):
             subprocess.run(["dpkg-deb", "--extract", archive, prefix], check=True)
@@ -64,6 +57,7 @@ def install_debian_package(name: str, prefix: Path) -> None:
 
 def write_launcher(name: str, prefix: Path) -> None:
     library_directories = [*prefix.glob("usr/lib/*-linux-gnu"), *prefix.glob("lib/*-linux-gnu")]
+    library_directories += prefix.glob("usr/lib/*-linux-gnu/pulseaudio")
     environment = {
         "LD_LIBRARY_PATH": ":".join(map(str, library_directories)),
         "LUA_PATH": ";".join(f"{path}/?.lua" for path in prefix.glob("usr/share/sysbench")),
@@ -71,7 +65,8 @@ def write_launcher(name: str, prefix: Path) -> None:
     }
     exports = "".join(f"export {key}={shlex.quote(value)}\n" for key, value in environment.items() if value)
     launcher = prefix / "bin" / name
-    launcher.write_text(f'#!/bin/sh\n{exports}exec {shlex.quote(str(prefix / DEBIAN_PROGRAMS[name]))} "$@"\n')
+    program = shlex.quote(str(prefix / DEBIAN_PROGRAMS[name][1]))
+    launcher.write_text(f'#!/bin/sh\n{exports}exec {program} "$@"\n')
     launcher.chmod(0o755)
 
 
@@ -82,8 +77,8 @@ def install_tool(name: str) -> None:
     if marker.exists() or (programs and all(map(shutil.which, programs))):
         return
     print(f"Installing {name} into {prefix}", flush=True)
-    if name in CONDA_SPECS:
-        asyncio.run(install_conda_packages(CONDA_SPECS[name], prefix))
+    if name in CONDA_PACKAGES:
+        install_package(name)
     else:
         install_debian_package(name, prefix)
     for program in programs:
@@ -100,7 +95,7 @@ def main() -> None:
     if unknown_names := sorted(set(names) - set(TOOL_NAMES)):
         parser.error(f"unknown tools {unknown_names}; expected any of {TOOL_NAMES}")
     (TOOLS_DIRECTORY / "bin").mkdir(parents=True, exist_ok=True)
-    with (TOOLS_DIRECTORY / ".lock").open("w") as lock_file:
+    with (TOOLS_DIRECTORY / ".script.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         for name in names:
             install_tool(name)

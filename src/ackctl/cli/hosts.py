@@ -68,6 +68,13 @@ def drain_hosts(
         click.echo(f"drained: {', '.join(hosts)}")
 
 
+@click.command("retire")
+@_host_options
+def retire_hosts(hosts: tuple[str, ...], idempotency_key: str | None, config: Path | None) -> None:
+    """Unregister drained hosts. Data that awaits deletion stays on their disks."""
+    _change_hosts(options.create_client(config), types.RETIRE, hosts, idempotency_key)
+
+
 def _change_hosts(
     client: Client,
     route: types.Route[types.HostsRequest, types.ChangeResponse],

@@ -35,6 +35,7 @@ _SECTIONS = {
         "cordon": "hosts.cordon_hosts",
         "uncordon": "hosts.uncordon_hosts",
         "drain": "hosts.drain_hosts",
+        "retire": "hosts.retire_hosts",
     },
     "Administer": {
         "controller": "administration.start_controller",

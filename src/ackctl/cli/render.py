@@ -77,7 +77,7 @@ def format_status(clusters: Sequence[ClusterStatus], is_detailed: bool) -> str:
             cluster.name,
             _format_state(cluster.state),
             cluster.primary or "-",
-            _format_toward(sum(i.role == "replica" for i in cluster.instances), cluster.spec.replicas),
+            f"{_count_serving_replicas(cluster)}/{cluster.spec.replicas}",
             _format_toward(cluster.ack_count, cluster.spec.ack_count),
             cluster.spec.ack_floor,
             _format_gate(cluster),
@@ -152,6 +152,10 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
     )
 
 
+def _count_serving_replicas(cluster: ClusterStatus) -> int:
+    return sum(instance.role == "replica" and instance.state == "serving" for instance in cluster.instances)
+
+
 def _format_state(state: str) -> str:
     return click.style(state, fg=_STATE_COLORS[state])
 
@@ -208,9 +212,15 @@ def _format_plan(plan: FleetPlan, is_detailed: bool) -> str:
                 c.tolerated_failures,
                 ",".join(c.hosts),
             )
-            for c in affected
+            for c in sorted(affected, key=lambda c: -c.estimated_seconds)[:MAX_DETAILED_CLUSTERS]
         )
-        sections.append(format_table(header, rows))
+        step_counts = Counter(step.kind for cluster in affected for step in cluster.steps)
+        sections += (
+            f"The longest changes; --verbose lists all:\n{format_table(header, rows)}",
+            format_table(("STEP", "COUNT"), step_counts.items()),
+            "At the weakest step of any cluster, acknowledged writes survive the failure of any "
+            + format_count(min(cluster.tolerated_failures for cluster in affected), "instance"),
+        )
     names_by_warning: dict[str, list[str]] = {}
     for cluster in plan.clusters:
         for warning in cluster.warnings:

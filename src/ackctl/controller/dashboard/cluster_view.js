@@ -1,10 +1,12 @@
 // One cluster: K against the floor, topology, commit latency and recent steps.
 
 import {
+  countServingReplicas,
   createBadge,
   createElement,
   formatCount,
   formatDuration,
+  formatLabels,
   formatSize,
   formatTime,
   updateChildren,
@@ -31,8 +33,7 @@ function createSection(title, content) {
 }
 
 function createHeading(cluster) {
-  const labels = Object.entries(cluster.spec.labels ?? {}).map((pair) => pair.join("="));
-  const facts = [cluster.spec.engine, `generation ${cluster.generation}`, ...labels].join(" · ");
+  const facts = [cluster.spec.engine, `generation ${cluster.generation}`, ...formatLabels(cluster)].join(" · ");
   return createElement(
     "div",
     {},
@@ -53,7 +54,7 @@ function createFigures(cluster) {
       createElement("span", { class: "muted" }, note),
     );
   const spareCount = ackerCount - ackCount;
-  const servingCount = cluster.instances.filter((i) => i.role === "replica" && i.state === "serving").length;
+  const servingCount = countServingReplicas(cluster);
   return createElement(
     "div",
     { class: "figures" },

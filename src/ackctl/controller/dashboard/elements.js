@@ -25,6 +25,14 @@ export function createBadge(state, text = state) {
   return createElement("span", { class: `badge ${state}` }, text);
 }
 
+export function countServingReplicas(cluster) {
+  return cluster.instances.filter(({ role, state }) => role === "replica" && state === "serving").length;
+}
+
+export function formatLabels(cluster) {
+  return Object.entries(cluster.spec.labels).map((pair) => pair.join("="));
+}
+
 export function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 }

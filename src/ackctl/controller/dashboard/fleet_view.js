@@ -1,6 +1,13 @@
 // The fleet at a glance: counts, one cell for each cluster, and the list with problems first.
 
-import { createBadge, createElement, formatCount, updateChildren } from "./elements.js";
+import {
+  countServingReplicas,
+  createBadge,
+  createElement,
+  formatCount,
+  formatLabels,
+  updateChildren,
+} from "./elements.js";
 
 const STATES_BY_URGENCY = ["blocked", "degraded", "paused", "resizing", "ready"];
 const MAX_ROW_COUNT = 500;
@@ -45,18 +52,17 @@ export function renderClusterList(clusters, selectedName, filter) {
 }
 
 function getSearchText(cluster) {
-  const labels = Object.entries(cluster.spec.labels ?? {}).map((pair) => pair.join("="));
   const hosts = cluster.instances.map((instance) => instance.host);
-  return [cluster.name, cluster.state, ...labels, ...hosts].join(" ").toLowerCase();
+  return [cluster.name, cluster.state, ...formatLabels(cluster), ...hosts].join(" ").toLowerCase();
 }
 
 function createRow(cluster, isSelected) {
-  const replicaCount = cluster.instances.filter((instance) => instance.role === "replica").length;
+  const counts = `${countServingReplicas(cluster)}/${cluster.spec.replicas} replicas · K=${cluster.ack_count}`;
   return createElement(
     "a",
     { class: "row", href: `#${cluster.name}`, "aria-current": isSelected },
     createElement("strong", {}, cluster.name),
-    createElement("span", { class: "muted" }, `${replicaCount}/${cluster.spec.replicas} replicas · K=${cluster.ack_count}`),
+    createElement("span", { class: "muted" }, counts),
     createBadge(cluster.state),
     cluster.state !== "ready" && createElement("span", { class: "reason muted" }, cluster.reason),
   );
