@@ -173,9 +173,7 @@ def _check_failover(view: ClusterView, candidate: InstanceRecord, held_set: Gtid
         is_covered(replica) for replica in view.replicas if replica.member in durability.ack_set
     )
     has_quorum = covered_count >= len(durability.ack_set) + 1 - durability.min_ack_count
-    can_resume = candidate is view.primary and all(
-        is_covered(replica) for replica in view.replicas if replica.has_data and not replica.is_defective
-    )
+    can_resume = candidate is view.primary and all(map(is_covered, view.get_possible_holders()))
     _require(has_quorum or can_resume, "rule 9: too few members of ack_set are fenced and covered")
 
 

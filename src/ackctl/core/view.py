@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from ackctl.core.configuration import Peer, ReplicaRole
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.observation import InstanceState, Observation
-from ackctl.core.record import ClusterRecord, InstanceRecord
+from ackctl.core.record import ClusterRecord, InstanceRecord, ReplacementCause
 
 FAILURE_GRACE_PERIOD = 3.0
 """Seconds for which a replica may be disconnected or unreachable before it counts as failed."""
@@ -87,7 +87,10 @@ class ClusterView:
         observation = self.observations.get(instance.name)
         if observation is None:
             return "its agent is unreachable"
-        if not instance.has_data:
+        if not instance.has_data and observation.state not in (
+            InstanceState.DOWN,
+            InstanceState.UNRESPONSIVE,
+        ):
             return observation.error
         detail = f" ({observation.error})" if observation.error else ""
         if observation.state is not InstanceState.RUNNING:
@@ -158,6 +161,22 @@ class ClusterView:
             replica
             for replica in self.replicas
             if replica.has_data and not replica.is_leaving and not replica.is_defective
+        ]
+
+    def get_possible_holders(self) -> list[InstanceRecord]:
+        """Return the replicas that may hold an acknowledged write. An errant acker keeps what it acked."""
+        acker_names = {member.instance for member in self.record.durability.ack_set}
+
+        def is_wiped(replica: InstanceRecord) -> bool:
+            observation = self.get_current_observation(replica)
+            is_observed_wiped = observation is not None and observation.state is InstanceState.WIPED
+            return is_observed_wiped or replica.replacement_cause is ReplacementCause.WIPED
+
+        return [
+            replica
+            for replica in self.replicas
+            if replica.has_data
+            and (not replica.is_defective or (replica.name in acker_names and not is_wiped(replica)))
         ]
 
     def get_retained_instances(self) -> list[InstanceRecord]:

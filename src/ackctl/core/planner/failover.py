@@ -128,16 +128,14 @@ class _Election:
             for instance in instances
             if instance.name in self.fenced
             and not instance.is_defective
+            and not self.fenced[instance.name].is_log_failed
             and required_set <= self.fenced[instance.name].held_set
         ]
 
     def _get_primary_candidates(self, required_set: GtidSet) -> list[InstanceRecord]:
         """Return the primary's instance if it has restarted, holds `required_set` and can write."""
-        holders = self._get_holders([self.primary], required_set)
         has_restarted = self.primary.member != self.view.record.primary
-        return (
-            holders if holders and has_restarted and not self.fenced[self.primary.name].is_log_failed else []
-        )
+        return self._get_holders([self.primary], required_set) if has_restarted else []
 
     def _plan_promotion(self) -> Decision | None:
         if len(self.fenced_ackers) < len(self.durability.ack_set) + 1 - self.durability.min_ack_count:
@@ -171,11 +169,10 @@ class _Election:
         )
 
     def _plan_resumption(self) -> Decision | None:
-        if any(replica.name not in self.fenced for replica in self.usable_replicas):
+        possible_holders = self.view.get_possible_holders()
+        if any(replica.name not in self.fenced for replica in possible_holders):
             return None
-        candidates = self._get_primary_candidates(
-            self._get_required_set([*self.usable_replicas, *self.fenced_ackers])
-        )
+        candidates = self._get_primary_candidates(self._get_required_set(possible_holders))
         if not candidates:
             return None
         member, evidence = self._choose_candidate(candidates)
@@ -197,7 +194,7 @@ class _Election:
     def _choose_candidate(self, candidates: list[InstanceRecord]) -> tuple[Member, Observation]:
         def get_rank(instance: InstanceRecord) -> tuple[bool, int, bool, bool, bool, int]:
             evidence = self.fenced[instance.name]
-            is_working = not evidence.is_applier_failed and not evidence.is_log_failed
+            is_working = not evidence.is_applier_failed
             return (
                 is_working or not self._has_elapsed(FAILOVER_TIMEOUT),
                 len(evidence.held_set),
@@ -212,8 +209,7 @@ class _Election:
 
     def _await_apply(self, evidence: Observation) -> Wait | Blocked | None:
         backlog = evidence.held_set - evidence.applied_set
-        has_failed = evidence.is_applier_failed or evidence.is_log_failed
-        if backlog and has_failed and self._has_elapsed(FAILOVER_TIMEOUT):
+        if backlog and evidence.is_applier_failed and self._has_elapsed(FAILOVER_TIMEOUT):
             return Blocked(CandidateCannotApply(self.view.record.name, evidence.instance, len(backlog)))
         return Wait(AwaitingApply(evidence.instance, len(backlog))) if backlog else None
 
@@ -221,4 +217,5 @@ class _Election:
         missing = {member.instance for member in self.durability.ack_set}
         missing -= {replica.name for replica in self.fenced_ackers}
         missing |= {replica.name for replica in self.usable_replicas if replica.name not in self.fenced}
-        return (self.primary.name, *sorted(missing))
+        missing |= {name for name, evidence in self.fenced.items() if evidence.is_log_failed}
+        return (self.primary.name, *sorted(missing - {self.primary.name}))

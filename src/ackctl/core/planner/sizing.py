@@ -56,9 +56,12 @@ def _plan_loss(
     if instance.unhealthy_since is None:
         return
     timeout = view.record.spec.replace_after
-    has_failed_creation = not instance.has_data and instance.name in view.observations
-    blocks_writes = not has_quorum and view.get_live_observation(instance) is None
-    if has_failed_creation or blocks_writes:
+    if not instance.has_data and (observation := view.observations.get(instance.name)):
+        # Without an error, the finished copy is in its first recovery, which can be long.
+        is_urgent = observation.error is not None
+    else:
+        is_urgent = not has_quorum and view.get_live_observation(instance) is None
+    if is_urgent:
         deadline = instance.unhealthy_since + min(timeout, URGENT_REPLACEMENT_TIMEOUT)
     else:
         deadline = max(
