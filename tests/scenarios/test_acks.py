@@ -21,8 +21,8 @@ def test_06_no_write_succeeds_without_replicas(start_scenario, engine):
             )
             assert "required acks=1, available acks<1" in scenario.wait_for_events("gate_closed")[0].message
             if engine == "sim":
-                assert "NOREPLICAS" in (error := scenario.write(scenario.primary))
-                assert "required acks: 1, available acks: 0" in error
+                error = scenario.write(scenario.primary)
+                assert "NOREPLICAS" in error and "required acks: 1, available acks: 0" in error
         scenario.wait_for_writes()
 
 
@@ -35,7 +35,8 @@ def test_07_restarted_primary_refuses_writes_until_ack_count_is_in_effect(start_
             refusal = "ReadOnlyError" if scenario.engine == "sim" else "offline mode"
 
             def is_refused_by_the_new_process():
-                assert (result := scenario.write(scenario.primary)) != SUCCESS
+                result = scenario.write(scenario.primary)
+                assert result != SUCCESS
                 return refusal in result
 
             wait_until(is_refused_by_the_new_process, "the restarted primary to refuse a write", 120)

@@ -38,6 +38,8 @@ class Scenario:
         self.first_sequence = self.fleet.get_events(CLUSTER)[-1].sequence + 1
         if engine == "mysql":
             self.run_as_root(self.primary, "CREATE TABLE app.single_write (id CHAR(32) PRIMARY KEY)")
+        # Scenarios expect failed writes, so a client that cannot write at all would pass them.
+        wait_until(lambda: self.write(self.primary) == SUCCESS, "a write to succeed before any fault")
 
     def __enter__(self):
         return self
@@ -121,7 +123,12 @@ class Scenario:
 
         async def insert_row():
             async with asyncmy.connect(
-                host=host, port=port, user=account.user, password=account.password, autocommit=True, ssl=True
+                host=host,
+                port=port,
+                user=account.user,
+                password=account.password,
+                autocommit=True,
+                allow_public_key_retrieval=True,
             ) as connection:
                 await connection.query(f"INSERT INTO app.single_write VALUES ('{uuid.uuid4().hex}')")
 

@@ -1,0 +1,161 @@
+"""A state in, the step sequence out. Modeled agents confirm every configuration at once."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.controller.preview.agents import ModeledAgents
+from ackctl.controller.resources import RecordingResources
+from ackctl.core import commands, steps
+from ackctl.core.configuration import Version
+from ackctl.core.gtid import GtidSet
+from ackctl.core.guard import UnsafeStepError, check_transition
+from ackctl.core.planner import advance_record
+from ackctl.core.reasons import Blocked, Converged
+from ackctl.core.spec import ClusterSpec, SimSettings
+from tests.support.controller_records import create_resources
+
+ROUND_TRIP_SECONDS = 0.02
+
+
+class PlannedCluster:
+    def __init__(self, hosts="a1 b1 c1 a2 b2 c2 a3 b3 c3", **settings):
+        spec = ClusterSpec(
+            **{"engine": "sim", "replicas": 2, "ack_count": 1, "ack_floor": 1} | settings,
+            removal_retention=0,
+            max_clone_rate=1000,
+            sim=SimSettings(data_size=1000),
+        )
+        self.record = commands.create_record("db", spec, "secret")
+        self.resources = create_resources(hosts)
+        self.agents = ModeledAgents(self.record, {})
+        self.unreachable = set()
+        self.now = 0.0
+        self.run_for(10)
+        assert isinstance(self.outcome.reason, Converged)
+
+    def get_observations(self):
+        observations = self.agents.create_observations(self.record, self.now)
+        if self.record.primary and self.record.primary.instance in self.unreachable:
+            observations = {
+                name: replace(item, is_source_connected=False) for name, item in observations.items()
+            }
+        return {name: item for name, item in observations.items() if name not in self.unreachable}
+
+    def run_for(self, duration):
+        """Return the reported steps of `duration` seconds."""
+        taken, deadline = [], self.now + duration
+        while self.now < deadline:
+            resources = RecordingResources(self.resources, self.now)
+            progress = advance_record(self.record, self.get_observations(), self.now, resources)
+            self.record, self.outcome = progress.record, progress.outcome
+            self.resources.put_record(self.record)
+            taken += [step for step in progress.steps if step.is_reported]
+            self.now += ROUND_TRIP_SECONDS
+        return taken
+
+    def declare(self, **settings):
+        self.record = commands.declare_spec(self.record, replace(self.record.spec, **settings))
+
+
+def get_kinds(taken):
+    return " ".join(step.kind for step in taken)
+
+
+GROW = "add_instance start_clone finish_provisioning mark_caught_up start_acking"
+SHRINK = "begin_removal stop_instance delete_instance"
+
+
+@pytest.mark.parametrize(
+    ("initial", "declared", "expected"),
+    [
+        ({}, {"ack_count": 2}, "raise_ack_count"),
+        ({"ack_count": 2}, {"ack_count": 1}, "lower_ack_count"),
+        ({}, {"replicas": 3}, GROW),
+        ({}, {"replicas": 3, "ack_count": 3}, f"{GROW} raise_ack_count"),
+        ({}, {"replicas": 1}, SHRINK),
+        ({"replicas": 3, "ack_count": 3}, {"replicas": 2, "ack_count": 2}, f"lower_ack_count {SHRINK}"),
+    ],
+)
+def test_resize_steps(initial, declared, expected):
+    cluster = PlannedCluster(**initial)
+    cluster.declare(**declared)
+    assert get_kinds(cluster.run_for(5)) == f"{expected} complete_resize"
+
+
+@pytest.mark.parametrize(
+    ("instance", "handover"),
+    [("db-2", ""), ("db-1", "start_switchover gate_writes make_primary_read_only promote")],
+)
+def test_replacement_grows_before_it_shrinks(instance, handover):
+    cluster = PlannedCluster()
+    cluster.record = commands.request_replacement(cluster.record, instance)
+    kinds = get_kinds(cluster.run_for(5))
+    assert kinds.startswith(f"{GROW} {handover}") and kinds.endswith(f"{SHRINK} complete_resize")
+    assert instance not in cluster.record.instances
+
+
+def test_all_members_are_replaced_through_one_spare_host():
+    cluster = PlannedCluster(hosts="a1 b1 c1 a2")
+    for instance in ("db-1", "db-2", "db-3"):
+        cluster.record = commands.request_replacement(cluster.record, instance)
+    cluster.run_for(15)
+    assert list(cluster.record.instances) == ["db-4", "db-5", "db-6"]
+
+
+def test_copies_double_in_each_wave_without_the_primary():
+    cluster = PlannedCluster()
+    cluster.declare(replicas=8)
+    clones = [step for step in cluster.run_for(4) if isinstance(step, steps.StartClone)]
+    donors = [step.order.donor.instance for step in clones]
+    assert sorted(donors[:2]) == ["db-2", "db-3"]
+    assert sorted(donors[2:]) == ["db-2", "db-3", "db-4", "db-5"]
+
+
+def test_cross_zone_acks_exclude_the_zone_of_the_primary():
+    cluster = PlannedCluster(replicas=5, cross_zone_acks=True)
+    zones = {name: instance.placement.zone for name, instance in cluster.record.instances.items()}
+    acker_zones = sorted(zones[member.instance] for member in cluster.record.durability.ack_set)
+    assert acker_zones == sorted(2 * list({"a", "b", "c"} - {zones["db-1"]}))
+
+
+@pytest.mark.parametrize(
+    ("settings", "unreachable", "is_promoted"),
+    [
+        ({}, {"db-1"}, True),
+        ({}, {"db-1", "db-2"}, False),
+        ({"replicas": 3, "ack_count": 2}, {"db-1", "db-2"}, True),
+        ({"replicas": 4, "ack_count": 2}, {"db-1", "db-2", "db-3"}, False),
+    ],
+)
+def test_failover_needs_a_quorum_of_fenced_ackers(settings, unreachable, is_promoted):
+    cluster = PlannedCluster(**settings)
+    cluster.unreachable = unreachable
+    assert ("promote" in get_kinds(cluster.run_for(6))) == is_promoted
+    assert isinstance(cluster.outcome, Blocked) != is_promoted
+
+
+def test_version_above_the_record_blocks_the_cluster():
+    cluster = PlannedCluster()
+    observations = cluster.get_observations()
+    observations["db-2"] = replace(observations["db-2"], accepted_version=Version(2, 1))
+    progress = advance_record(cluster.record, observations, cluster.now, cluster.resources)
+    assert (progress.steps, progress.outcome.reason.code) == ((), "adoption_required")
+
+
+@pytest.mark.parametrize(
+    ("create_step", "rule"),
+    [
+        (lambda record: steps.LowerAckCount(1), "rule 7"),
+        (lambda record: steps.PassBarrier(record.version, GtidSet.parse("other:1")), "rule 5"),
+        (lambda record: steps.DiscardInstance("db-2"), "rule 10"),
+        (
+            lambda record: steps.Promote(record.instances["db-2"].member, record.durability.checkpoint),
+            "rule 11",
+        ),
+    ],
+)
+def test_guard_refuses_an_unsafe_step(create_step, rule):
+    cluster = PlannedCluster(ack_count=2, ack_floor=2)
+    successor = create_step(cluster.record).apply(cluster.record, cluster.now)
+    with pytest.raises(UnsafeStepError, match=rule):
+        check_transition(cluster.record, successor, cluster.get_observations(), cluster.now)
