@@ -16,7 +16,7 @@ def run_until(world, predicate):
 
 def commit_write(world):
     database.submit_write(world, "db-1")
-    run_until(world, lambda: world.acknowledged_writes)
+    run_until(world, lambda: not world.nodes["db-1"].waiting_writes)
 
 
 def test_detached_replica_is_no_witness_of_a_lost_primary():
