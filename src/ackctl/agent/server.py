@@ -1,6 +1,5 @@
 """The agent's HTTP routes."""
 
-import asyncio
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -11,6 +10,7 @@ from aiohttp import web
 from ackctl.agent.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.host import Host
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
+from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
 from ackctl.agent.throttle import ACK_WAITS_PATH
 from ackctl.core.adoption import InventoryEntry
@@ -44,7 +44,7 @@ class AgentRoutes:
             return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
         try:
             # The caller may disconnect, and a cancelled read would end the session.
-            status = await asyncio.shield(instance.engine.read_status())
+            status = await shield_operation(instance.engine.read_status())
         except OPERATION_ERRORS as error:
             return web.json_response({"error": describe_error(error)}, status=503)
         sample = instance.ack_waits.create_sample_for_clone(status, time.monotonic())

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
+from ackctl.agent.shielding import shield_operation
 from ackctl.core.configuration import Configuration, Version
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.observation import Exposure, Notice
@@ -77,7 +78,7 @@ class StateFile:
     async def flush(self) -> None:
         if self.current != self.durable:
             # Cancellation does not stop the thread, so it must not release the lock either.
-            await asyncio.shield(self._write_current_state())
+            await shield_operation(self._write_current_state())
 
     async def _write_current_state(self) -> None:
         async with self._lock:
