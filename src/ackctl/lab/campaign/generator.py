@@ -14,7 +14,7 @@ from ackctl.lab.toml_writer import format_toml
 Table = dict[str, Any]
 
 CLUSTER = "orders"
-HOST_COUNT = 8
+HOSTS = tuple(f"host-{number}" for number in range(1, 9))
 MAX_REPLICAS: dict[EngineName, int] = {"sim": 5, "mysql": 4}
 MAX_ACK_COUNTS: dict[EngineName, int] = {"sim": 3, "mysql": 2}
 RECOVERY_TIMEOUTS: dict[EngineName, str] = {"sim": "90s", "mysql": "240s"}
@@ -34,6 +34,11 @@ def generate_scenario(seed: int, engine: EngineName, round_count: int = 3) -> st
 
 def format_seconds(seconds: float) -> str:
     return f"{seconds:.3f}s"
+
+
+def plan_uncordon(steps: list[Table]) -> list[Table]:
+    is_draining = any(step.get("command", [""])[0] == "drain" for step in steps)
+    return [{"command": ["uncordon", *HOSTS]}] if is_draining else []
 
 
 def causes_failover(fault: Table) -> bool:
@@ -68,7 +73,7 @@ class ScenarioGenerator:
         return {
             "seed": self._seed,
             "timeout": RECOVERY_TIMEOUTS[self._engine],
-            "local": {"host_count": HOST_COUNT, "controller_count": choose((1, 2)), "store": self._store},
+            "local": {"host_count": len(HOSTS), "controller_count": choose((1, 2)), "store": self._store},
             "traffic": {"rate": choose((300, 2000)) if self._engine == "sim" else 150},
             "limits": {"mass_failure_grace": "10s"},
             "clusters": {CLUSTER: cluster},
@@ -81,7 +86,11 @@ class ScenarioGenerator:
         return {"replicas": replicas, "ack_count": ack_count, "ack_floor": self._random.randint(1, ack_count)}
 
     def _generate_round(self) -> list[Table]:
-        kind = self._random.choices(("crash", "data_loss", "store_restore"), weights=(12, 6, 1))[0]
+        kind = self._random.choices(("crash", "data_loss", "split", "store_restore"), weights=(10, 5, 4, 1))[
+            0
+        ]
+        if kind == "split":
+            return self._generate_split()
         if kind == "store_restore":
             return self._generate_store_restore()
         action, events = self._draw_action()
@@ -99,12 +108,50 @@ class ScenarioGenerator:
         if self._random.random() < 0.2:
             steps.insert(len(steps) - self._random.randint(0, 1), self._draw_action()[0])
         steps.append({"wait": "healed"})
-        if any(step.get("command", [""])[0] == "drain" for step in steps):
-            steps.append({"command": ["uncordon", *(f"host-{index + 1}" for index in range(HOST_COUNT))]})
+        steps += plan_uncordon(steps)
         if kind == "data_loss":
             # The controller needs `host_timeout` to notice a silent loss.
             steps.append({"delay": "3s", **self._wait_for("stable")})
         return steps
+
+    def _generate_split(self) -> list[Table]:
+        """Some hosts fall behind the primary. Then the controllers reach only those, and the primary fails.
+
+        Independent faults rarely leave the latest writes on unreachable replicas alone.
+        """
+        lagging_hosts = self._random.sample(HOSTS, self._random.randint(3, 5))
+        other_hosts = [host for host in HOSTS if host not in lagging_hosts]
+        duration = self._random.uniform(5.0, 9.0)
+        lag = {
+            "kind": "delay",
+            "target": "primary",
+            "peers": lagging_hosts,
+            "direction": "outbound",
+            "latency": "1s",
+        }
+        split = {"kind": "partition", "target": ["primary", *other_hosts]}
+        crash = {"kind": self._random.choice(("kill", "power_loss", "destroy")), "target": "host:primary"}
+        faults = [
+            (lag, 0.0),
+            (split, self._random.uniform(0.1, 1.5)),
+            (crash, self._random.uniform(0.1, 3.0)),
+        ]
+        steps = [self._wait_for("stable"), self._draw_action()[0]]
+        steps += [
+            {
+                "delay": format_seconds(delay),
+                "fault": fault,
+                "duration": format_seconds(duration),
+                "is_optional": True,
+            }
+            for fault, delay in faults[: self._random.choice((2, 3, 3))]
+        ]
+        return [
+            *steps,
+            {"wait": "healed"},
+            *plan_uncordon(steps),
+            {"delay": "3s", **self._wait_for("stable")},
+        ]
 
     def _generate_store_restore(self) -> list[Table]:
         """The spec stays the same, because the restore would undo a change without telling the checker."""
