@@ -25,7 +25,12 @@ OVERLOAD_DURATION = 600.0
 BUSY_PROCESSES_PER_CORE = 4
 _BUSY_LOOP = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: sum(range(100_000))"
 
-PRODUCT, RUNBOOK, FAIR_RUNBOOK = "ackctl", "runbook", "fair-runbook"
+SYSTEMS = PRODUCT, RUNBOOK, FAIR_RUNBOOK, CAPPED_RUNBOOK = (
+    "ackctl",
+    "runbook",
+    "fair-runbook",
+    "capped-runbook",
+)
 
 
 class Target(NamedTuple):
@@ -236,7 +241,7 @@ CASES = {
         "Grow from 2 replicas at K=1 to 5 at K=2, replace one, and shrink to 2",
         run_resize,
         targets=(*SCALE_UP_TARGETS, *list_stall_targets("replace", "shrink")),
-        systems=(PRODUCT, RUNBOOK, FAIR_RUNBOOK),
+        systems=SYSTEMS,
     ),
     "no-spare-acker": Case(
         "Grow from 2 to 4 replicas at K=2, so that every donor is on the commit path",
@@ -250,6 +255,7 @@ CASES = {
         create_grow_procedure(replicas=4, ack_count=2),
         Parameters(ack_count=2, link_bandwidth=20 * MIB),
         GROW_TARGETS,
+        systems=(PRODUCT, CAPPED_RUNBOOK),
     ),
     "burst": Case(
         "The same through a burst from 5,000 to 20,000 writes/s, against that burst without a resize",

@@ -14,7 +14,7 @@ import msgspec
 
 from ackctl.api.client import ApiError
 from ackctl.lab.errors import LabError
-from benchmarks.cases import CASES, FAIR_RUNBOOK, PRODUCT, RUNBOOK
+from benchmarks.cases import CAPPED_RUNBOOK, CASES, PRODUCT, RUNBOOK, SYSTEMS
 from benchmarks.deployment import Deployment, Parameters
 from benchmarks.plot import write_plot
 from benchmarks.product import start_product
@@ -31,7 +31,9 @@ def run_case(name: str, system: str, parameters: Parameters, parent_directory: P
     context: contextlib.AbstractContextManager[Deployment] = (
         start_product(directory, parameters)
         if system == PRODUCT
-        else start_runbook(directory, parameters, is_fair=system == FAIR_RUNBOOK)
+        else start_runbook(
+            directory, parameters, is_fair=system != RUNBOOK, is_capped=system == CAPPED_RUNBOOK
+        )
     )
     try:
         with context as deployment:
@@ -63,7 +65,7 @@ def parse_arguments() -> argparse.Namespace:
     add_argument = parser.add_argument
     add_argument("cases", nargs="*", metavar="CASE")
     add_argument("--repeats", type=int, default=1, help="runs of each case; the systems alternate")
-    add_argument("--system", action="append", choices=(PRODUCT, RUNBOOK, FAIR_RUNBOOK), help="run only these")
+    add_argument("--system", action="append", choices=SYSTEMS, help="run only these")
     add_argument("--directory", type=Path, help="where the data goes (default: the temporary directory)")
     add_argument("--jobs", type=int, default=1, help="concurrent runs; each needs 8 cores and no shared disk")
     add_argument(

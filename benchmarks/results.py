@@ -14,6 +14,8 @@ from benchmarks.cases import PRODUCT, SETTLE_DURATION, Case
 from benchmarks.deployment import Deployment
 
 SERIES_INTERVAL = 1.0
+IN_FLIGHT_MARGIN = 0.1
+"""A phase can fail or stall the writes that were scheduled this shortly before it began."""
 
 
 class PhaseResult(Struct, frozen=True, kw_only=True):
@@ -70,7 +72,8 @@ def collect_result(name: str, case: Case, system: str, deployment: Deployment) -
     for phase, start, end in intervals:
         next_starts = [later for _, later, _ in intervals if later >= end]
         summary = summarize_latency(history, start, end)
-        extended = summarize_latency(history, start, min([end + SETTLE_DURATION, *next_starts]))
+        extended_end = min([end + SETTLE_DURATION, *next_starts])
+        extended = summarize_latency(history, start - IN_FLIGHT_MARGIN, extended_end - IN_FLIGHT_MARGIN)
         phases.append(
             PhaseResult(
                 name=phase,

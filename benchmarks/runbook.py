@@ -2,6 +2,7 @@
 
 It raises K first, clones from the primary without a throttle and one replica at a time, checks a position
 and then removes, and leaves the ack timeout at the engine's default. The fair variant raises K last.
+The capped variant also limits each clone to the fixed rate that ackctl has as its cap.
 """
 
 import asyncio
@@ -85,7 +86,13 @@ class Server(SimEngine):
 
 class Runbook(Deployment):
     def __init__(
-        self, directory: Path, parameters: Parameters, runner: asyncio.Runner, *, is_fair: bool
+        self,
+        directory: Path,
+        parameters: Parameters,
+        runner: asyncio.Runner,
+        *,
+        is_fair: bool,
+        is_capped: bool,
     ) -> None:
         super().__init__(parameters)
         self.servers: list[Server] = []
@@ -96,6 +103,7 @@ class Runbook(Deployment):
         self.load = LoadGenerator([load], self._list_instances, directory)
         self._directory = directory
         self._is_fair = is_fair
+        self._clone_rate = parameters.clone_rate if is_capped else UNTHROTTLED_RATE
         self._ack_count = parameters.ack_count
         self._created_count = 0
 
@@ -103,7 +111,7 @@ class Runbook(Deployment):
         primary = self._create_server(is_first_copy=True)
         primary.call_admin("set_link_bandwidth", bandwidth=UNTHROTTLED_RATE)
         for _ in range(self.parameters.replicas):
-            self.add_replica()
+            self.add_replica(UNTHROTTLED_RATE)
         primary.call_admin("set_link_bandwidth", bandwidth=self.parameters.link_bandwidth)
         self.promote_server(primary, self._ack_count)
         self.declare_spec(self.parameters.replicas, self._ack_count)
@@ -118,10 +126,10 @@ class Runbook(Deployment):
         self.run(server.set_read_only(is_read_only=False))
         self.run(server.set_gate(is_open=True))
 
-    def add_replica(self) -> None:
+    def add_replica(self, clone_rate: int | None = None) -> None:
         primary, replica = self.servers[0], self._create_server(is_first_copy=False)
         self.run(primary.set_log_retention(retains_logs=True))
-        self.run(replica.start_clone(primary.address, UNTHROTTLED_RATE))
+        self.run(replica.start_clone(primary.address, clone_rate or self._clone_rate))
         self.run(asyncio.wait_for(replica.wait_for_exit(), STEP_TIMEOUT))
         self.run(replica.start_and_connect())
         self.run(primary.set_allowed_replicas(frozenset(server.name for server in self.servers[1:])))
@@ -178,12 +186,14 @@ class Runbook(Deployment):
 
 
 @contextlib.contextmanager
-def start_runbook(directory: Path, parameters: Parameters, *, is_fair: bool = False) -> Iterator[Runbook]:
+def start_runbook(
+    directory: Path, parameters: Parameters, *, is_fair: bool = False, is_capped: bool = False
+) -> Iterator[Runbook]:
     with (
         mock.patch.dict(os.environ, {EVIDENCE_DIRECTORY_VARIABLE: str(directory / "evidence")}),
         asyncio.Runner() as runner,
     ):
-        runbook = Runbook(directory, parameters, runner, is_fair=is_fair)
+        runbook = Runbook(directory, parameters, runner, is_fair=is_fair, is_capped=is_capped)
         try:
             with runbook.checker, runbook.load:
                 runbook.create_cluster()
