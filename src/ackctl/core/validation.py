@@ -42,7 +42,7 @@ class EngineCapabilities(Struct, frozen=True):
 ENGINE_CAPABILITIES: dict[EngineName, EngineCapabilities] = {
     "sim": EngineCapabilities(provisioning_seconds=0.3),
     "mysql": EngineCapabilities(
-        provisioning_seconds=10.0,
+        provisioning_seconds=7.0,
         max_ack_count=2,
         max_ack_count_reason="above it, MySQL can report success with too few acks (Bug #109829)",
     ),
