@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import gc
+import random
 import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import structlog
 import uvloop
+from msgspec.structs import replace
 
 from ackctl.controller.agents import AgentClient
 from ackctl.controller.cache import StoreCache
@@ -59,7 +61,9 @@ async def serve_controller(
     security = settings.security
     ensure_token(security.token_file)
     async with contextlib.AsyncExitStack() as stack:
-        store = await open_store(settings.store)
+        # The member to which a controller connects encodes every change for it, so controllers spread out.
+        endpoints = tuple(random.sample(settings.store.endpoints, len(settings.store.endpoints)))
+        store = await open_store(replace(settings.store, endpoints=endpoints))
         stack.push_async_callback(store.close)
         agent_session = await stack.enter_async_context(create_session(settings.agent_security or security))
         peer_session = await stack.enter_async_context(create_session(security))

@@ -210,12 +210,24 @@ class _Adoption:
                 self._require_complete_inventory()
         else:
             self._require_complete_inventory()
+            if (
+                entry
+                and entry.is_role_in_effect
+                and entry.observation.confirmed_version != entry.configuration.version
+            ):
+                raise CommandError(
+                    f"{record.name}: {name} has not confirmed its configuration and may still write; adopt again"
+                )
         if name not in self.instances:
             self.instances[name] = self._create_missing_primary(name, followers)
 
         checkpoint = EMPTY_GTID_SET
-        for holder in filter(None, (entry, *(() if is_serving else followers.values()))):
-            checkpoint |= holder.observation.held_set.exclude_uuid(incarnation)
+        if entry and is_serving:
+            checkpoint = entry.observation.held_set.exclude_uuid(incarnation)
+        else:
+            # The primary's disk may be old, so any copy, also a fenced one, can hold what it has lost.
+            for copy in self.copies.values():
+                checkpoint |= copy.observation.held_set - copy.configuration.errant_set
         unverified_names = admitted_names - {acker.instance for acker in ackers}
         retiring = frozenset(Member(other, UNKNOWN_INCARNATION) for other in unverified_names)
         cause = "the adopted cluster has no serving primary"
