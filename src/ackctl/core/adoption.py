@@ -216,7 +216,7 @@ class _Adoption:
                 and entry.observation.confirmed_version != entry.configuration.version
             ):
                 raise CommandError(
-                    f"{record.name}: {name} has not confirmed its configuration and may still write; adopt again"
+                    f"{record.name}: {name} is not confirmed as fenced and may still write; adopt again"
                 )
         if name not in self.instances:
             self.instances[name] = self._create_missing_primary(name, followers)

@@ -115,6 +115,10 @@ class _Election:
     def _has_elapsed(self, timeout: float) -> bool:
         return self.view.now >= self.failover.started_at + timeout
 
+    def _is_working(self, instance: InstanceRecord) -> bool:
+        evidence = self.fenced[instance.name]
+        return not (instance.is_defective or evidence.is_applier_failed or evidence.is_log_failed)
+
     def _get_required_set(self, instances: list[InstanceRecord]) -> GtidSet:
         required_set = self.durability.checkpoint
         for instance in instances:
@@ -138,19 +142,25 @@ class _Election:
         return self._get_holders([self.primary], required_set) if has_restarted else []
 
     def _plan_promotion(self) -> Decision | None:
-        if len(self.fenced_ackers) < len(self.durability.ack_set) + 1 - self.durability.min_ack_count:
+        quorum_size = len(self.durability.ack_set) + 1 - self.durability.min_ack_count
+        ackers = self.fenced_ackers
+        if len(ackers) < quorum_size:
             return None
+        # Any quorum holds every acknowledged write, so a broken acker that is ahead of one can be left out.
+        working_ackers = list(filter(self._is_working, ackers))
+        if len(working_ackers) >= quorum_size and self._has_elapsed(FAILOVER_TIMEOUT):
+            ackers = working_ackers
         if self.durability.is_exposed and self.primary.name not in self.fenced:
             return None
-        sources = [*self.fenced_ackers, self.primary] if self.durability.is_exposed else self.fenced_ackers
+        sources = [*self.fenced_ackers, self.primary] if self.durability.is_exposed else ackers
         required_set = self._get_required_set(sources)
         candidates = self._get_holders(self.usable_replicas, required_set)
         fenced_count = sum(replica.name in self.fenced for replica in self.usable_replicas)
-        if not candidates or (
-            fenced_count - 1 < self.view.record.spec.ack_floor and not self.failover.is_ordered
-        ):
+        if not any(map(self._is_working, candidates)):
+            candidates += self._get_primary_candidates(required_set)
+        elif fenced_count - 1 < self.view.record.spec.ack_floor and not self.failover.is_ordered:
             # The old primary may hold unacknowledged commits. As a replica it would then need a rebuild.
-            if candidates and self._is_primary_expected():
+            if self._is_primary_expected():
                 return Wait(AwaitingPrimaryRestart(self.primary.name))
             candidates += self._get_primary_candidates(required_set)
         if not candidates:
@@ -194,7 +204,7 @@ class _Election:
     def _choose_candidate(self, candidates: list[InstanceRecord]) -> tuple[Member, Observation]:
         def get_rank(instance: InstanceRecord) -> tuple[bool, int, bool, bool, bool, int]:
             evidence = self.fenced[instance.name]
-            is_working = not evidence.is_applier_failed
+            is_working = self._is_working(instance)
             return (
                 is_working or not self._has_elapsed(FAILOVER_TIMEOUT),
                 len(evidence.held_set),

@@ -95,7 +95,13 @@ def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
 
 def _is_slot_pending(view: ClusterView) -> bool:
     """Return whether a replacement in progress will free a host, as when several share one spare host."""
+    slot_holders = [instance for instance in view.instances if instance.holds_slot]
+    eligible_replicas = [
+        replica for replica in view.replicas if replica.holds_slot and view.is_ack_eligible(replica)
+    ]
     is_replacing = any(
-        instance.replacement_cause is ReplacementCause.REQUESTED for instance in view.instances
+        instance.replacement_cause is ReplacementCause.REQUESTED
+        and sum(replica is not instance for replica in eligible_replicas) >= view.record.spec.ack_count
+        for instance in view.instances
     )
-    return is_replacing and sum(instance.holds_slot for instance in view.instances) > get_desired_size(view)
+    return is_replacing and len(slot_holders) > get_desired_size(view)
