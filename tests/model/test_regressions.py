@@ -1,7 +1,8 @@
 """Planner bugs that the random search found, as schedules that do not depend on a seed."""
 
+from ackctl.core.configuration import FENCED_ROLE
 from ackctl.core.reasons import FailoverUnsafe
-from ackctl.lab.model import agent, commands, controller, database, faults, liveness, state
+from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution, list_system_actions
 
 
@@ -56,3 +57,27 @@ def test_finished_clone_that_never_answers_is_replaced():
     faults.add_permanent_condition(world, "db-3", state.PAUSED)
     assert liveness.check_completion(Execution(world)) == "ready"
     assert "db-3" not in world.record.instances
+
+
+def test_adoption_keeps_the_writes_that_a_primary_with_an_old_disk_has_lost():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    commands.request_switchover(world, "db-2")
+    run_until(world, lambda: world.nodes["db-1"].role == FENCED_ROLE)
+    faults.restore_old_disk(world, "db-2", 100)
+    restore.restore_store(world, world.record)
+    liveness.run_until_idle(Execution(world))
+    assert restore.adopt_cluster(world)
+    liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+    assert not world.record.instances["db-1"].is_defective
+
+
+def test_failover_leaves_out_a_broken_acker_that_is_ahead_of_a_quorum():
+    world = liveness.create_ready_world(2, 2, 1)
+    faults.add_permanent_condition(world, "db-2", state.APPLIER_STALLED)
+    database.submit_write(world, "db-1")
+    database.receive_transactions(world, "db-2")
+    faults.destroy_host(world, "db-1")
+    assert liveness.check_completion(Execution(world)) == "ready"
+    assert world.record.primary.instance == "db-3"

@@ -126,6 +126,7 @@ def write_errant_transaction(world: World, name: str) -> bool:
     if not isinstance(node.role, ReplicaRole) or not database.can_log(node):
         return False
     database.mark_applied(node, database.write_transaction(world, node))
+    world.has_errant_write = True
     world.has_faults, world.failure_count = True, world.failure_count + 1
     return True
 

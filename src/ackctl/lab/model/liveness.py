@@ -9,6 +9,7 @@ from ackctl.core.reasons import (
     CandidateCannotApply,
     Converged,
     FailoverUnsafe,
+    NoCapacity,
     PrimaryUnreachable,
     TooFewCrossZoneReplicas,
 )
@@ -79,7 +80,10 @@ def check_completion(execution: Execution) -> str:
         ending = "ready after accepted data loss"
     outcome = world.controllers[0].outcome
     assert outcome is not None
-    if isinstance(outcome.reason, TooFewCrossZoneReplicas):
+    lacks_zone_capacity = world.has_single_spare_host and world.record.spec.cross_zone_acks
+    if isinstance(outcome.reason, TooFewCrossZoneReplicas) or (
+        lacks_zone_capacity and isinstance(outcome.reason, NoCapacity)
+    ):
         return "too few zones"
     if not isinstance(outcome.reason, Converged):
         raise ViolationError("liveness", f"{type(outcome).__name__}: {outcome.reason.describe()}")
@@ -102,10 +106,19 @@ def _has_lost_too_many_copies(world: World) -> bool:
     """
     record = world.record
     is_protected = world.is_checkpoint_replicated and not record.durability.is_exposed
-    is_damaged = any(
-        node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values()
-    ) or any(instance.is_defective for instance in record.instances.values())
+    is_damaged = (
+        world.has_errant_write
+        or any(node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values())
+        or any(instance.is_defective for instance in record.instances.values())
+        # After an adoption, the unacknowledged commits of a deposed primary look like acknowledged ones.
+        or (world.is_adopted and _have_logs_diverged(world))
+    )
     return is_damaged and world.failure_count > (world.lowest_ack_count if is_protected else 0)
+
+
+def _have_logs_diverged(world: World) -> bool:
+    logs = [node.held for node in world.nodes.values()]
+    return any(first & ~second and second & ~first for first in logs for second in logs)
 
 
 def _has_usable_copy(world: World) -> bool:

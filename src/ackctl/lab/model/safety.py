@@ -32,7 +32,9 @@ def record_success(world: World, primary: Node, write: Write) -> None:
         raise ViolationError(
             "promise 1", f"{_describe_write(world, transaction)} is on {primary.name}, a deposed primary"
         )
-    copy_count = sum(bool(node.ever_held & transaction) for node in _get_remaining_nodes(world))
+    # An adoption leaves the instances on silent hosts out of the record, but their copies exist.
+    nodes = world.nodes.values() if world.is_adopted else _get_remaining_nodes(world)
+    copy_count = sum(bool(node.ever_held & transaction) for node in nodes)
     if copy_count <= ack_count and primary.incarnation == recorded_incarnation:
         raise ViolationError(
             "promise 1", f"{_describe_write(world, transaction)} has {copy_count} copies at K={ack_count}"
@@ -107,7 +109,8 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
             continue
         lost_count = sum(bool(node.lost & transaction) for node in world.nodes.values())
         holders = [node.name for node in _get_remaining_nodes(world) if node.held & transaction]
-        if lost_count <= ack_count or holders:
+        # A write that succeeded without acks has no guaranteed copy but the primary's.
+        if lost_count <= ack_count or (holders and ack_count > 0):
             raise ViolationError(
                 "promise 1",
                 f"{world.record.primary.instance} is promoted without {_describe_write(world, transaction)}; "

@@ -136,6 +136,7 @@ class World(Struct):
     failure_count: int = 0
     """The number of incarnations that have crashed, diverged or been deposed by a failover."""
     has_faults: bool = False
+    has_errant_write: bool = False
     is_checkpoint_replicated: bool = False
     is_adopted: bool = False
     has_accepted_data_loss: bool = False
