@@ -59,8 +59,13 @@ def measure_baseline(deployment: Deployment) -> None:
 
 
 def measure_resize(deployment: Deployment, name: str, replicas: int, ack_count: int) -> None:
+    has_estimate = name == "grow" and isinstance(deployment, Product)
+    estimate = deployment.estimate_duration(replicas, ack_count) if has_estimate else 0.0
     with deployment.measure_phase(name):
         deployment.resize_cluster(replicas, ack_count)
+    if has_estimate:
+        _, start, end = deployment.phases[-1]
+        deployment.figures["plan estimate (% of actual)"] = 100 * estimate / (end - start)
     time.sleep(SETTLE_DURATION)
 
 

@@ -58,6 +58,12 @@ class Product(Deployment):
     def get_data_size(self) -> int:
         return max(instance.data_size for instance in self.fleet.get_status(CLUSTER).instances)
 
+    def estimate_duration(self, replicas: int, ack_count: int) -> float:
+        request = api.ResizeRequest(clusters=(CLUSTER,), replicas=replicas, ack_count=ack_count, dry_run=True)
+        plan = self.fleet.client.call(api.RESIZE, request).plan
+        assert plan is not None
+        return plan.estimated_seconds
+
     def resize_cluster(self, replicas: int, ack_count: int) -> None:
         self.experiment.resize(CLUSTER, replicas=replicas, ack_count=ack_count)
         self.wait_until_ready()
