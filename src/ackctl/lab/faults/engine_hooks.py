@@ -19,6 +19,8 @@ from ackctl.lab.waiting import wait_until
 from ackctl.sim import faults as sim_faults
 
 SESSION_TIMEOUT = 10.0
+RELAY_LOG_HEADER_LIMIT = 4096
+"""MySQL fsyncs the header of a relay log when it creates the file, so a power loss does not tear it."""
 
 
 @contextlib.contextmanager
@@ -96,7 +98,8 @@ class MysqlHooks(EngineHooks):
         """MySQL fsyncs its binary log and redo log at commit, but not the relay log that its acks cover."""
         relay_logs = sorted(self.instance.data_directory.glob("*relay*.[0-9][0-9][0-9][0-9][0-9][0-9]"))
         if relay_logs:
-            os.truncate(relay_logs[-1], relay_logs[-1].stat().st_size // 2)
+            size = relay_logs[-1].stat().st_size
+            os.truncate(relay_logs[-1], max(size // 2, min(size, RELAY_LOG_HEADER_LIMIT)))
 
     def fill_disk(self) -> AbstractContextManager[None]:
         return deny_file_writes(self.instance.find_process)
