@@ -57,6 +57,19 @@ from both. It also waits 2 s after each ack, because of the poll above.
 
 The default is 64. Local fleets use 32, where a server has 221 MiB resident. No round reached 20,000/s.
 
+## Clone bursts
+
+A clone limited to 8 MiB/s averaged about 20. I suspected the 4 MiB buffer, but 1 MiB changed nothing. The
+thread count did. MiB copied in each second, one run each with a 1 MiB buffer:
+
+| `clone_max_concurrency` | Samples |
+|---|---|
+| 16 (MySQL's default) | 31 19 16 9 8 80 19 9 0 9 18 17 |
+| 4 (chosen) | 21 20 12 9 9 0 11 9 10 8 8 10 |
+| 1 | 34 24 12 10 0 11 10 0 13 9 11 11 |
+
+The initial burst remains at every setting.
+
 ## Other choices
 
 | Choice | Alternative | Reason |

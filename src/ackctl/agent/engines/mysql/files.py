@@ -39,6 +39,8 @@ SERVER_ID_OFFSET = 2**31
 DEFAULT_OPTIONS = {
     # Workers commit in order, so their number bounds how many transactions share an fsync.
     "replica_parallel_workers": "64",
+    # Each thread that a clone adds begins with a burst above the rate limit.
+    "clone_max_concurrency": "4",
     "max_connections": "1000",
     # The built-in default differs between distributions, and a clone requires equal values.
     "character_set_server": "utf8mb4",
@@ -108,11 +110,16 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
         "socket": directory / SOCKET_NAME,
     }
     _write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
+    tuning_options = DEFAULT_OPTIONS | _get_user_options(context)
+    if not fixed_options:
+        # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
+        tuning_options = {
+            f"loose_{name.removeprefix('loose_')}": value for name, value in tuning_options.items()
+        }
     options = {
-        **DEFAULT_OPTIONS,
         "ssl_cert": directory / CERTIFICATE_NAME,
         "ssl_key": directory / KEY_NAME,
-        **_get_user_options(context),
+        **tuning_options,
         **({"user": "root"} if os.geteuid() == 0 else {}),
         "datadir": context.data_directory.absolute(),
         "log_error": directory / ERROR_LOG_NAME,
