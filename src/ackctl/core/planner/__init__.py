@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from ackctl.core.configuration import PrimaryRole
+from ackctl.core.configuration import Bootstrap, PrimaryRole
 from ackctl.core.guard import UnsafeStepError, check_transition
 from ackctl.core.observation import Observation
 from ackctl.core.planner import acks, cloning, failover, removal, replication, sizing, switchover, tracking
@@ -27,7 +27,7 @@ from ackctl.core.reasons import (
 )
 from ackctl.core.record import ClusterRecord, InstanceRecord
 from ackctl.core.resources import Resources
-from ackctl.core.steps import CompleteResize, DeleteInstance, Promote, Step
+from ackctl.core.steps import CompleteResize, DeleteInstance, DiscardInstance, Promote, Step
 from ackctl.core.view import ClusterView
 
 __all__ = ["Blocked", "Progress", "Step", "Wait", "advance_record", "plan_next_step"]
@@ -119,6 +119,9 @@ def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:
     for instance in view.instances:
         if instance.member and not instance.is_defective and (evidence := view.get_evidence(instance)):
             yield Promote(instance.member, evidence.held_set)
+        if not instance.has_data and not isinstance(instance.configuration.provisioning, Bootstrap):
+            # An adoption can find clone recipients whose only donor is lost.
+            yield DiscardInstance(instance.name)
     yield from sizing.plan_replacements(view, resources)
     yield from sizing.plan_additions(view, resources)
     yield from _explain_problems(view)

@@ -51,7 +51,8 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
 
 def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Decisions:
     incarnation = observation.incarnation
-    if observation.state is InstanceState.WIPED and not instance.is_defective:
+    # A deletion that a restored store has forgotten can arrive after the adoption.
+    if observation.state in (InstanceState.WIPED, InstanceState.DELETED) and not instance.is_defective:
         yield ScheduleReplacement(instance.name, ReplacementCause.WIPED)
     elif observation.state is InstanceState.RUNNING and incarnation not in (
         None,
