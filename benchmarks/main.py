@@ -16,7 +16,6 @@ from ackctl.api.client import ApiError
 from ackctl.lab.errors import LabError
 from benchmarks.cases import CAPPED_RUNBOOK, CASES, PRODUCT, RUNBOOK, SYSTEMS
 from benchmarks.deployment import Deployment, Parameters
-from benchmarks.plot import write_plot
 from benchmarks.product import start_product
 from benchmarks.results import RunResult, collect_result, format_results
 from benchmarks.runbook import start_runbook
@@ -122,5 +121,7 @@ def main() -> int:
     if arguments.plot and (
         runs := [item for item in results if item.case == results[0].case and item.phases]
     ):
+        from benchmarks.plot import write_plot  # Only --plot needs matplotlib.
+
         write_plot(runs, arguments.plot)
     return int(any(map(is_failure, results)))
