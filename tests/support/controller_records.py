@@ -40,9 +40,13 @@ def create_placed_record(cluster: str, hosts: str, *, is_repair: bool = False) -
             engine_settings=SPEC.sim,
             cluster_secret="secret",
         )
-        instances[name] = InstanceRecord(placement=get_placement(host), configuration=configuration, is_repair=is_repair)
+        instances[name] = InstanceRecord(
+            placement=get_placement(host), configuration=configuration, is_repair=is_repair
+        )
     record = create_record(cluster, SPEC, "secret")
-    return replace(record, instances=instances, instance_count=len(instances), version=Version(1, len(instances)))
+    return replace(
+        record, instances=instances, instance_count=len(instances), version=Version(1, len(instances))
+    )
 
 
 def start_clone(record: ClusterRecord) -> ClusterRecord:
