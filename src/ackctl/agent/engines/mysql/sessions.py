@@ -4,7 +4,7 @@ import asyncio
 import configparser
 import contextlib
 import os
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +40,19 @@ class _QuietCursor(DictCursor):
         """asyncmy would fetch and log the same deprecation warnings for every status read."""
 
 
+@contextlib.contextmanager
+def _preserve_cancellation() -> Iterator[None]:
+    """asyncmy connects under `wait_for`, which in Python 3.11 drops a cancellation as its operation ends."""
+    task = asyncio.current_task()
+    assert task is not None
+    request_count = task.cancelling()
+    try:
+        yield
+    finally:
+        if task.cancelling() > request_count:
+            raise asyncio.CancelledError
+
+
 async def _open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
     # The path through the descriptor fits sun_path, however long runtime_directory is.
     descriptor = os.open(runtime_directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -47,7 +60,8 @@ async def _open_connection(runtime_directory: Path, user: str, password: str) ->
         unix_socket=f"/proc/self/fd/{descriptor}/{SOCKET_NAME}", user=user, password=password, autocommit=True
     )
     try:
-        await connection.connect()
+        with _preserve_cancellation():
+            await connection.connect()
     except BaseException:
         connection.close()
         raise
