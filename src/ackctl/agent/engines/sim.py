@@ -197,7 +197,8 @@ class SimEngine(Engine):
                 raise
             # The recipient's sockets close just before its exit is visible.
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.wait_for_exit(), CLONE_EXIT_TIMEOUT)
+                async with asyncio.timeout(CLONE_EXIT_TIMEOUT):
+                    await self.wait_for_exit()
         return status
 
     def _read_stored_clone_status(self) -> CloneStatus | None:
