@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from ackctl.core.configuration import Bootstrap, PrimaryRole
 from ackctl.core.guard import UnsafeStepError, check_transition
-from ackctl.core.observation import Observation
+from ackctl.core.observation import InstanceState, Observation
 from ackctl.core.planner import acks, cloning, failover, removal, replication, sizing, switchover, tracking
 from ackctl.core.planner.decisions import Decisions, Timer
 from ackctl.core.reasons import (
@@ -119,7 +119,9 @@ def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:
     for instance in view.instances:
         if instance.member and not instance.is_defective and (evidence := view.get_evidence(instance)):
             yield Promote(instance.member, evidence.held_set)
-        if not instance.has_data and not isinstance(instance.configuration.provisioning, Bootstrap):
+        observation = view.get_current_observation(instance)
+        is_empty = observation is not None and observation.state is InstanceState.PROVISIONING
+        if is_empty and not instance.has_data and instance.configuration.provisioning != Bootstrap():
             # An adoption can find clone recipients whose only donor is lost.
             yield DiscardInstance(instance.name)
     yield from sizing.plan_replacements(view, resources)

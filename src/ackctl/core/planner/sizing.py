@@ -97,7 +97,11 @@ def _is_slot_pending(view: ClusterView) -> bool:
     """Return whether a replacement in progress will free a host, as when several share one spare host."""
     slot_holders = [instance for instance in view.instances if instance.holds_slot]
     eligible_replicas = [
-        replica for replica in view.replicas if replica.holds_slot and view.is_ack_eligible(replica)
+        replica
+        for replica in view.replicas
+        if replica.holds_slot
+        and replica.replacement_cause is not ReplacementCause.LOST
+        and view.is_ack_eligible(replica)
     ]
     is_replacing = any(
         instance.replacement_cause is ReplacementCause.REQUESTED

@@ -110,15 +110,17 @@ def _has_lost_too_many_copies(world: World) -> bool:
         world.has_errant_write
         or any(node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values())
         or any(instance.is_defective for instance in record.instances.values())
-        # After an adoption, the unacknowledged commits of a deposed primary look like acknowledged ones.
-        or (world.is_adopted and _have_logs_diverged(world))
+        # After an adoption, the unacknowledged commits of a deposed primary look like writes that the
+        # current primary has lost.
+        or (world.is_adopted and _is_primary_behind(world))
     )
     return is_damaged and world.failure_count > (world.lowest_ack_count if is_protected else 0)
 
 
-def _have_logs_diverged(world: World) -> bool:
-    logs = [node.held for node in world.nodes.values()]
-    return any(first & ~second and second & ~first for first in logs for second in logs)
+def _is_primary_behind(world: World) -> bool:
+    assert world.record.primary is not None
+    primary = world.nodes[world.record.primary.instance]
+    return any(node.held & ~primary.held for node in world.nodes.values())
 
 
 def _has_usable_copy(world: World) -> bool:
