@@ -116,6 +116,15 @@ async def test_power_loss_drops_acked_writes_without_sync_before_ack(cluster):
     await replica.wait_until_applied(primary)
 
 
+async def test_power_loss_keeps_writes_that_were_reported_as_applied(cluster):
+    primary, replica = await cluster.start_members(1, 1, sync_before_ack=False)
+    marker_set = await primary.write_marker()
+    await replica.wait_until_applied(primary)
+    await replica.stop()
+    drop_unsynced_data(replica.data_directory)
+    assert marker_set <= read_contents(replica.data_directory).held_set
+
+
 async def test_acks_pass_through_the_link_of_the_replica(cluster):
     primary, replica = await cluster.start_members(1, 1)
     call_admin(replica.runtime_directory, "set_link_bandwidth", bandwidth=100)

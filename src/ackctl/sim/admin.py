@@ -34,6 +34,8 @@ class Admin:
     def read_status(self) -> dict[str, object]:
         database = self._database
         storage, committer, receiver = database.storage, database.committer, database.receiver
+        # As on MySQL, a transaction that is reported as applied survives a power loss.
+        storage.sync_pending_records()
         return {
             "incarnation": database.incarnation,
             "held_set": storage.log.held.get_set(),

@@ -86,6 +86,11 @@ class Storage:
         if self.log.end_position >= self._maintenance_position:
             self.start_maintenance()
 
+    def sync_pending_records(self) -> None:
+        if self._sync_timer is not None:
+            self._sync_timer.cancel()
+            self._sync_lazily()
+
     def _sync_lazily(self) -> None:
         self._sync_timer = None
         self.log.sync_records()
