@@ -83,15 +83,24 @@ class Host:
     def get_observations(self) -> list[Observation]:
         return [instance.observation for instance in self.instances.values() if instance.observation]
 
-    def configure_instance(self, configuration: Configuration) -> None:
-        name = configuration.instance
+    def get_instance_directory(self, name: str) -> Path:
         if not INSTANCE_NAME_PATTERN.fullmatch(name):
             raise InvalidMessageError(f"instance={name!r} does not match {INSTANCE_NAME_PATTERN.pattern}")
+        return self._directory / name
+
+    def add_instance(self, state_file: StateFile) -> Instance:
+        instance = Instance(state_file, self._services)
+        self.instances[instance.name] = instance
+        self._start_task(Supervisor(instance).run())
+        return instance
+
+    def configure_instance(self, configuration: Configuration) -> None:
+        name = configuration.instance
         instance = self.instances.get(name)
         if instance is None:
-            state_file = StateFile(self._directory / name, StoredState(configuration=configuration))
-            instance = self.instances[name] = Instance(state_file, self._services)
-            self._start_task(Supervisor(instance).run())
+            self.add_instance(
+                StateFile(self.get_instance_directory(name), StoredState(configuration=configuration))
+            )
         elif instance.cluster != configuration.cluster:
             raise InvalidMessageError(
                 f"instance={name} belongs to cluster={instance.cluster}, not cluster={configuration.cluster}"

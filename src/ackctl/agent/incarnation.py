@@ -40,6 +40,7 @@ IDLE_REPLICA_POLL_INTERVAL = 1.0
 class IncarnationMonitor:
     def __init__(self, instance: Instance) -> None:
         self._instance = instance
+        self._settings = instance.host.settings
         self._gate = WriteGate(instance)
         self._status: EngineStatus | None = None
         self._applied_configuration: Configuration | None = None
@@ -101,7 +102,7 @@ class IncarnationMonitor:
                     status = await self._gate.close_gate_if_required(self._role, status)
         except OPERATION_ERRORS:
             return
-        if find_differences(self._instance, self._role, status):
+        if find_differences(self._settings, self._role, status):
             self._withdraw_confirmation()
         self._publish_status(status)
 
@@ -128,7 +129,7 @@ class IncarnationMonitor:
         instance = self._instance
         configuration = instance.configuration
         status = await self._check_guarantee(await self._read_status())
-        if self._applied_configuration and (drift := find_differences(instance, self._role, status)):
+        if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
             self._withdraw_confirmation()
         if configuration is not self._applied_configuration:
@@ -166,10 +167,10 @@ class IncarnationMonitor:
             self._gate.cancel_markers()
             self._gate = WriteGate(self._instance)
         self._withdraw_confirmation()
-        if find_differences(self._instance, role, status) or self._is_receiver_missing(role, status):
+        if find_differences(self._settings, role, status) or self._is_receiver_missing(role, status):
             await apply_role(self._instance, role, status)
             status = await self._read_status()
-            if differences := find_differences(self._instance, role, status):
+            if differences := find_differences(self._settings, role, status):
                 raise EngineError(f"the engine did not apply the configuration: {', '.join(differences)}")
         self._applied_configuration, self._role = configuration, role
         self._role_changed_at = time.monotonic()
@@ -177,7 +178,7 @@ class IncarnationMonitor:
         return status
 
     def _is_receiver_missing(self, role: Role, status: EngineStatus) -> bool:
-        return status.source_address is None and get_source_address(self._instance, role) is not None
+        return status.source_address is None and get_source_address(self._settings, role) is not None
 
     async def _repair_replication(self, role: ReplicaRole, status: EngineStatus) -> EngineStatus:
         now = time.monotonic()
@@ -185,7 +186,7 @@ class IncarnationMonitor:
         if self._is_receiver_missing(role, status) or (needs_applier and not status.is_applier_running):
             if now >= self._replication_backoff.retry_at:
                 self._replication_backoff.schedule_retry(now)
-                source_address = get_source_address(self._instance, role)
+                source_address = get_source_address(self._settings, role)
                 await self._instance.engine.set_source(source_address, acking=role.acking)
                 return await self._read_status()
         elif now > self._replication_backoff.retry_at + APPLIER_STALL_TIMEOUT:

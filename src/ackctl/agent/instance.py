@@ -53,7 +53,7 @@ class Instance:
         configuration = state_file.current.configuration
         self.cluster, self.name = configuration.cluster, configuration.instance
         self.log = structlog.get_logger().bind(cluster=self.cluster, instance=self.name)
-        self.engine = host.create_engine(self._create_context())
+        self.engine = host.create_engine(create_instance_context(self.state_file, self.host.settings))
         self.watches = WatchList()
         self.ack_waits = AckWaitHistory()
         self.observation: Observation | None = None
@@ -95,7 +95,7 @@ class Instance:
         if not self.state_file.current.port:
             self.state_file.update(port=self.host.allocate_port())
         await self.state_file.save(incarnation=None, guarantee=None, released_at=None)
-        context = self._create_context()
+        context = create_instance_context(self.state_file, self.host.settings)
         context.data_directory.mkdir(exist_ok=True)
         context.runtime_directory.mkdir(exist_ok=True)
         if context != self.engine.context:
@@ -114,7 +114,7 @@ class Instance:
     async def delete_files(self) -> None:
         for directory in (self.engine.context.data_directory, self.engine.context.runtime_directory):
             if directory.exists():
-                await asyncio.to_thread(shutil.rmtree, directory)
+                await asyncio.to_thread(_remove_directory, directory)
                 await asyncio.to_thread(sync_directory, directory.parent)
 
     def detect_unordered_shutdown(self) -> None:
@@ -176,22 +176,35 @@ class Instance:
             self.observation = amended
             self.push_observation()
 
-    def _create_context(self) -> InstanceContext:
-        state, settings = self.state_file.current, self.host.settings
-        return InstanceContext(
-            cluster=self.cluster,
-            instance=self.name,
-            data_directory=self.state_file.directory / "data",
-            runtime_directory=self.state_file.directory / "run",
-            bind_host=settings.bind_host,
-            port=state.port,
-            settings=state.configuration.engine_settings,
-            cluster_secret=state.configuration.cluster_secret,
-            mysqld_path=settings.mysqld_path,
-            mysql_bootstrap_file=Path(settings.mysql_bootstrap_file)
-            if settings.mysql_bootstrap_file
-            else None,
-        )
+
+def create_instance_context(state_file: StateFile, settings: AgentSettings) -> InstanceContext:
+    state = state_file.current
+    return InstanceContext(
+        cluster=state.configuration.cluster,
+        instance=state.configuration.instance,
+        data_directory=state_file.directory / "data",
+        runtime_directory=state_file.directory / "run",
+        bind_host=settings.bind_host,
+        port=state.port,
+        settings=state.configuration.engine_settings,
+        cluster_secret=state.configuration.cluster_secret,
+        mysqld_path=settings.mysqld_path,
+        mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,
+    )
+
+
+def _remove_directory(directory: Path) -> None:
+    """The data directory of an adopted server is a link, and its target can be a mount point."""
+    if not directory.is_symlink():
+        shutil.rmtree(directory)
+        return
+    for path in directory.iterdir():
+        if not path.is_dir() or path.is_symlink():
+            path.unlink()
+        elif path.name != "lost+found":
+            shutil.rmtree(path)
+    sync_directory(directory)
+    directory.unlink()
 
 
 def _get_report_interval(previous: Observation, current: Observation) -> float:

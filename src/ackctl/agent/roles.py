@@ -6,6 +6,7 @@ import time
 
 from ackctl.agent.engines.interface import EngineError, EngineStatus
 from ackctl.agent.instance import Instance
+from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.core.configuration import PrimaryRole, ReplicaRole, Role, WriteMode
@@ -15,16 +16,16 @@ DRAIN_TIMEOUT = 0.05
 READ_ONLY_TIMEOUT = 0.25
 
 
-def get_source_address(instance: Instance, role: Role) -> str | None:
+def get_source_address(settings: AgentSettings, role: Role) -> str | None:
     if isinstance(role, ReplicaRole) and role.source:
-        return instance.host.settings.translate_address(role.source.address)
+        return settings.translate_address(role.source.address)
     return None
 
 
-def find_differences(instance: Instance, role: Role, status: EngineStatus) -> list[str]:
+def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) -> list[str]:
     """Describe each effective value that prevents the confirmation of `role`."""
     values: dict[str, tuple[object, object]] = {}
-    source_address = get_source_address(instance, role)
+    source_address = get_source_address(settings, role)
     # A receiver that has stopped with an error is a reported failure, not a changed setting.
     if status.source_address is not None or status.replication_error is None:
         values["source"] = (status.source_address, source_address)
@@ -162,7 +163,7 @@ async def _apply_replica_role(instance: Instance, role: ReplicaRole, status: Eng
         await disable_semi_sync(instance, status, "to become a replica")
         await engine.set_read_only(is_read_only=True)
     await _apply_allow_list(instance, frozenset(), status)
-    source_address = get_source_address(instance, role)
+    source_address = get_source_address(instance.host.settings, role)
     if status.source_address != source_address or (source_address and status.is_acking != role.acking):
         await engine.set_source(source_address, acking=role.acking)
     if role.serving and not status.is_gate_open:

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 import msgspec
 from aiohttp import web
 
+from ackctl.agent.adoption.routes import AdoptionRoutes
 from ackctl.agent.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.host import Host
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
@@ -76,6 +77,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_get("/v1/instances", routes.list_instances)
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_get(ACK_WAITS_PATH, routes.read_ack_waits)
+    AdoptionRoutes(host).add_routes(application)
     await host.start_supervisors()
     server = await start_server(application, host.settings.listen_address, security)
     try:

@@ -18,6 +18,7 @@ from msgspec import Meta, Struct
 
 from ackctl.api.types import (
     ERROR_STATUSES,
+    AdoptServersRequest,
     Change,
     ErrorCode,
     Request,
@@ -33,7 +34,7 @@ from ackctl.transport.tls import create_client_context
 CONFIG_VARIABLE = "ACKCTL_CONFIG"
 PROBE_TIMEOUT = 1.0
 RETRY_INTERVAL = 0.2
-DRY_RUN_TIMEOUT = 300.0
+LONG_REQUEST_TIMEOUT = 300.0
 _ERROR_CODES = {status: code for code, status in ERROR_STATUSES.items()}
 
 
@@ -101,8 +102,8 @@ class Client:
         addresses = self._settings.controllers
         retry_deadline = min(deadline, time.monotonic() + self._settings.retry_timeout)
         timeout = self._settings.request_timeout + getattr(request, "timeout", 0.0)
-        if getattr(request, "dry_run", False):
-            timeout += DRY_RUN_TIMEOUT
+        if getattr(request, "dry_run", False) or isinstance(request, AdoptServersRequest):
+            timeout += LONG_REQUEST_TIMEOUT
         failures: dict[str, str] = {}
         while True:
             first_index = self._preferred_index

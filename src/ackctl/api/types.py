@@ -9,6 +9,7 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
+from ackctl.core.foreign.report import AdoptionReport
 from ackctl.core.limits import FleetLimits
 from ackctl.core.spec import ClusterSpec, HostSpec
 
@@ -113,6 +114,17 @@ class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
 
 class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
     """Adopt clusters again from the state of their agents, after a restore of the store."""
+
+
+class AdoptServersRequest(Request, frozen=True, kw_only=True):
+    """Take over a running MySQL cluster. A repeated request resumes the adoption or changes nothing."""
+
+    cluster: str
+    servers: Annotated[dict[str, str], Meta(min_length=1)]
+    """By host: the path, on that host, of a MySQL option file with an administrative login."""
+    admin_accounts: tuple[str, ...] = ()
+    """The `user@host` accounts that may bypass the write gate."""
+    dry_run: bool = False
 
 
 # Responses
@@ -264,6 +276,12 @@ class ChangeResponse(Struct, frozen=True, kw_only=True):
     """Set for `dry_run`."""
 
 
+class AdoptServersResponse(Struct, frozen=True, kw_only=True):
+    report: AdoptionReport
+    result: ChangeResult | None = None
+    """None for `dry_run`, and if the report has a blocker."""
+
+
 # Routes
 
 RequestT = TypeVar("RequestT", bound=Request)
@@ -294,6 +312,9 @@ PAUSE = Route("POST", "/v1/pause", ClusterChange, ChangeResponse, "Pause resize 
 RESUME = Route("POST", "/v1/resume", ClusterChange, ChangeResponse, "Resume paused clusters")
 CANCEL = Route("POST", "/v1/cancel", ClusterChange, ChangeResponse, "Declare the previous spec again")
 ADOPT = Route("POST", "/v1/adopt", AdoptRequest, ChangeResponse, "Adopt clusters")
+ADOPT_SERVERS = Route(
+    "POST", "/v1/adopt-servers", AdoptServersRequest, AdoptServersResponse, "Take over running MySQL servers"
+)
 CORDON = Route("POST", "/v1/cordon", HostsRequest, ChangeResponse, "Exclude hosts from placement")
 UNCORDON = Route("POST", "/v1/uncordon", HostsRequest, ChangeResponse, "End a cordon or a drain")
 DRAIN = Route("POST", "/v1/drain", HostsRequest, ChangeResponse, "Cordon hosts and replace their instances")
@@ -313,6 +334,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     RESUME,
     CANCEL,
     ADOPT,
+    ADOPT_SERVERS,
     CORDON,
     UNCORDON,
     DRAIN,

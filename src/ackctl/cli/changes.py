@@ -201,11 +201,3 @@ def resume_clusters(**arguments: Any) -> None:
 def cancel_resizes(**arguments: Any) -> None:
     """Declare the previous spec again."""
     submit_change(types.CANCEL, **arguments)
-
-
-@click.command("adopt")
-@options.selection_options
-@change_options
-def adopt_clusters(**arguments: Any) -> None:
-    """Take control of running clusters again after a restore of the store."""
-    submit_change(types.ADOPT, **arguments)

@@ -29,7 +29,7 @@ _SECTIONS = {
         "pause": "changes.pause_clusters",
         "resume": "changes.resume_clusters",
         "cancel": "changes.cancel_resizes",
-        "adopt": "changes.adopt_clusters",
+        "adopt": "adopt.adopt_clusters",
     },
     "Change hosts": {
         "cordon": "hosts.cordon_hosts",

@@ -3,10 +3,12 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Mapping
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 
+from ackctl.controller.errors import RequestError
 from ackctl.controller.schema import StoredHost
 from ackctl.controller.settings import ControllerSettings
 from ackctl.core.adoption import Inventory, InventoryEntry
@@ -16,6 +18,8 @@ from ackctl.transport.settings import SettingsError
 
 MAX_FRAME_SIZE = 64 * 1024**2
 SOCKET_CLOSE_TIMEOUT = 0.1
+
+ResponseT = TypeVar("ResponseT")
 
 
 class FleetInventory:
@@ -72,6 +76,25 @@ class AgentClient:
             return msgspec.json.decode(body, type=list[InventoryEntry])
         except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError):
             return None
+
+    async def post_request(
+        self, address: str, path: str, request: object, response_type: type[ResponseT], timeout: float
+    ) -> ResponseT:
+        """Raise `RequestError` with the agent's message if it refuses `request` or does not answer."""
+        try:
+            async with (
+                asyncio.timeout(timeout),
+                self._session.post(
+                    self._get_url(address, path), data=msgspec.json.encode(request)
+                ) as response,
+            ):
+                body = await response.read()
+            if response.ok:
+                return msgspec.json.decode(body, type=response_type)
+            message = msgspec.json.decode(body, type=dict[str, str]).get("error", f"status {response.status}")
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError) as error:
+            message = f"the agent at {address} gave no valid answer: {str(error) or type(error).__name__}"
+        raise RequestError("conflict", message)
 
     def _get_url(self, address: str, path: str) -> str:
         security = self._settings.agent_security or self._settings.security

@@ -15,6 +15,7 @@ from ackctl.controller.edits import (
     validate_apply,
 )
 from ackctl.controller.errors import RequestError
+from ackctl.controller.foreign_adoption import ForeignAdoption
 from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.queries import QueryService
 from ackctl.controller.resources import FleetResources
@@ -46,6 +47,11 @@ class ChangeService:
         results = await transaction.commit_edits([edit for edit in edits if edit.kind != "cluster"])
         results += await transaction.commit_edits([edit for edit in edits if edit.kind == "cluster"])
         return api.ChangeResponse(results=tuple(results))
+
+    async def adopt_servers(self, request: api.AdoptServersRequest, actor: str) -> api.AdoptServersResponse:
+        await self._cache.catch_up(STORE_TIMEOUT)
+        transaction = Transaction(self._cache, self._resources, api.Change(), actor, api.ADOPT_SERVERS.path)
+        return await ForeignAdoption(self._cache, self._agents, transaction, request).execute_request()
 
     async def _create_edits(self, command: str, request: api.Change) -> list[Edit]:
         if isinstance(request, api.ApplyRequest):

@@ -45,6 +45,8 @@ def create_api(
             if route in query_handlers:
                 return _create_response(await query_handlers[route](request))
             actor = get_caller(http_request).identity
+            if isinstance(request, api.AdoptServersRequest):
+                return _create_response(await changes.adopt_servers(request, actor))
             return _create_response(await changes.execute_change(route.path, request, actor))
         except RequestError as error:
             return _create_error_response(error.code, error)

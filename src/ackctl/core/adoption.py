@@ -83,6 +83,11 @@ def is_adoption_required(record: ClusterRecord, inventory: Inventory) -> bool:
 
 def adopt_cluster(record: ClusterRecord, inventory: Inventory, now: float) -> ClusterRecord:
     """Return the adopted record, or raise `CommandError` if `inventory` does not identify the primary."""
+    if record.adoption_hosts:
+        raise CommandError(
+            f"{record.name}: the adoption of {', '.join(record.adoption_hosts)} is incomplete; "
+            f"repeat `ackctl adopt {record.name}` with its --server options"
+        )
     return _Adoption(record, inventory, now).create_record()
 
 

@@ -39,6 +39,11 @@ FENCING_OPTIONS = {
     "persisted_globals_load": "OFF",
 }
 
+SERVER_ID_OFFSET = 2**31
+"""The ID is the same in every run, so the source never counts two runs of one instance as two acks."""
+
+REPLICA_USER_PREFIX = "ackctl_replica_"
+
 TLS_OPTION_NAMES = ("ssl_ca", "ssl_cert", "ssl_key")
 
 SMALL_FOOTPRINT_OPTIONS = {

@@ -153,6 +153,10 @@ class ClusterRecord(Struct, frozen=True, kw_only=True):
     switchover: Switchover | None = None
     needs_adoption: bool = False
     """The record comes from a backup. The planner takes no step until the cluster is adopted again."""
+    adoption_hosts: tuple[str, ...] = ()
+    """While a foreign cluster is being adopted: its hosts by instance number, the primary first."""
+    is_adopted: bool = False
+    """ackctl did not create the cluster."""
 
     @property
     def primary_instance(self) -> InstanceRecord | None:

@@ -4,8 +4,9 @@ import asyncio
 from collections.abc import Collection
 
 from ackctl.agent.engines.interface import InstanceContext
-from ackctl.agent.engines.mysql.credentials import REPLICA_USER_PREFIX, derive_password
+from ackctl.agent.engines.mysql.credentials import derive_password
 from ackctl.agent.engines.mysql.sessions import POLL_INTERVAL, Session
+from ackctl.core.mysql_options import REPLICA_USER_PREFIX
 
 LOGIN_TIMEOUT = 0.5
 """How long a login that began before an account was locked may take before it is killed."""

@@ -9,12 +9,12 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
 from ackctl.agent.engines.interface import EngineError, InstanceContext
+from ackctl.core.mysql_options import REPLICA_USER_PREFIX
 
 ROOT_USER = "root"
 ADMIN_USER = "ackctl_admin"
 MARKER_USER = "ackctl_marker"
 CLONE_USER = "ackctl_clone"
-REPLICA_USER_PREFIX = "ackctl_replica_"
 MAX_PASSWORD_LENGTH = 32
 """The limit of SOURCE_PASSWORD."""
 

@@ -7,6 +7,8 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 
+import structlog
+
 from ackctl.agent.engines.interface import (
     CloneStatus,
     Engine,
@@ -16,13 +18,14 @@ from ackctl.agent.engines.interface import (
     ProcessState,
 )
 from ackctl.agent.engines.mysql import allow_list, clone, export, files, replication
+from ackctl.agent.engines.mysql.adopted import load_adopted_server
 from ackctl.agent.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
 from ackctl.agent.engines.mysql.markers import MarkerWriter
 from ackctl.agent.engines.mysql.process import ServerProcess
 from ackctl.agent.engines.mysql.sessions import Connector, SerialSession, Session
 from ackctl.agent.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.core.gtid import GtidSet
-from ackctl.core.mysql_options import DURABILITY_OPTIONS
+from ackctl.core.mysql_options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
 
 INCOMPLETE_MARKER_NAME = ".initializing"
 """`mysqld --initialize` accepts a data directory that contains only dot files."""
@@ -44,7 +47,7 @@ class _Connection:
 
 
 @contextlib.asynccontextmanager
-async def _lift_super_read_only(session: Session) -> AsyncIterator[None]:
+async def lift_super_read_only(session: Session) -> AsyncIterator[None]:
     """Permit account statements, which super_read_only rejects. read_only still excludes clients.
 
     After a cancellation the variable stays OFF; the status then reports it as an unsafe setting.
@@ -66,7 +69,8 @@ class MysqlEngine(Engine):
 
     def __init__(self, context: InstanceContext) -> None:
         super().__init__(context)
-        self._process = ServerProcess(context)
+        self._adopted_server = load_adopted_server(context.runtime_directory)
+        self._process = ServerProcess(context, self._adopted_server)
         self._current_connection: _Connection | None = None
 
     @property
@@ -108,7 +112,8 @@ class MysqlEngine(Engine):
         if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
             return
         try:
-            files.write_start_files(self.context)
+            files.renew_server_uuid(self.context)
+            files.write_option_files(self.context)
             self._process.spawn()
         except OSError as error:
             raise EngineError(f"cannot start mysqld: {error}") from error
@@ -135,6 +140,8 @@ class MysqlEngine(Engine):
                 await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
             )
             await replication.discard_cloned_channel(session, self.context)
+            if self._adopted_server and self._adopted_server.is_managed:
+                self._prepare_external_restart()
             marker_writer = MarkerWriter(connector)
             await marker_writer.open_sessions()
             self._current_connection = _Connection(
@@ -149,6 +156,16 @@ class MysqlEngine(Engine):
         except BaseException:
             connector.close()
             raise
+
+    def _prepare_external_restart(self) -> None:
+        """The former service of an adopted server can start it too, with the same UUID and error log."""
+        self._process.ignore_earlier_runs()
+        try:
+            files.renew_server_uuid(self.context)
+        except OSError as error:
+            # Deleting needs no free space, and mysqld then generates a UUID.
+            (self.context.data_directory / "auto.cnf").unlink(missing_ok=True)
+            structlog.get_logger().warning("server_uuid_not_stored", error=str(error))
 
     async def disconnect(self) -> None:
         connection, self._current_connection = self._current_connection, None
@@ -210,7 +227,7 @@ class MysqlEngine(Engine):
         async with self._connection.control.acquire() as session:
             unlocked_users = await allow_list.list_unlocked_users(session)
             if unlocked_users != users:
-                async with _lift_super_read_only(session):
+                async with lift_super_read_only(session):
                     await allow_list.update_accounts(
                         session,
                         self.context,
@@ -255,9 +272,13 @@ class MysqlEngine(Engine):
 
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
         program = export.find_mysqlbinlog(self._process.find_program())
+        options = self._adopted_server.options if self._adopted_server else REPLICATION_OPTIONS
+        binary_log_base, relay_log_base = (
+            self.context.data_directory / options[name] for name in ("log_bin", "relay_log")
+        )
         try:
             await asyncio.to_thread(
-                export.export_transactions, program, self.context.data_directory, gtid_set, output_path
+                export.export_transactions, program, binary_log_base, relay_log_base, gtid_set, output_path
             )
         except OSError as error:
             raise EngineError(f"cannot export {gtid_set} to output_path={output_path}: {error}") from error

@@ -21,8 +21,8 @@ def find_mysqlbinlog(mysqld_path: str) -> str:
     raise EngineError(f"mysqlbinlog is neither in {server_directory} nor on PATH; install the MySQL client")
 
 
-def _list_log_files(data_directory: Path, base_name: str) -> list[Path]:
-    return sorted(data_directory.glob(f"{base_name}.[0-9]*"), key=lambda path: int(path.suffix[1:]))
+def _list_log_files(base_path: Path) -> list[Path]:
+    return sorted(base_path.parent.glob(f"{base_path.name}.[0-9]*"), key=lambda path: int(path.suffix[1:]))
 
 
 def _decode_logs(
@@ -36,11 +36,13 @@ def _decode_logs(
     return GtidSet.parse(",".join(gtids)), result.stderr if result.returncode else ""
 
 
-def export_transactions(program: str, data_directory: Path, gtid_set: GtidSet, output_path: Path) -> None:
+def export_transactions(
+    program: str, binary_log_base: Path, relay_log_base: Path, gtid_set: GtidSet, output_path: Path
+) -> None:
     """Search the binary logs from the newest to the oldest, and then the relay logs."""
     # A transaction can span relay log files, so those are decoded together.
-    batches = [[path] for path in reversed(_list_log_files(data_directory, "binlog"))]
-    relay_log_paths = _list_log_files(data_directory, "relay")
+    batches = [[path] for path in reversed(_list_log_files(binary_log_base))]
+    relay_log_paths = _list_log_files(relay_log_base)
     batches += [relay_log_paths] if relay_log_paths else []
     missing_set, errors = gtid_set, ""
     with tempfile.TemporaryDirectory(dir=output_path.parent) as part_directory:

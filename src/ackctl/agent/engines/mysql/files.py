@@ -6,20 +6,23 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from ackctl.agent.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
+from ackctl.agent.engines.mysql.adopted import load_adopted_server
 from ackctl.agent.engines.mysql.credentials import (
     ADMIN_USER,
     CLONE_USER,
     MARKER_USER,
-    REPLICA_USER_PREFIX,
     ROOT_USER,
     derive_certificate,
     derive_password,
     get_instance_number,
 )
+from ackctl.agent.state_file import sync_directory
 from ackctl.core.mysql_options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
+    REPLICA_USER_PREFIX,
     REPLICATION_OPTIONS,
+    SERVER_ID_OFFSET,
     normalize_option_name,
     validate_mysql_options,
 )
@@ -32,9 +35,6 @@ SOCKET_NAME = "mysqld.sock"
 ERROR_LOG_NAME = "error.log"
 CERTIFICATE_NAME = "cluster.pem"
 KEY_NAME = "cluster.key"
-
-SERVER_ID_OFFSET = 2**31
-"""The ID is the same in every run, so the source never counts two runs of one instance as two acks."""
 
 DEFAULT_OPTIONS = {
     # Workers commit in order, so their number bounds how many transactions share an fsync.
@@ -53,12 +53,21 @@ DEFAULT_OPTIONS = {
 }
 """The user's options override these."""
 
-_PLUGIN_OPTIONS = {
-    "plugin_load": "semisync_source.so;semisync_replica.so;mysql_clone.so",
-    "rpl_semi_sync_source": "FORCE_PLUS_PERMANENT",
-    "rpl_semi_sync_replica": "FORCE_PLUS_PERMANENT",
-    "clone": "FORCE_PLUS_PERMANENT",
+PLUGIN_LIBRARIES = {
+    "rpl_semi_sync_source": "semisync_source.so",
+    "rpl_semi_sync_replica": "semisync_replica.so",
+    "clone": "mysql_clone.so",
 }
+_PLUGIN_OPTIONS = {
+    "plugin_load": ";".join(PLUGIN_LIBRARIES.values()),
+    **dict.fromkeys(PLUGIN_LIBRARIES, "FORCE_PLUS_PERMANENT"),
+}
+
+MARKER_TABLE_STATEMENTS = (
+    "CREATE DATABASE IF NOT EXISTS ackctl",
+    "CREATE TABLE IF NOT EXISTS ackctl.markers (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, "
+    "written_at DATETIME(6) NOT NULL) ENGINE = InnoDB",
+)
 
 _FENCING_SCRIPT = f"""\
 SET sql_log_bin = 0;
@@ -68,11 +77,16 @@ FLUSH PRIVILEGES;
 """mysqld runs `init_file` before it accepts a connection and before it enables `super_read_only`."""
 
 
-def _write_private_file(path: Path, text: str) -> None:
+def write_private_file(path: Path, text: str, *, is_durable: bool = False) -> None:
     temporary_path = path.with_name(f"{path.name}.tmp")
     with open(temporary_path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(text)
+        if is_durable:
+            file.flush()
+            os.fsync(file.fileno())
     temporary_path.replace(path)
+    if is_durable:
+        sync_directory(path.parent)
 
 
 def _write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:
@@ -80,7 +94,7 @@ def _write_option_file(path: Path, group: str, options: Mapping[str, object]) ->
     for name, value in options.items():
         escaped_value = str(value).replace("\\", "\\\\").replace('"', '\\"')
         lines.append(f'{name}="{escaped_value}"')
-    _write_private_file(path, "\n".join(lines) + "\n")
+    write_private_file(path, "\n".join(lines) + "\n")
 
 
 def _get_user_options(context: InstanceContext) -> dict[str, str]:
@@ -101,9 +115,9 @@ def get_authority_path(context: InstanceContext) -> str:
 def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
     directory = context.runtime_directory.absolute()
     certificate, key = derive_certificate(context)
-    _write_private_file(directory / CERTIFICATE_NAME, certificate)
-    _write_private_file(directory / KEY_NAME, key)
-    _write_private_file(directory / INIT_FILE_NAME, script)
+    write_private_file(directory / CERTIFICATE_NAME, certificate)
+    write_private_file(directory / KEY_NAME, key)
+    write_private_file(directory / INIT_FILE_NAME, script)
     root_options = {
         "user": ROOT_USER,
         "password": derive_password(context, ROOT_USER),
@@ -131,9 +145,15 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
     _write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
 
 
-def write_start_files(context: InstanceContext) -> None:
-    """Prepare a fenced start with a new UUID. The server's own UUID would depend on the clock."""
-    _write_private_file(context.data_directory / "auto.cnf", f"[auto]\nserver-uuid={uuid.uuid4()}\n")
+def renew_server_uuid(context: InstanceContext) -> None:
+    """Give the next start a new UUID. The server's own UUID would depend on the clock."""
+    text = f"[auto]\nserver-uuid={uuid.uuid4()}\n"
+    write_private_file(context.data_directory / "auto.cnf", text, is_durable=True)
+
+
+def write_option_files(context: InstanceContext) -> None:
+    """Prepare a fenced start."""
+    adopted_server = load_adopted_server(context.runtime_directory)
     options = {
         "bind_address": context.bind_host,
         "port": context.port,
@@ -145,39 +165,49 @@ def write_start_files(context: InstanceContext) -> None:
     _write_server_files(
         context,
         _FENCING_SCRIPT,
-        options | _PLUGIN_OPTIONS | DURABILITY_OPTIONS | REPLICATION_OPTIONS | FENCING_OPTIONS,
+        {
+            **options,
+            **_PLUGIN_OPTIONS,
+            **DURABILITY_OPTIONS,
+            **REPLICATION_OPTIONS,
+            **FENCING_OPTIONS,
+            **(adopted_server.options if adopted_server else {}),
+        },
     )
+
+
+def list_account_statements(context: InstanceContext) -> list[str]:
+    def identify(user: str) -> str:
+        return f"IDENTIFIED BY '{derive_password(context, user)}'"
+
+    return [
+        f"CREATE USER IF NOT EXISTS {ADMIN_USER}@localhost {identify(ADMIN_USER)}",
+        f"GRANT ALL ON *.* TO {ADMIN_USER}@localhost WITH GRANT OPTION",
+        # With an active role, privilege checks use a cache. Without one, SET offline_mode needs the ACL
+        # lock, which an account statement holds for as long as it waits for acks.
+        "CREATE ROLE IF NOT EXISTS ackctl_gate",
+        f"GRANT ackctl_gate TO {ADMIN_USER}@localhost",
+        f"SET DEFAULT ROLE ackctl_gate TO {ADMIN_USER}@localhost",
+        f"CREATE USER IF NOT EXISTS {MARKER_USER}@localhost {identify(MARKER_USER)}",
+        f"GRANT CONNECTION_ADMIN ON *.* TO {MARKER_USER}@localhost",
+        f"GRANT SELECT, INSERT, DELETE ON ackctl.* TO {MARKER_USER}@localhost",
+        # The recipient runs CLONE as the local account, and logs in at the donor with the remote one.
+        f"CREATE USER IF NOT EXISTS {CLONE_USER}@localhost {identify(CLONE_USER)}",
+        f"GRANT CLONE_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
+        f"CREATE USER IF NOT EXISTS {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
+        f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
+    ]
 
 
 def write_initialization_files(context: InstanceContext, *, is_first_copy: bool) -> None:
     """Prepare `mysqld --initialize-insecure`. A clone replaces everything that the script creates."""
-
-    def identify(user: str) -> str:
-        return f"IDENTIFIED BY '{derive_password(context, user)}'"
-
     statements = [
-        f"ALTER USER {ROOT_USER}@localhost {identify(ROOT_USER)}",
-        f"CREATE USER {ADMIN_USER}@localhost {identify(ADMIN_USER)}",
-        f"GRANT ALL ON *.* TO {ADMIN_USER}@localhost WITH GRANT OPTION",
-        # With an active role, privilege checks use a cache. Without one, SET offline_mode needs the ACL
-        # lock, which an account statement holds for as long as it waits for acks.
-        "CREATE ROLE ackctl_gate",
-        f"GRANT ackctl_gate TO {ADMIN_USER}@localhost",
-        f"SET DEFAULT ROLE ackctl_gate TO {ADMIN_USER}@localhost",
-        f"CREATE USER {MARKER_USER}@localhost {identify(MARKER_USER)}",
-        f"GRANT CONNECTION_ADMIN ON *.* TO {MARKER_USER}@localhost",
-        f"GRANT SELECT, INSERT, DELETE ON ackctl.* TO {MARKER_USER}@localhost",
-        # The recipient runs CLONE as the local account, and logs in at the donor with the remote one.
-        f"CREATE USER {CLONE_USER}@localhost {identify(CLONE_USER)}",
-        f"GRANT CLONE_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
-        f"CREATE USER {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
-        f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
+        f"ALTER USER {ROOT_USER}@localhost IDENTIFIED BY '{derive_password(context, ROOT_USER)}'",
+        *list_account_statements(context),
     ]
     if is_first_copy:
         statements += [
-            "CREATE DATABASE ackctl",
-            "CREATE TABLE ackctl.markers (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, "
-            "written_at DATETIME(6) NOT NULL) ENGINE = InnoDB",
+            *MARKER_TABLE_STATEMENTS,
             f"INSERT INTO mysql.gtid_executed VALUES ('{uuid.uuid4()}', 1, 1, '')",
         ]
     script = "".join(f"{statement};\n" for statement in statements)

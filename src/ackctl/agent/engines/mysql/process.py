@@ -9,29 +9,36 @@ import signal
 import subprocess
 import threading
 from collections.abc import Iterator
+from pathlib import Path
 
 import psutil
 
 from ackctl.agent.engines.interface import EngineError, InstanceContext, ProcessState
+from ackctl.agent.engines.mysql.adopted import AdoptedServer, find_server_process
 from ackctl.agent.engines.mysql.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
 
 PID_FILE_NAME = "mysqld.pid"
 
 _SHUTDOWN_PATTERN = re.compile(rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
 """Received SHUTDOWN, received RESTART, normal shutdown, shutdown complete. No verbosity hides them."""
+_READY_PATTERN = re.compile(rb"\[System\] \[MY-010931\]")
 
 
 class ServerProcess:
-    def __init__(self, context: InstanceContext) -> None:
+    def __init__(self, context: InstanceContext, adopted_server: AdoptedServer | None) -> None:
         self._context = context
+        self._adopted_server = adopted_server
         self._directory = context.runtime_directory.resolve()
         self._option_file_argument = f"--defaults-file={self._directory / OPTION_FILE_NAME}"
         self._error_log_path = self._directory / ERROR_LOG_NAME
-        self._error_log_offset = 0
+        has_original_log = adopted_server and self._error_log_path.is_symlink()
+        self._error_log_offset = adopted_server.error_log_offset if adopted_server and has_original_log else 0
         self._has_begun_shutdown = False
         self._process: psutil.Process | None = None
 
     def find_program(self) -> str:
+        if self._adopted_server and shutil.which(self._adopted_server.program):
+            return self._adopted_server.program
         if program := shutil.which(self._context.mysqld_path):
             return os.path.abspath(program)
         raise EngineError(f"mysqld_path={self._context.mysqld_path!r} is not an executable file")
@@ -43,7 +50,7 @@ class ServerProcess:
         self._error_log_offset = 0
         self._has_begun_shutdown = False
         # mysqld refuses to start if the PID in a stale lock file has been reused.
-        (self._directory / f"{SOCKET_NAME}.lock").unlink(missing_ok=True)
+        Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
         with self._error_log_path.open("ab") as error_log:
             # The child writes the PID file, so an agent that crashes here leaves no unknown process.
             child = subprocess.Popen(
@@ -65,6 +72,16 @@ class ServerProcess:
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
+    def ignore_earlier_runs(self) -> None:
+        """Call when the server answers: a shutdown before its last start belongs to an earlier run."""
+        if self._read_shutdown_flag():
+            with contextlib.suppress(FileNotFoundError):
+                starts = [
+                    match.start() for match in _READY_PATTERN.finditer(self._error_log_path.read_bytes())
+                ]
+                if starts:
+                    self._error_log_offset, self._has_begun_shutdown = starts[-1], False
+
     def read_errors(self) -> str:
         """Return the first errors of the last run, which name the cause of a failed start."""
         with contextlib.suppress(FileNotFoundError), self._error_log_path.open(errors="replace") as error_log:
@@ -85,10 +102,12 @@ class ServerProcess:
 
     async def kill(self) -> None:
         """SIGKILL is the only safe signal: a graceful shutdown reports success for waiting commits."""
-        with self._open_pidfd() as pidfd, contextlib.suppress(ProcessLookupError):
-            if pidfd is not None:
-                signal.pidfd_send_signal(pidfd, signal.SIGKILL)
-        await self.wait_for_exit()
+        # An adopted server can have a second process, which its former service started.
+        while self._find_process():
+            with self._open_pidfd() as pidfd, contextlib.suppress(ProcessLookupError):
+                if pidfd is not None:
+                    signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+            await self.wait_for_exit()
 
     @contextlib.contextmanager
     def _open_pidfd(self) -> Iterator[int | None]:
@@ -115,8 +134,8 @@ class ServerProcess:
                 and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
             ):
                 return process
-        self._process = None
-        return None
+        self._process = find_server_process(self._context.data_directory) if self._adopted_server else None
+        return self._process
 
     def _read_shutdown_flag(self) -> bool:
         with contextlib.suppress(FileNotFoundError), self._error_log_path.open("rb") as error_log:

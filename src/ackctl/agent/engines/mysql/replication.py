@@ -3,13 +3,18 @@
 import asyncio
 
 from ackctl.agent.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
-from ackctl.agent.engines.mysql.credentials import REPLICA_USER_PREFIX, derive_password, get_replica_user
+from ackctl.agent.engines.mysql.credentials import derive_password, get_replica_user
 from ackctl.agent.engines.mysql.files import get_authority_path
 from ackctl.agent.engines.mysql.sessions import POLL_INTERVAL, Row, Session
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.core.mysql_options import REPLICA_USER_PREFIX
 from ackctl.transport.addresses import parse_address
 
 _MAX_RETRY_COUNT = 2**31 - 1
+_LOGIN_OPTIONS = (
+    "SOURCE_USER = %s, SOURCE_PASSWORD = %s, SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
+    "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s"
+)
 _IDLE_APPLIER_STATE = "Replica has read all relay log"
 _COORDINATOR_QUERY = (
     "SELECT processlist_id, processing_transaction FROM performance_schema.threads "
@@ -75,18 +80,27 @@ async def prepare_channel(session: Session, context: InstanceContext) -> None:
 
 async def _create_channel(session: Session, context: InstanceContext) -> None:
     """The applier starts only on a channel that has a source. This placeholder is never contacted."""
-    user = get_replica_user(context, context.instance)
     await session.execute(
-        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_USER = %s, "
-        "SOURCE_PASSWORD = %s, SOURCE_SSL = 1, SOURCE_AUTO_POSITION = 1, GTID_ONLY = 1, "
-        "REQUIRE_ROW_FORMAT = 1, SOURCE_CONNECT_RETRY = 1, "
-        "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s",
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_AUTO_POSITION = 1, "
+        f"GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1, {_LOGIN_OPTIONS}",
         context.bind_host,
         context.port,
-        user,
-        derive_password(context, user),
-        _MAX_RETRY_COUNT,
-        REPLICATION_TIMEOUT / 6,
+        *_get_login_values(context),
+    )
+
+
+def _get_login_values(context: InstanceContext) -> tuple[object, ...]:
+    user = get_replica_user(context, context.instance)
+    return user, derive_password(context, user), _MAX_RETRY_COUNT, REPLICATION_TIMEOUT / 6
+
+
+async def change_account(session: Session, context: InstanceContext) -> None:
+    """Give the stopped receiver of an adopted server the instance's own account. The relay log stays."""
+    await _require_working_applier(session, was_running=True)
+    await session.execute(
+        f"CHANGE REPLICATION SOURCE TO {_LOGIN_OPTIONS}, SOURCE_SSL_VERIFY_SERVER_CERT = 0, "
+        "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = ''",
+        *_get_login_values(context),
     )
 
 

@@ -1,0 +1,122 @@
+"""`ackctl adopt`: take over a foreign MySQL cluster, or adopt clusters again after a restore of the store."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from ackctl.api import types
+from ackctl.cli import options, render
+from ackctl.cli.changes import change_options, submit_change
+from ackctl.cli.errors import CommandFailedError
+from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
+from ackctl.core.foreign.report import AdoptionReport
+from ackctl.core.validation import ValidationError
+
+_SEVERITY_TITLES = {
+    "blocker": "Unsafe, and must be corrected first",
+    "corrected": "Unsafe, and corrected by the adoption",
+    "warning": "Warnings",
+}
+
+
+@click.command("adopt")
+@options.selection_options
+@click.option(
+    "--server",
+    "servers",
+    multiple=True,
+    metavar="HOST=LOGIN_FILE",
+    help="A running MySQL server: its host, and an option file on that host with a login. Repeatable.",
+)
+@click.option(
+    "--admin-account",
+    "admin_accounts",
+    multiple=True,
+    metavar="USER@HOST",
+    help="An account that may bypass the write gate, because no application uses it. Repeatable.",
+)
+@change_options
+def adopt_clusters(servers: tuple[str, ...], admin_accounts: tuple[str, ...], **arguments: Any) -> None:
+    """Take over a running MySQL cluster, or take control again after a restore of the store."""
+    if not servers:
+        if admin_accounts:
+            raise ValidationError("--admin-account needs --server")
+        submit_change(types.ADOPT, **arguments)
+        return
+    if len(arguments["clusters"]) != 1 or arguments["labels"] or arguments["expected_generation"] is not None:
+        raise ValidationError(
+            "--server needs one cluster name, and neither --label nor --expected-generation"
+        )
+    options.check_wait_options(arguments["wait"], arguments["timeout"])
+    request = types.AdoptServersRequest(
+        cluster=arguments["clusters"][0],
+        servers=_parse_servers(servers),
+        admin_accounts=admin_accounts,
+        dry_run=arguments["dry_run"],
+    )
+    _adopt_servers(
+        request, arguments["config"], arguments["as_json"], arguments["wait"], arguments["timeout"]
+    )
+
+
+def _parse_servers(texts: tuple[str, ...]) -> dict[str, str]:
+    servers: dict[str, str] = {}
+    for text in texts:
+        host, _, login_file = text.partition("=")
+        if not host or not login_file.startswith("/"):
+            raise ValidationError("--server needs HOST=LOGIN_FILE with an absolute path on that host")
+        if host in servers:
+            raise ValidationError(f"--server names host {host} twice; a host runs one member of a cluster")
+        servers[host] = login_file
+    return servers
+
+
+def _adopt_servers(
+    request: types.AdoptServersRequest, config: Path | None, as_json: bool, wait: bool, timeout: float | None
+) -> None:
+    client = options.create_client(config)
+    response = client.call(types.ADOPT_SERVERS, msgspec.structs.replace(request, dry_run=True))
+    if not as_json:
+        click.echo(format_report(response.report))
+    if not request.dry_run and not response.report.blockers:
+        response = client.call(types.ADOPT_SERVERS, request)
+    if as_json:
+        click.echo(render.format_json(response))
+    if blockers := response.report.blockers:
+        codes = ", ".join(dict.fromkeys(finding.code for finding in blockers))
+        raise CommandFailedError(f"{request.cluster}: nothing was changed, because of the findings: {codes}")
+    if request.dry_run or response.result is None:
+        return
+    click.echo(f"{request.cluster}: adopted", err=as_json)
+    if wait:
+        generations = {request.cluster: response.result.generation or 0}
+        ready = wait_until_ready(client, WaitTarget(generations=generations), timeout)
+        click.echo(format_completion(ready, generations), err=as_json)
+
+
+def format_report(report: AdoptionReport) -> str:
+    members = ", ".join(f"{instance} on {host}" for host, instance in report.instances.items())
+    lines = [f"{report.cluster}: {members}"]
+    for severity, title in _SEVERITY_TITLES.items():
+        hosts_by_message: dict[str, list[str]] = {}
+        for finding in report.findings:
+            if finding.severity == severity:
+                hosts_by_message.setdefault(finding.message, []).append(finding.host)
+        if hosts_by_message:
+            lines += ["", f"{title}:"]
+            lines += (f"  {', '.join(hosts)}: {message}" for message, hosts in hosts_by_message.items())
+    if report.steps:
+        lines += ["", "Changes, in this order:"]
+    for number, step in enumerate(report.steps, start=1):
+        prefix = f"  {number:2}. {step.host}: "
+        lines.append(prefix + f"\n{' ' * len(prefix)}".join(step.changes))
+    spec = report.spec
+    lines += ["", "For the fleet file:", f"  [clusters.{report.cluster}]", '  engine = "mysql"']
+    lines += (f"  {key} = {getattr(spec, key)}" for key in ("replicas", "ack_count", "ack_floor"))
+    lines.append(f"  [clusters.{report.cluster}.mysql.options]")
+    for name, value in spec.mysql.options.items():
+        lines.append(f"  {json.dumps(name) if '.' in name else name} = {json.dumps(value)}")
+    return "\n".join(lines) + "\n"
