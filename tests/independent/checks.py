@@ -1,0 +1,181 @@
+"""Checks of a history. Each yields one message per violation; PROMISES.md maps them to promises."""
+
+import re
+from collections import Counter
+from collections.abc import Iterator
+from itertools import islice
+
+from tests.independent.history import History, is_subset
+
+
+def get_lowest_floor(history: History, start: float, end: float) -> int:
+    earlier_floors = [floor for time, floor in history.floors if time <= start]
+    return min(earlier_floors[-1:] + [floor for time, floor in history.floors if start < time <= end])
+
+
+def check_durability(history: History) -> Iterator[str]:
+    """Every instance of the final status holds every acknowledged write."""
+    for instance in history.final_status["instances"]:
+        rows = history.final_rows.get(instance["name"], {})
+        for write in history.writes:
+            if write.outcome == "acknowledged" and rows.get(write.key) != write.value:
+                yield f"{instance['name']} lacks {write}"
+
+
+def check_refused_writes(history: History) -> Iterator[str]:
+    """Every row and every read comes from a write that was sent and not refused."""
+    possible_rows = {write.key: write.value for write in history.writes if write.outcome != "refused"}
+    for instance, rows in history.final_rows.items():
+        for key, value in rows.items():
+            if possible_rows.get(key) != value:
+                yield f"{instance} holds {key}={value}, which was refused or never sent"
+    for read in history.reads:
+        if read.value is not None and possible_rows.get(read.key) != read.value:
+            yield f"{read} returned a value that was refused or never sent"
+
+
+def check_convergence(history: History) -> Iterator[str]:
+    """A write with an unknown outcome ends on all instances or on none."""
+    primary_rows = history.final_rows[history.final_status["primary"]]
+    for instance, rows in history.final_rows.items():
+        for key, _ in rows.items() ^ primary_rows.items():
+            yield f"{instance} and the primary differ in key {key}"
+
+
+def check_ack_floor(history: History) -> Iterator[str]:
+    for record in [*history.writes, *history.primary_samples]:
+        floor = get_lowest_floor(history, record.start, record.end)
+        if record.ack_count is not None and record.ack_count < floor:
+            yield f"{record} is below ack_floor={floor}"
+
+
+def check_quorum_outages(history: History) -> Iterator[str]:
+    """A write sent without a quorum neither succeeds nor is visible on its primary until one returns."""
+    for outage in history.quorum_outages:
+        writes = {write.key: write for write in history.writes if outage.contains(write.start, write.start)}
+        for write in writes.values():
+            if write.outcome == "acknowledged" and write.end <= outage.end:
+                yield f"{write} succeeded during {outage}"
+        for read in history.reads:
+            is_pending = read.key in writes and read.end <= outage.end
+            if is_pending and read.value is not None and read.instance == writes[read.key].instance:
+                yield f"{read} returned uncommitted data during {outage}"
+
+
+def check_error_messages(history: History) -> Iterator[str]:
+    """The simulator's gate errors name the required and the available acks."""
+    for write in history.writes:
+        if write.error.startswith(("NOREPLICAS", "UNKNOWN")) and len(re.findall(r"\d+", write.error)) < 2:
+            yield f"{write} does not name both counts"
+
+
+def check_stale_reads(history: History) -> Iterator[str]:
+    """An instance answers only with its own commits and all those from before it started."""
+    starts = history.crashes + [
+        (event["time"], event["details"]["instance"])
+        for event in history.events
+        if event["kind"] == "add_instance"
+    ]
+    writes = {write.key: write for write in history.writes if write.outcome == "acknowledged"}
+    for read in history.reads:
+        write = writes.get(read.key)
+        if write is None or read.value is not None or write.end > read.start:
+            continue
+        has_started = any(name == read.instance and write.end < time < read.start for time, name in starts)
+        if has_started or write.instance == read.instance:
+            yield f"{read} missed {write}"
+
+
+def check_removal_proofs(history: History) -> Iterator[str]:
+    """A stop follows a barrier that covers all earlier commits and is on the primary and K others."""
+    removal_times = {}
+    for event in history.events:
+        if event["kind"] == "begin_removal":
+            removal_times[event["details"]["instance"]] = event["time"]
+        if event["kind"] != "stop_instance":
+            continue
+        instance, proof = event["details"]["instance"], event["details"].get("proof")
+        if not proof or instance not in removal_times:
+            yield f"{instance} was stopped without begin_removal or without a proof"
+            continue
+        floor = get_lowest_floor(history, removal_times[instance], event["time"])
+        if len(set(proof["holders"]) - {instance}) <= floor:
+            yield f"the proof for {instance} has holders={proof['holders']} at ack_floor={floor}"
+        barrier = dict(proof["barrier"][0])
+        for sample in history.primary_samples:
+            if sample.end < removal_times[instance] and not is_subset(sample.committed_set, barrier):
+                yield f"the barrier {barrier} for {instance} does not cover {sample}"
+
+
+def check_availability(history: History) -> Iterator[str]:
+    for interval in history.healthy_intervals:
+        writes = [write for write in history.writes if interval.contains(write.start, write.start)]
+        primaries = {write.instance for write in writes if write.outcome == "acknowledged"}
+        if len(primaries) != 1:
+            yield f"expected commits on one instance during {interval}, got {sorted(primaries)}"
+        for write in writes:
+            if write.instance in primaries and write.outcome != "acknowledged" and write.end <= interval.end:
+                yield f"{write} failed with a healthy quorum"
+
+
+def check_ack_count_limits(history: History) -> Iterator[str]:
+    for interval, limit in history.ack_count_limits:
+        for record in [*history.writes, *history.primary_samples]:
+            if interval.contains(record.start, record.end) and (record.ack_count or 0) > limit:
+                yield f"{record} has K above the {limit} caught-up replicas"
+
+
+def check_statuses(history: History) -> Iterator[str]:
+    """`ready` matches the spec, every other state has a reason, and members have distinct hosts."""
+    for status in [*history.statuses, history.final_status]:
+        hosts = [instance["host"] for instance in status["instances"]]
+        if len(set(hosts)) != len(hosts) and status["state"] == "ready":
+            yield f"two members share a host: {status}"
+        if status["state"] not in ("ready", "resizing", "degraded", "blocked", "paused"):
+            yield f"undocumented state: {status}"
+        if not status["reason"] or status["reason_code"] == "planner_failed":
+            yield f"missing reason or planner failure: {status}"
+        if status["state"] == "ready" and not (
+            len(status["instances"]) == status["spec"]["replicas"] + 1
+            and status["ack_count"] == status["spec"]["ack_count"]
+            and sum(instance["acking"] for instance in status["instances"]) >= status["ack_count"]
+            and [item["name"] for item in status["instances"] if item["role"] == "primary"]
+            == [status["primary"]]
+        ):
+            yield f"ready does not match the spec: {status}"
+
+
+def check_completion(history: History) -> Iterator[str]:
+    status = history.final_status
+    if status["state"] != "ready" or not history.declared_spec.items() <= status["spec"].items():
+        yield f"expected ready with {history.declared_spec}, got {status}"
+
+
+def check_instance_names(history: History) -> Iterator[str]:
+    names = Counter(
+        event["details"]["instance"] for event in history.events if event["kind"] == "add_instance"
+    )
+    yield from (f"{name} was created {count} times" for name, count in names.items() if count > 1)
+
+
+CHECKS = (
+    check_durability,
+    check_refused_writes,
+    check_convergence,
+    check_ack_floor,
+    check_quorum_outages,
+    check_error_messages,
+    check_stale_reads,
+    check_removal_proofs,
+    check_availability,
+    check_ack_count_limits,
+    check_statuses,
+    check_completion,
+    check_instance_names,
+)
+
+
+def find_violations(history: History) -> dict[str, list[str]]:
+    """Return the first three violations of each failed check, by the check's name."""
+    results = {check.__name__: list(islice(check(history), 3)) for check in CHECKS}
+    return {name: messages for name, messages in results.items() if messages}

@@ -1,0 +1,103 @@
+"""Database sessions of an unprivileged application. Neither retries a request."""
+
+import asyncmy
+import redis.asyncio
+from redis.exceptions import ReadOnlyError, RedisError, ResponseError
+
+from tests.independent.history import GtidSet, Write, parse_gtid_set
+
+SESSION_ERRORS = (RedisError, asyncmy.errors.MySQLError, OSError, EOFError)
+ER_OPTION_PREVENTS_STATEMENT = 1290
+BATCH_SIZE = 2000
+
+
+class SimSession:
+    def __init__(self, address: str) -> None:
+        host, port = address.split(":")
+        self.connection = redis.asyncio.Connection(
+            host=host, port=int(port), decode_responses=True, socket_timeout=None, protocol=2
+        )
+
+    async def connect(self) -> None:
+        await self.connection.connect()
+
+    async def close(self) -> None:
+        await self.connection.disconnect(nowait=True)
+
+    async def call(self, *arguments: str):
+        await self.connection.send_command(*arguments)
+        return await self.connection.read_response()
+
+    async def create_table(self) -> None:
+        """The simulator has one implicit table."""
+
+    async def send_write(self, write: Write) -> None:
+        try:
+            reply = await self.call("COMMIT", write.key, write.value)
+        except ResponseError as error:
+            write.error = str(error)
+            if isinstance(error, ReadOnlyError) or write.error.startswith(("NOREPLICAS", "IOERR")):
+                write.outcome = "refused"
+        else:
+            write.outcome, write.ack_count = "acknowledged", int(reply.split()[1])
+
+    async def read_rows(self, keys: list[str]) -> dict[str, str]:
+        rows = {}
+        for offset in range(0, len(keys), BATCH_SIZE):
+            batch = keys[offset : offset + BATCH_SIZE]
+            rows.update(zip(batch, await self.call("MGET", *batch), strict=True))
+        return {key: value for key, value in rows.items() if value is not None}
+
+    async def sample_primary(self) -> tuple[int, GtidSet] | None:
+        info = dict(line.split(":", 1) for line in (await self.call("INFO")).splitlines() if ":" in line)
+        if info["role"] != "primary" or info["gate_open"] != "1":
+            return None
+        return int(info["ack_count"]), parse_gtid_set(info["applied_set"])
+
+
+class MysqlSession:
+    def __init__(self, address: str, account: dict[str, str]) -> None:
+        host, port = address.split(":")
+        self.connection = asyncmy.Connection(
+            host=host, port=int(port), autocommit=True, allow_public_key_retrieval=True, **account
+        )
+
+    async def connect(self) -> None:
+        await self.connection.connect()
+
+    async def close(self) -> None:
+        self.connection.close()
+
+    async def query(self, statement: str, parameters=None):
+        cursor = self.connection.cursor()
+        await cursor.execute(statement, parameters)
+        return await cursor.fetchall()
+
+    async def create_table(self) -> None:
+        await self.query("CREATE TABLE IF NOT EXISTS writes (id VARCHAR(32) PRIMARY KEY, value TEXT)")
+
+    async def send_write(self, write: Write) -> None:
+        try:
+            await self.query("INSERT INTO writes VALUES (%s, %s)", (write.key, write.value))
+        except asyncmy.errors.MySQLError as error:
+            if error.args[0] != ER_OPTION_PREVENTS_STATEMENT:
+                raise
+            write.outcome, write.error = "refused", str(error)
+        else:
+            write.outcome = "acknowledged"
+
+    async def read_rows(self, keys: list[str]) -> dict[str, str]:
+        if len(keys) > BATCH_SIZE:
+            return dict(await self.query("SELECT id, value FROM writes"))
+        placeholders = ", ".join(["%s"] * len(keys))
+        return dict(await self.query(f"SELECT id, value FROM writes WHERE id IN ({placeholders})", keys))
+
+    async def sample_primary(self) -> tuple[int, GtidSet] | None:
+        """K is 0 if semi-sync is off or can time out within a year."""
+        ((was_writable, ack_count, committed_set, is_writable),) = await self.query(
+            "SELECT NOT (@@read_only OR @@offline_mode),"
+            " @@rpl_semi_sync_source_wait_for_replica_count * @@rpl_semi_sync_source_enabled"
+            " * (@@rpl_semi_sync_source_timeout > 365 * 86400000) * @@rpl_semi_sync_source_wait_no_replica,"
+            " @@global.gtid_executed, NOT (@@read_only OR @@offline_mode)"
+        )
+        return (int(ack_count), parse_gtid_set(committed_set)) if was_writable and is_writable else None

@@ -1,0 +1,90 @@
+"""The record of one run. All times are `time.time()`, the clock of the event log."""
+
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+Outcome = Literal["acknowledged", "refused", "unknown"]
+GtidSet = dict[str, list[tuple[int, int]]]
+
+
+@dataclass
+class Write:
+    """One attempt to insert a key that is never used again."""
+
+    key: str
+    value: str
+    instance: str
+    start: float
+    end: float = float("inf")
+    outcome: Outcome = "unknown"
+    error: str = ""
+    ack_count: int | None = None  # Only the simulator reports it.
+
+
+@dataclass
+class Read:
+    key: str
+    value: str | None
+    instance: str
+    start: float
+    end: float
+
+
+@dataclass
+class PrimarySample:
+    """What a writable instance reported on its client port."""
+
+    instance: str
+    start: float
+    end: float
+    ack_count: int
+    committed_set: GtidSet
+
+
+@dataclass
+class Interval:
+    start: float
+    end: float
+
+    def contains(self, start: float, end: float) -> bool:
+        return self.start <= start and end <= self.end
+
+
+@dataclass
+class History:
+    writes: list[Write] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    primary_samples: list[PrimarySample] = field(default_factory=list)
+    statuses: list[dict[str, Any]] = field(default_factory=list)
+    events: list[dict[str, Any]] = field(default_factory=list)
+    # (time, ack_floor): a lower floor from before its declaration, a higher one from its completion.
+    floors: list[tuple[float, int]] = field(default_factory=list)
+    # (time, instance): the instance's process was dead at that time.
+    crashes: list[tuple[float, str]] = field(default_factory=list)
+    # Fewer than ack_floor replicas were running.
+    quorum_outages: list[Interval] = field(default_factory=list)
+    # The primary and a quorum were healthy, so no write on the primary may fail.
+    healthy_intervals: list[Interval] = field(default_factory=list)
+    # (interval, K): only K replicas can have caught up.
+    ack_count_limits: list[tuple[Interval, int]] = field(default_factory=list)
+    declared_spec: dict[str, int] = field(default_factory=dict)
+    final_status: dict[str, Any] = field(default_factory=dict)
+    final_rows: dict[str, dict[str, str]] = field(default_factory=dict)
+
+
+def parse_gtid_set(text: str) -> GtidSet:
+    gtid_set: GtidSet = {}
+    for part in filter(None, "".join(text.split()).split(",")):
+        server_uuid, *ranges = part.split(":")
+        bounds = [item.split("-") for item in ranges]
+        gtid_set[server_uuid] = [(int(bound[0]), int(bound[-1])) for bound in bounds]
+    return gtid_set
+
+
+def is_subset(subset: GtidSet, superset: GtidSet) -> bool:
+    """The ranges of `superset` must be maximal, as both engines print them."""
+    return all(
+        any(low <= first and last <= high for low, high in superset.get(server_uuid, []))
+        for server_uuid, ranges in subset.items()
+        for first, last in ranges
+    )
