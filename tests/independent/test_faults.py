@@ -27,6 +27,19 @@ def get_host(experiment: Experiment, name: str) -> str:
     return next(item["host"] for item in experiment.get_status()["instances"] if item["name"] == name)
 
 
+def make_outdated(experiment: Experiment, name: str) -> None:
+    """Suspend a replica and commit after its disconnection, so that its socket buffer lacks those writes."""
+    experiment.fleet.suspend(name)
+    wait_until(
+        lambda: any(
+            event["kind"] == "stop_acking" and name in event["message"]
+            for event in experiment.fleet.get_events()
+        ),
+        f"{name} stops acking",
+    )
+    experiment.wait_for_commits(500)
+
+
 @pytest.mark.parametrize("engine", ENGINES)
 def test_no_write_succeeds_below_the_floor(tmp_path, engine):
     with run_experiment(tmp_path, engine, replicas=2, ack_count=2, ack_floor=2) as experiment:
@@ -66,8 +79,7 @@ def test_removal_of_the_only_acker_is_held_and_loses_nothing(tmp_path, engine):
     with run_experiment(tmp_path, engine, replicas=2, settings='removal_retention = "0s"') as experiment:
         primary, (outdated_replica, only_acker) = experiment.get_members()
         data_directory = Path(experiment.fleet.find_processes(only_acker)[only_acker]["data_directory"])
-        experiment.fleet.suspend(outdated_replica)
-        experiment.wait_for_commits(300)
+        make_outdated(experiment, outdated_replica)
         experiment.resize(remove=only_acker)
         experiment.wait_for_commits(1000)
         assert only_acker in list_names(experiment.get_status())
@@ -122,12 +134,11 @@ def test_failover_waits_for_the_only_holder(tmp_path):
         primary, (outdated_replica, holder) = experiment.get_members()
         holder_host = get_host(experiment, holder)
         entries = experiment.fleet.list_processes()
-        experiment.fleet.suspend(outdated_replica)
-        experiment.wait_for_commits(300)
+        make_outdated(experiment, outdated_replica)
         experiment.fleet.suspend_entry(entries[holder_host])
         experiment.fleet.suspend_entry(entries[holder])
         experiment.wipe(primary)
-        experiment.kill(outdated_replica)  # This discards the transactions in its socket buffer.
+        experiment.fleet.resume(outdated_replica)
         with experiment.record_interval(experiment.history.quorum_outages.append):
             status = experiment.wait_for_status(
                 lambda status: status["state"] == "blocked", "state is blocked"
