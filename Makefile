@@ -4,7 +4,7 @@ BIN := .venv/bin
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 # An integration test runs about ten processes, so a worker gets two cores.
-WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(1, len(os.sched_getaffinity(0)) // 2))')
+WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 2))')
 
 .PHONY: demo test lint bench tools
 

@@ -134,6 +134,24 @@ def test_failover_needs_a_quorum_of_fenced_ackers(settings, unreachable, is_prom
     assert isinstance(cluster.outcome, Blocked) != is_promoted
 
 
+def test_errant_copy_is_promoted_only_with_accepted_data_loss():
+    cluster = PlannedCluster(replicas=1)
+    cluster.record = steps.MarkErrant("db-2", GtidSet.parse("other:1")).apply(cluster.record, cluster.now)
+    cluster.unreachable = {"db-1"}
+    assert "promote" not in get_kinds(cluster.run_for(10))
+    cluster.record = commands.order_failover(cluster.record, True, cluster.now)
+    assert "promote_with_data_loss" in get_kinds(cluster.run_for(6))
+    assert cluster.record.primary.instance == "db-2"
+    assert not cluster.record.primary_instance.is_defective
+
+
+def test_ordered_failover_fences_the_primary_before_the_replicas():
+    cluster = PlannedCluster()
+    cluster.record = commands.order_failover(cluster.record, False, cluster.now)
+    assert cluster.run_for(ROUND_TRIP_SECONDS / 2) == [steps.FenceInstance("db-1")]
+    assert get_kinds(cluster.run_for(1)).startswith("fence_instance fence_instance promote")
+
+
 def test_version_above_the_record_blocks_the_cluster():
     cluster = PlannedCluster()
     observations = cluster.get_observations()

@@ -130,9 +130,9 @@ def _check_promotion(view: ClusterView, after: ClusterRecord) -> None:
     if candidate is None or evidence is None or candidate.member != after.primary:
         raise UnsafeStepError("rule 2: the promoted member has not confirmed its configuration")
     held_set = evidence.held_set
-    _require(
-        not candidate.is_defective and not view.get_errant_set(evidence), "rule 9: the candidate is errant"
-    )
+    accepts_data_loss = before.failover and before.failover.accepts_data_loss
+    is_errant = candidate.is_defective or view.get_errant_set(evidence)
+    _require(accepts_data_loss or not is_errant, "rule 9: the candidate is errant")
     _require(held_set <= evidence.applied_set, "rule 9: the candidate has not applied all that it holds")
     _require(
         after.durability.checkpoint == held_set, "rule 9: the candidate's set must become the checkpoint"
@@ -143,7 +143,7 @@ def _check_promotion(view: ClusterView, after: ClusterRecord) -> None:
     )
     if before.failover:
         _require(candidate.configuration.role == FENCED_ROLE, "rule 9: the candidate is not fenced")
-        if not before.failover.accepts_data_loss:
+        if not accepts_data_loss:
             _check_failover(view, candidate, held_set)
     elif before.primary:
         old_primary = view.get_evidence(view.primary)

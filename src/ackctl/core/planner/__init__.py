@@ -151,8 +151,8 @@ def _plan_with_primary(
     if not record.is_paused:
         yield from sizing.plan_additions(view, resources)
         yield from removal.plan_surplus_discard(view)
-    yield from cloning.plan_clones(view, primary, observation, resources)
     yield from _explain_problems(view)
+    yield from cloning.plan_clones(view, primary, observation, resources)
     yield from replication.plan_catch_up(view, observation)
     yield from acks.plan_ack_count(view, primary)
     if record.switchover:

@@ -1,7 +1,7 @@
 """Rule 9: detect a failed primary, fence the members, and promote one that holds every acknowledged write."""
 
 from ackctl.core.configuration import FENCED_ROLE
-from ackctl.core.gtid import GtidSet
+from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.observation import InstanceState, Observation
 from ackctl.core.planner.decisions import Decision, Decisions, Timer
 from ackctl.core.reasons import (
@@ -62,10 +62,16 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
     )
     if is_primary_healthy and not failover.is_ordered:
         yield AbortFailover(primary.name, "the same incarnation is healthy again")
-    for instance in view.instances:
-        # An unreachable primary keeps its role, so that it is undisturbed if it returns in time.
-        if instance.configuration.role != FENCED_ROLE and (instance is not primary or observation):
-            yield FenceInstance(instance.name)
+    # An unreachable primary keeps its role, so that it is undisturbed if it returns in time.
+    if observation and primary.configuration.role != FENCED_ROLE:
+        yield FenceInstance(primary.name)
+    # The replicas receive until a reachable primary stops, or its last commits would make it errant.
+    if observation and not view.get_evidence(primary) and view.now < failover.started_at + FENCE_TIMEOUT:
+        yield Wait(AwaitingConfirmation((primary.name,)), failover.started_at + FENCE_TIMEOUT)
+        return
+    for replica in view.replicas:
+        if replica.configuration.role != FENCED_ROLE:
+            yield FenceInstance(replica.name)
     for timeout in (FENCE_TIMEOUT, FAILOVER_TIMEOUT, HOST_RETURN_TIMEOUT, RECOVERY_TIMEOUT):
         if view.now < failover.started_at + timeout:
             yield Timer(failover.started_at + timeout)
@@ -191,9 +197,15 @@ class _Election:
     def _plan_lossy_promotion(self) -> Decision | None:
         if not self.failover.accepts_data_loss:
             return None
-        candidates = self._get_holders(self.usable_replicas, GtidSet()) + self._get_primary_candidates(
-            GtidSet()
-        )
+        candidates = self._get_holders(self.usable_replicas, EMPTY_GTID_SET)
+        candidates += self._get_primary_candidates(EMPTY_GTID_SET)
+        if not candidates and self._has_elapsed(FAILOVER_TIMEOUT):
+            # An errant or outdated copy is the last one left.
+            candidates = [
+                replica
+                for replica in self.view.replicas
+                if replica.is_defective and replica.name in self.fenced
+            ]
         if not candidates:
             return None
         member, evidence = self._choose_candidate(candidates)

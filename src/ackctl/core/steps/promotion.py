@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from ackctl.core import edits
 from ackctl.core.configuration import PrimaryRole, WriteMode
-from ackctl.core.gtid import GtidSet
+from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.record import ClusterRecord, Durability, Failover, Member, Switchover
 from ackctl.core.steps.base import Step
 
@@ -95,6 +95,12 @@ class ResumePrimary(Promote, frozen=True):
 class PromoteWithDataLoss(Promote, frozen=True):
     missing_instances: tuple[str, ...]
     lost_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if record.instances[name := self.member.instance].is_defective:
+            record = edits.update_instance(record, name, replacement_cause=None)
+            record = edits.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
+        return super().apply(record, now)
 
     def describe(self) -> str:
         return (
