@@ -21,6 +21,11 @@ from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_op
         "cache.sync_binlog",
         "datadir",
         "init_file",
+        "plugin-innodb-force-recovery",
+        "loose_plugin_innodb_read_only",
+        "mysqlx",
+        "loose-enable-plugin-mysqlx",
+        "performance_schema_max_thread_instances",
     ],
 )
 def test_option_that_breaks_a_guarantee_is_rejected_by_name(name):
@@ -34,6 +39,8 @@ def test_option_that_breaks_a_guarantee_is_rejected_by_name(name):
         ({"max_connections": "1\nsync_binlog=0"}, "control character"),
         ({"sync_binlog=0 #": "1"}, "has the name"),
         ({"!include /etc/my.cnf": ""}, "has the name"),
+        ({"innodb-flush-method": "nosync"}, "could lose commits"),
+        ({"loose_innodb_flush_method": "3"}, "could lose commits"),
         ({"ssl-cert": "/etc/server.pem"}, "lacks ssl_ca, ssl_key"),
     ],
 )
@@ -44,5 +51,6 @@ def test_malformed_options_are_rejected(options, message):
 
 def test_tuning_options_are_accepted():
     tuning_options = {"replica_parallel_workers": "8", "skip-name-resolve": "OFF", "sql_mode": ""}
+    tuning_options |= {"innodb_flush_method": "o_direct", "plugin_load_add": "auth_socket.so"}
     tls_options = {"ssl_ca": "/ca.pem", "ssl_cert": "/server.pem", "ssl_key": "/server.key"}
     validate_mysql_options(SMALL_FOOTPRINT_OPTIONS | tuning_options | tls_options)

@@ -37,6 +37,7 @@ FENCING_OPTIONS = {
     "rpl_semi_sync_replica_enabled": "OFF",
     "binlog_expire_logs_auto_purge": "OFF",
     "persisted_globals_load": "OFF",
+    "loose_mysqlx": "OFF",
 }
 
 SERVER_ID_OFFSET = 2**31
@@ -74,6 +75,7 @@ _REASONS_BY_PATTERN = {
     "|".join([*DURABILITY_OPTIONS, "rpl_semi_sync_.*"]): (
         "a commit could report success without being durable on the primary and ack_count replicas"
     ),
+    "mysqlx": "the write gate cannot disconnect X Protocol clients, whose commits could lack acks",
     "|".join([*FENCING_OPTIONS, "init_file", "init_replica", "grant_tables", "group_replication.*"]): (
         "a server must start fenced, and only the agent may lift the fence"
     ),
@@ -91,11 +93,13 @@ _REASONS_BY_PATTERN = {
         "|log_error_suppression_list|log_bin_index|relay_log_index|innodb_data_home_dir|innodb_directories"
         "|innodb_log_group_home_dir|innodb_undo_directory|innodb_doublewrite_dir|daemonize|initialize.*|chroot"
         "|defaults_.*|plugin_load|clone|clone_valid_donor_list|clone_max_data_bandwidth|clone_ssl_.*"
-        "|performance_schema|replica_net_timeout"
+        "|performance_schema|performance_schema_max_thread_(classes|instances)|replica_net_timeout"
     ): "the agent depends on its own value",
 }
 _NAME_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9_.-]*")
-_MODIFIER_PATTERN = re.compile(r"(loose|skip|disable|enable|maximum)_")
+_MODIFIER_PATTERN = re.compile(r"(loose|skip|disable|enable|maximum|plugin)_")
+"""Each option of a plugin, InnoDB included, has a second name with the prefix `plugin_`."""
+_DURABLE_FLUSH_METHODS = ("fsync", "O_DSYNC", "O_DIRECT", "O_DIRECT_NO_FSYNC")
 
 
 def normalize_option_name(name: str) -> str:
@@ -118,9 +122,16 @@ def validate_mysql_options(options: Mapping[str, str]) -> None:
             raise ValueError(f"mysql.options has the name {name!r}; expected {_NAME_PATTERN.pattern}")
         if not value.isprintable():
             raise ValueError(f"mysql.options.{name}={value!r} contains a control character")
+        aliases = _list_aliases(name)
         for pattern, reason in _REASONS_BY_PATTERN.items():
-            if any(re.fullmatch(pattern, alias) for alias in _list_aliases(name)):
+            if any(re.fullmatch(pattern, alias) for alias in aliases):
                 raise ValueError(f"mysql.options.{name} cannot be set: {reason}; remove it")
+        is_durable_method = value.lower() in map(str.lower, _DURABLE_FLUSH_METHODS)
+        if "innodb_flush_method" in aliases and value and not is_durable_method:
+            raise ValueError(
+                f"mysql.options.{name}={value!r} could lose commits in a power loss; "
+                f"expected one of {', '.join(_DURABLE_FLUSH_METHODS)}"
+            )
     names = set(map(normalize_option_name, options))
     if 0 < len(missing_names := [name for name in TLS_OPTION_NAMES if name not in names]) < 3:
         raise ValueError(f"mysql.options lacks {', '.join(missing_names)}; set all three TLS options or none")

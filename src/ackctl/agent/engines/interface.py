@@ -175,7 +175,7 @@ class Engine(ABC):
 
     @abstractmethod
     async def restore_safe_settings(self) -> None:
-        """Reset everything that `EngineStatus.unsafe_settings` names."""
+        """Reset everything that `EngineStatus.unsafe_settings` names. This may close a primary's gate."""
 
     @abstractmethod
     async def write_marker(self) -> GtidSet:

@@ -14,9 +14,14 @@ _LOCAL_PATTERN = re.compile(
 )
 _FORMAT_NAMES = ("lower_case_table_names", "innodb_page_size", "innodb_data_file_path")
 """The data directory fixes these, so the server keeps them even if a later spec omits them."""
-_PRESERVED_NAMES = ("character_set_server", "collation_server", "skip_name_resolve")
+_PRESERVED_NAMES = (
+    "character_set_server",
+    "collation_server",
+    "skip_name_resolve",
+    "disabled_storage_engines",
+)
 """ackctl's defaults for these would change what applications see, or prevent a clone."""
-_IGNORED_NAMES = frozenset({"gtid_purged", "report_password", *TLS_OPTION_NAMES})
+_IGNORED_NAMES = frozenset({"gtid_purged", "foreign_key_checks", "report_password", *TLS_OPTION_NAMES})
 
 
 def has_own_certificate(facts: ServerFacts) -> bool:

@@ -36,7 +36,7 @@ async def update_accounts(
         )
         # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
         await session.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {users}", *to_unlock)
-        await session.execute(f"ALTER USER {users} ACCOUNT UNLOCK", *to_unlock)
+        await session.execute(f"ALTER USER {users} PASSWORD EXPIRE NEVER ACCOUNT UNLOCK", *to_unlock)
 
 
 async def _end_pending_logins(session: Session) -> None:

@@ -24,7 +24,8 @@ def _derive_key(context: InstanceContext, purpose: str) -> bytes:
 
 
 def derive_password(context: InstanceContext, user: str) -> str:
-    return _derive_key(context, f"password:{user}").hex()[:MAX_PASSWORD_LENGTH]
+    """The prefix has each character class that the validate_password component requires."""
+    return f"Aa1-{_derive_key(context, f'password:{user}').hex()}"[:MAX_PASSWORD_LENGTH]
 
 
 def get_instance_number(context: InstanceContext, instance: str) -> int:

@@ -30,7 +30,11 @@ from ackctl.core.mysql_options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
 INCOMPLETE_MARKER_NAME = ".initializing"
 """`mysqld --initialize` accepts a data directory that contains only dot files."""
 
-_COMMIT_STATES = ("Waiting for semi-sync ACK from replica", "waiting for handler commit")
+_COMMIT_STATES = (
+    "Waiting for semi-sync ACK from replica",
+    "Waiting for semi-sync ACK from slave",
+    "waiting for handler commit",
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,6 +66,19 @@ async def lift_super_read_only(session: Session) -> AsyncIterator[None]:
     finally:
         if session.is_open:
             await session.execute("SET GLOBAL super_read_only = ON")
+
+
+async def _require_no_x_protocol_commit(session: Session) -> None:
+    """Neither offline_mode nor KILL closes an X Protocol socket. Only an adopted server can have one."""
+    # information_schema.processlist omits an X Protocol session that has been killed.
+    if session_count := await session.read_value(
+        "SELECT COUNT(*) FROM performance_schema.threads "
+        "WHERE name = 'thread/mysqlx/worker' AND processlist_info IS NOT NULL"
+    ):
+        raise EngineError(
+            f"cannot disable semi-sync: {session_count} X Protocol sessions could get a success without "
+            "acks; end mysqld with SIGKILL, and it restarts without the X plugin"
+        )
 
 
 class MysqlEngine(Engine):
@@ -210,6 +227,8 @@ class MysqlEngine(Engine):
     async def set_ack_count(self, ack_count: int | None) -> None:
         async with self._connection.control.acquire() as session:
             status = await session.execute("SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_status'")
+            if ack_count is None and status[0]["Value"] == "ON":
+                await _require_no_x_protocol_commit(session)
             # After a fallback nothing waits, and only enabling the plugin again ends the fallback at once.
             if ack_count is None or status[0]["Value"] != "ON":
                 await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
@@ -245,9 +264,12 @@ class MysqlEngine(Engine):
             await session.execute("SET GLOBAL binlog_expire_logs_auto_purge = %s", int(not retains_logs))
 
     async def restore_safe_settings(self) -> None:
-        unsafe_settings = (await self.read_status()).unsafe_settings
+        status = await self.read_status()
         async with self._connection.control.acquire() as session:
-            for name, _, _ in (setting.partition("=") for setting in unsafe_settings):
+            for name, _, _ in (setting.partition("=") for setting in status.unsafe_settings):
+                if name == "rpl_semi_sync_source_wait_point" and status.ack_count is not None:
+                    # A commit that is between the two wait points during the change waits at neither.
+                    await self.set_gate(is_open=False)
                 if name == "binlog_format":
                     # The server refuses the change while an applier runs. `set_source` restarts it.
                     await session.execute("STOP REPLICA SQL_THREAD")

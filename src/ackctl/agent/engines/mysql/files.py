@@ -47,7 +47,8 @@ DEFAULT_OPTIONS = {
     # Without a host cache, a load balancer's TCP checks never get its host blocked.
     "host_cache_size": "0",
     "skip_name_resolve": "ON",
-    "loose_mysqlx": "OFF",
+    # A clone copies the tables of these engines without their rows, but with the GTIDs that wrote them.
+    "disabled_storage_engines": "ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MyISAM",
     "auto_generate_certs": "OFF",
     "sha256_password_auto_generate_rsa_keys": "OFF",
 }
@@ -131,6 +132,8 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
             f"loose_{name.removeprefix('loose_')}": value for name, value in tuning_options.items()
         }
     options = {
+        # plugin_load discards each plugin_load_add that precedes it.
+        **{name: value for name, value in fixed_options.items() if name == "plugin_load"},
         "ssl_cert": directory / CERTIFICATE_NAME,
         "ssl_key": directory / KEY_NAME,
         **tuning_options,
@@ -196,6 +199,8 @@ def list_account_statements(context: InstanceContext) -> list[str]:
         f"GRANT CLONE_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
         f"CREATE USER IF NOT EXISTS {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
         f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
+        f"ALTER USER {ADMIN_USER}@localhost, {MARKER_USER}@localhost, {CLONE_USER}@localhost, {CLONE_USER} "
+        "PASSWORD EXPIRE NEVER",
     ]
 
 

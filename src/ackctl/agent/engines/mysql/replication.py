@@ -15,7 +15,8 @@ _LOGIN_OPTIONS = (
     "SOURCE_USER = %s, SOURCE_PASSWORD = %s, SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
     "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s"
 )
-_IDLE_APPLIER_STATE = "Replica has read all relay log"
+_IDLE_APPLIER_STATE = "has read all relay log"
+"""The subject is `Replica` or `Slave`, depending on terminology_use_previous."""
 _COORDINATOR_QUERY = (
     "SELECT processlist_id, processing_transaction FROM performance_schema.threads "
     "JOIN performance_schema.replication_applier_status_by_coordinator USING (thread_id)"
@@ -135,7 +136,7 @@ async def discard_partial_transaction(session: Session) -> None:
             or get_unapplied_set(channel)
         ):
             return
-        if channel["Replica_SQL_Running_State"].startswith(_IDLE_APPLIER_STATE):
+        if _IDLE_APPLIER_STATE in channel["Replica_SQL_Running_State"]:
             break
         await asyncio.sleep(POLL_INTERVAL)
     for coordinator in await session.execute(_COORDINATOR_QUERY):

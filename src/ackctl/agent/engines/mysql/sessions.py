@@ -23,8 +23,10 @@ NO_SUCH_THREAD_ERROR = 1094
 _MAX_WAIT_TIMEOUT = 365 * 86400
 _SESSION_SETTINGS = (
     f"SET SESSION wait_timeout = {_MAX_WAIT_TIMEOUT}, sql_mode = 'STRICT_ALL_TABLES', sql_notes = OFF, "
-    "max_execution_time = 0, transaction_isolation = 'READ-COMMITTED'"
+    "max_execution_time = 0, transaction_isolation = 'READ-COMMITTED', transaction_read_only = OFF, "
+    f"completion_type = NO_CHAIN, sql_select_limit = {2**64 - 1}, sql_big_selects = ON"
 )
+"""The server's global defaults, which belong to the user, must not change what a statement does."""
 
 
 class StatementError(EngineError):

@@ -20,6 +20,9 @@ DATA_SIZE_INTERVAL = 5.0
 MIN_FREE_BYTES = 1024**2
 """On a full disk mysqld blocks in the log write and reports nothing through SQL."""
 
+UNSAFE_LOG_NUMBERS = range(999_000, 1_001_000)
+"""Semi-sync in 8.4 compares file names as strings, so commits stop waiting after the file number 999999."""
+
 SAFE_SETTINGS = DURABILITY_OPTIONS | {"super_read_only": "ON"}
 """super_read_only is expected only while read_only is ON."""
 
@@ -27,6 +30,7 @@ _VARIABLE_NAMES = (
     "server_uuid",
     "gtid_executed",
     "gtid_purged",
+    "log_bin_index",
     "offline_mode",
     "read_only",
     "super_read_only",
@@ -60,6 +64,15 @@ def _measure_tablespaces(data_directory: Path) -> int:
                 with contextlib.suppress(FileNotFoundError):
                     size += os.path.getsize(os.path.join(directory, name))
     return size
+
+
+def _find_log_number_error(index_path: str) -> str | None:
+    """Read the index file, because SHOW BINARY LOG STATUS blocks behind a pending rotation."""
+    with contextlib.suppress(OSError, ValueError), open(index_path, "rb") as index_file:
+        index_file.seek(max(os.fstat(index_file.fileno()).st_size - 32, 0))
+        if (number := int(index_file.read().rpartition(b".")[2])) in UNSAFE_LOG_NUMBERS:
+            return f"semi-sync fails when the binary log number {number} passes 999999; replace this instance"
+    return None
 
 
 def _get_replication_error(channel: Row) -> str | None:
@@ -107,6 +120,7 @@ class StatusReader:
             owned_set = GtidSet.parse(_OWNER_PATTERN.sub("", owned["gtid_owned"]))
             held_set |= owned_set - owned_set.exclude_uuid(variables["server_uuid"])
         connected_replicas = self._get_instances([row for row in threads if row["is_dump_thread"]])
+        log_number_error = _find_log_number_error(variables["log_bin_index"])
         return EngineStatus(
             incarnation=variables["server_uuid"],
             held_set=held_set,
@@ -115,7 +129,7 @@ class StatusReader:
             data_size=self._data_size,
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
-            is_log_failed=self._is_disk_full(),
+            is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=_list_unsafe_settings(variables),
             ack_count=variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None,
             fallback_count=self._count_fallbacks(int(counters["source_no_times"])),
@@ -136,7 +150,7 @@ class StatusReader:
             is_acking=is_receiver_running
             and (counters["replica_status"] == "ON" or bool(variables["rpl_semi_sync_replica_enabled"])),
             is_applier_running=channel.get("Replica_SQL_Running") == "Yes",
-            replication_error=_get_replication_error(channel),
+            replication_error=_get_replication_error(channel) or log_number_error,
             lag_seconds=channel.get("Seconds_Behind_Source"),
         )
 
