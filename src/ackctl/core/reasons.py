@@ -166,7 +166,10 @@ class CandidateCannotApply(Reason, frozen=True):
 
 class FailoverUnsafe(Reason, frozen=True):
     message_template = "no promotion is provably safe: acknowledged writes may exist only on {instances}"
-    action_template = "bring back {instances}, or run `ackctl failover {cluster} --accept-data-loss`"
+    action_template = (
+        "bring back any of {instances} that is away; if all are back or their data is lost, "
+        "run `ackctl failover {cluster} --accept-data-loss`"
+    )
     cluster: str
     instances: tuple[str, ...]
 
