@@ -148,14 +148,18 @@ async def open_session(load: ClusterLoad, address: str, run_id: int) -> Session:
 
 async def _connect_mysql(address: str, account: MysqlAccount) -> Any:
     host, port = split_address(address)
-    return await asyncmy.connect(
-        host=host,
-        port=port,
-        user=account.user,
-        password=account.password,
-        database=account.database,
-        autocommit=True,
-        allow_public_key_retrieval=True,
-        client_flag=CLIENT.SESSION_TRACK,
-        init_command="SET session_track_gtids = OWN_GTID",
-    )
+    try:
+        return await asyncmy.connect(
+            host=host,
+            port=port,
+            user=account.user,
+            password=account.password,
+            database=account.database,
+            autocommit=True,
+            allow_public_key_retrieval=True,
+            client_flag=CLIENT.SESSION_TRACK,
+            init_command="SET session_track_gtids = OWN_GTID",
+        )
+    except RuntimeError as error:
+        # asyncmy raises this when the server closes the socket before its options are set.
+        raise ConnectionResetError(str(error)) from error
