@@ -93,7 +93,7 @@ class ScenarioGenerator:
             return self._generate_split()
         if kind == "store_restore":
             return self._generate_store_restore()
-        action, events = self._draw_action(may_lose_copy=kind == "crash")
+        action, events = self._draw_action()
         steps = [action]
         faults = [
             self._draw_fault(may_restart=kind == "crash") for _ in range(self._random.choice((1, 2, 2, 3, 3)))
@@ -106,9 +106,7 @@ class ScenarioGenerator:
             steps.append(self._schedule_fault(fault, events))
             events = FAILOVER_EVENTS if causes_failover(fault) else ()
         if self._random.random() < 0.2:
-            steps.insert(
-                len(steps) - self._random.randint(0, 1), self._draw_action(may_lose_copy=kind == "crash")[0]
-            )
+            steps.insert(len(steps) - self._random.randint(0, 1), self._draw_action()[0])
         steps.append({"wait": "healed"})
         steps += plan_uncordon(steps)
         if kind == "data_loss":
@@ -138,7 +136,7 @@ class ScenarioGenerator:
             (split, self._random.uniform(0.1, 1.5)),
             (crash, self._random.uniform(0.1, 3.0)),
         ]
-        steps = [self._wait_for("stable"), self._draw_action(may_lose_copy=False)[0]]
+        steps = [self._wait_for("stable"), self._draw_action()[0]]
         steps += [
             {
                 "delay": format_seconds(delay),
@@ -169,14 +167,10 @@ class ScenarioGenerator:
     def _wait_for(self, condition: str) -> Table:
         return {"wait": condition, "timeout": RECOVERY_TIMEOUTS[self._engine]}
 
-    def _draw_action(self, *, may_lose_copy: bool) -> tuple[Table, tuple[str, ...]]:
-        """Return a step, and events that it is likely to cause.
-
-        An ordered failover can leave the old primary errant, which loses a copy as a wipe does.
-        """
+    def _draw_action(self) -> tuple[Table, tuple[str, ...]]:
+        """Return a step, and events that it is likely to cause."""
         kind = self._random.choices(
-            ("resize", "replace", "drain", "switchover", "failover"),
-            weights=(12, 5, 1, 3, 2 if may_lose_copy else 0),
+            ("resize", "replace", "drain", "switchover", "failover"), weights=(12, 5, 1, 3, 1)
         )[0]
         if kind == "failover":
             return {"command": ["failover", CLUSTER], "is_optional": True}, FAILOVER_EVENTS
