@@ -81,6 +81,8 @@ def _provision_instance(world: World, node: Node, configuration: Configuration) 
         return _advance_clone(world, node, order)
     if not isinstance(order, Bootstrap) or START_FAILS in node.conditions:
         return False
+    # A second first copy abandons the earlier one, whose history has nothing in common with it.
+    world.failure_count += world.transaction_count > 0
     _install_data(node, create_transaction(world, f"seed{world.transaction_count}"))
     return True
 

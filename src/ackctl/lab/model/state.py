@@ -134,7 +134,7 @@ class World(Struct):
     caught_up_incarnations: frozenset[str] = frozenset()
     lowest_ack_count: int = 0
     failure_count: int = 0
-    """The number of incarnations that have crashed, diverged or been deposed by a failover."""
+    """The number of incarnations that have crashed, diverged, or been abandoned or deposed by a failover."""
     has_faults: bool = False
     has_errant_write: bool = False
     is_checkpoint_replicated: bool = False

@@ -1,0 +1,76 @@
+# Model checking the real planner
+
+**Problem.** A model of the protocol rules says nothing about the planner that implements them, and fault
+runs on real processes take seconds each, too slow for bugs that need three coincident faults.
+
+## Design
+
+- Transaction sets are bit masks, converted to GTID sets only in observations. The checks share no set
+  logic with the planner, and a schedule costs 12 to 18 ms of CPU.
+- An action is a function that returns false, without effect, when it is disabled. Both searches use the
+  same functions, and there is no separate list of preconditions to keep in step.
+- A stale record always fails its compare-and-swap, so a second controller is only a second set of
+  observations and a clock. Replaying any earlier message covers further controllers.
+
+## The first scheduler was too weak, and only the mutants showed it
+
+It injected faults at random times and then healed them. 22,000 schedules gave no safety violation, but
+six of the mutants survived about 1,100 schedules each too: a wrong record loses a write only if a failover
+follows at once, with the wrong replicas cut off. Two changes went in together: injecting right after a
+protocol step, and ending half of the schedules by cutting off the primary with about K replicas. Five of
+those six then failed within 1,500 schedules. Rule 1 also needed a late configuration just before the cut.
+
+Schedules that break a promise, of 3,000, with the guard and the invariant check off (commit d55152c), and
+what stops the mutant first when both are on:
+
+| Mutant | Schedules | With guard and invariant |
+|---|---|---|
+| 1: the agent accepts a lower version | 1 | invariant |
+| 2: evidence ignores the version | 271 | promises or invariant; the guard shares the mutated view |
+| 3: an incarnation ID is reused | 36 | promise 1 |
+| 4: acks outside `ack_set` | 14 | guard |
+| 5: a member is dropped without a barrier | 20 | guard |
+| 6: `min_ack_count` rises without a barrier | 1 | guard |
+| 7: `min_ack_count` is not lowered | 9 | guard |
+| 7: the floor is ignored | 133 | guard |
+| 8: every replica is admitted | 1 | invariant |
+| 9: one member too few is fenced | 256 | guard |
+| 9: any member is promoted | 80 | guard |
+| 9: sets are read before the fence | 21 | guard |
+| 10: removal without proof | 50 | guard |
+| 11: no final barrier | 54 | guard |
+| An exposure is ignored | 5 | invariant |
+| K rises before catch-up | 165 | promise 4 |
+
+## Exhaustive search
+
+Every interleaving is feasible only without faults. A change of K has about 15,000 states, 850,000 with one
+write, and a removal 440,000 without any. Adding one fault of one kind to the change of K did not finish in
+400 s. Bounding the number of delays from a round-robin order keeps every fault in every state affordable.
+The exhaustive search gave the shortest trace of the first bug below; all were first found at random.
+
+## Bugs found
+
+| Bug | Kind | Frequency |
+|---|---|---|
+| A restarted primary with an old disk resumed without a write that an acker, just marked errant, still held. The guard had the same gap. | Lost write | 2 in 120,000 |
+| Adoption without a serving primary left fenced copies out of the checkpoint. A primary with an old disk resumed, and they became errant. | Lost write | 12 in 1,200,000 |
+| A fenced replica counted as a witness of a lost primary, so a controller restart could fence a healthy cluster's ackers. | Outage without a fault | 2 in 20,000 |
+| A replica that could not write its log was promoted. | Second failover | about 3 in 120,000 |
+| One broken acker that was ahead of a whole quorum blocked the failover. | Outage | about 10 in 1,200,000 |
+| Endless waits: a candidate that cannot apply, a finished clone that never answers, a spare host that never becomes free, and instances that an adoption leaves deleted or without a donor. | Stuck resize | 1 to 75 in 1,000,000 each |
+
+Each fix has a cost or a limit:
+
+- The adoption fix blocks a cluster whose deposed primary holds unacknowledged commits, if the current
+  primary is down during the adoption (19 in 850,000). That state cannot be told from a lost write.
+- A primary that loses its disk between its promotion and its first barrier blocks the cluster, because the
+  checkpoint includes unacknowledged commits that only it held. This is accepted.
+
+## Checks that were wrong
+
+The liveness check first counted failed instances, and now counts failed incarnations and deposed
+primaries; it also accepts the two blocked states above, and an adoption that finds two separately
+bootstrapped copies and blocks (3 in 1,000,000). The loss check demanded that a write made while
+semi-sync was off survive the loss of the primary's disk, which no promise says. The copy count left out
+instances on hosts that were silent during an adoption.
