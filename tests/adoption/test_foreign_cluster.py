@@ -1,6 +1,7 @@
 """`ackctl adopt --server` on MySQL servers that the tests set up by hand."""
 
 import json
+import signal
 import subprocess
 import tomllib
 
@@ -10,6 +11,7 @@ from ackctl.core.mysql_options import DURABILITY_OPTIONS
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
+from ackctl.transport.certificates import create_authority, issue_certificate
 from tests.support.foreign_cluster import (
     ROOT_PASSWORD,
     SHARED_PASSWORD,
@@ -47,6 +49,10 @@ def read_server_state(server: ForeignServer) -> tuple:
         server.execute("SHOW DATABASES"),
         server.option_file.read_text(),
     )
+
+
+def read_event_text(fleet: LocalFleet) -> str:
+    return "\n".join(event.message for event in fleet.get_events("payments"))
 
 
 def get_addresses(fleet: LocalFleet) -> dict[str, str]:
@@ -98,7 +104,7 @@ def test_report_names_each_unsafe_finding_and_changes_nothing(fleet, start_serve
             ("blocker", "gate_bypass", "host-1"),
             ("blocker", "errant_gtids", "host-3"),
             ("warning", "replication_account", "host-1"),
-            ("warning", "storage_engine", "host-1"),
+            ("blocker", "storage_engine", "host-1"),
         }
         assert ("blocker", "errant_gtids", "host-2") not in read_findings(result)
         assert "app@% has CONNECTION_ADMIN" in result.stdout
@@ -109,7 +115,7 @@ def test_report_names_each_unsafe_finding_and_changes_nothing(fleet, start_serve
         assert "dba@% has SUPER" in result.stdout
         assert "nothing was changed" in result.stderr
 
-        primary.execute("REVOKE operations FROM app; DROP USER dba")
+        primary.execute("DROP TABLE app.legacy; REVOKE operations FROM app; DROP USER dba")
         wait_until(
             lambda: not replica.execute("SELECT 1 FROM mysql.user WHERE user = 'dba'"), "DROP USER", TIMEOUT
         )
@@ -214,6 +220,9 @@ def test_no_write_fails_when_every_replica_must_ack(fleet, start_servers, replic
     primary.enable_source(ack_count=replica_count)
     for replica in replicas:
         replica.follow_source(primary)
+    for server in servers:
+        server.execute("INSTALL COMPONENT 'file://component_validate_password'")
+    for replica in replicas:
         replica.execute("SET GLOBAL super_read_only = ON")
     with run_write_load([primary.address], client_count=1) as load:
         adopt_servers(fleet, servers)
@@ -293,3 +302,86 @@ def test_invalid_login_file_is_reported_without_its_content(fleet, tmp_path, tex
     assert result.returncode == 1
     assert expected_error in result.stderr
     assert "Secret-1" not in result.stderr
+
+
+def test_unsupported_setups_block_the_adoption(fleet, start_servers):
+    primary, delayed_replica, chained_replica = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=3)
+    delayed_replica.follow_source(primary)
+    chained_replica.follow_source(delayed_replica)
+    delayed_replica.execute(
+        "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (app); "
+        "CHANGE REPLICATION SOURCE TO SOURCE_DELAY = 60; START REPLICA"
+    )
+    primary.execute(
+        "SET sql_log_bin = OFF; GRANT INSERT ON app.* TO repl; SET GLOBAL rpl_semi_sync_source_enabled = OFF"
+    )
+    chained_replica.execute("SET GLOBAL replica_exec_mode = IDEMPOTENT")
+    result = run_adopt(fleet, servers, "--json")
+    assert result.returncode == 1
+    assert {finding[1:] for finding in read_findings(result) if finding[0] == "blocker"} == {
+        ("spec", "host-1"),
+        ("semi_sync", "host-1"),
+        ("shared_account", "host-1"),
+        ("filter", "host-2"),
+        ("channel", "host-2"),
+        ("channel", "host-3"),
+        ("replica_exec_mode", "host-3"),
+    }
+    assert not fleet.get_statuses()
+    assert "expected one server without a source" in run_adopt(fleet, servers[1:]).stderr
+
+
+def test_own_certificate_is_kept(fleet, start_servers, tmp_path):
+    create_authority(tmp_path / "tls")
+    tls = issue_certificate(tmp_path / "tls", "database", hosts=["localhost"])
+    primary, replica = servers = start_servers(1, 2)
+    for server in servers:
+        server.execute(
+            "SET PERSIST ssl_ca = %s, PERSIST ssl_cert = %s, PERSIST ssl_key = %s; ALTER INSTANCE RELOAD TLS",
+            *map(str, (tls.ca_file, tls.certificate_file, tls.key_file)),
+        )
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    adopt_servers(fleet, servers)
+    assert replica.read_channel()["Source_SSL_CA_File"] == str(tls.ca_file)
+    primary.kill()
+    primary.wait_until_running()
+    assert primary.read_variable("ssl_cert") == str(tls.certificate_file)
+    fleet.wait_for_status("payments", lambda status: status.state == "ready" and status.is_gate_open)
+
+
+@pytest.mark.parametrize(("signal_number", "is_exposed"), [(signal.SIGKILL, False), (signal.SIGTERM, True)])
+def test_only_a_shutdown_after_the_adoption_is_an_exposure(fleet, start_servers, signal_number, is_exposed):
+    primary, replica = servers = start_servers(1, 2)
+    primary.execute("SHUTDOWN")
+    wait_until(lambda: not primary.find_process(), "the shutdown", TIMEOUT)
+    primary.start()
+    primary.wait_until_running()
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    adopt_servers(fleet, servers)
+    with run_write_load([server.address for server in servers]) as load:
+        primary.find_process().send_signal(signal_number)
+        wait_until(lambda: load.errors, "a failed write", TIMEOUT)
+        wait_until(lambda: "restarting it fenced" in read_event_text(fleet), "the restart", TIMEOUT)
+        load.wait_for_writes()
+    assert ("a shutdown that the agent did not order" in read_event_text(fleet)) == is_exposed
+    status = fleet.wait_for_status("payments", lambda status: status.is_gate_open)
+    assert read_row_ids(get_addresses(fleet)[status.primary]) >= set(load.acknowledged_ids)
+
+
+def test_errant_transaction_is_exported_from_the_original_log(fleet, start_servers):
+    primary, replica, errant_replica = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=1)
+    for server in (replica, errant_replica):
+        server.follow_source(primary)
+    adopt_servers(fleet, servers)
+    errant_replica.execute(
+        "SET GLOBAL super_read_only = OFF; INSERT INTO app.writes VALUES (-424242); "
+        "SET GLOBAL super_read_only = ON"
+    )
+    directory = fleet.get_instance("payments-3").directory
+    wait_until(lambda: "exported errant transactions" in read_event_text(fleet), "the export", TIMEOUT)
+    (export_path,) = directory.glob("errant-transactions-*")
+    assert "@1=-424242" in export_path.read_text()

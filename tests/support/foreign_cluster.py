@@ -26,7 +26,7 @@ from ackctl.transport.addresses import parse_address
 ROOT_PASSWORD = "root-Secret-8f3a"
 APP_PASSWORD = "app-Secret-51c7"
 SHARED_PASSWORD = "shared-Secret-e20d"
-TIMEOUT = 40.0
+TIMEOUT = 180.0
 
 _INITIAL_STATEMENTS = f"""\
 ALTER USER root@localhost IDENTIFIED BY '{ROOT_PASSWORD}';

@@ -14,6 +14,7 @@ from ackctl.agent.engines.mysql.allow_list import IS_DUMP_THREAD
 from ackctl.agent.engines.mysql.files import PLUGIN_LIBRARIES
 from ackctl.agent.engines.mysql.replication import get_unapplied_set
 from ackctl.agent.engines.mysql.sessions import Row, Session
+from ackctl.agent.engines.mysql.status import find_log_number_error
 from ackctl.agent.settings import AgentSettings
 from ackctl.core.foreign.messages import Account, AccountFacts, Channel, DumpThread, ServerFacts
 from ackctl.core.gtid import GtidSet
@@ -48,6 +49,7 @@ _FACT_QUERIES = f"""
     SELECT @@global.gtid_owned AS gtid_set;
     SELECT @@global.gtid_executed AS gtid_set
 """
+_X_SESSION_QUERY = "SHOW GLOBAL STATUS LIKE 'Mysqlx_sessions'"
 _PRIVILEGE_QUERIES = """
     SELECT user AS user, host AS host FROM mysql.user
         WHERE account_locked = 'N' AND LEFT(user, 7) != 'ackctl_' ORDER BY user, host;
@@ -123,6 +125,7 @@ async def inspect_server(session: Session, settings: AgentSettings) -> ServerFac
         filters=(*(row["name"] for row in filters), *await _read_log_filters(session, variables)),
         option_plugins=tuple(row["name"] for row in plugins if row["name"] not in PLUGIN_LIBRARIES.values()),
         uncloned_tables=tuple(row["name"] for row in tables),
+        x_session_count=sum(int(row["Value"]) for row in await session.execute(_X_SESSION_QUERY)),
         host_problems=tuple(_find_host_problems(process, variables, command_line, option_files, settings)),
     )
 
@@ -190,6 +193,8 @@ def _find_host_problems(
     for path in option_files:
         if not os.access(path, os.W_OK):
             yield f"the agent cannot write the option file {path}; make it writable for uid={os.geteuid()}"
+    if problem := find_log_number_error(variables["log_bin_index"]):
+        yield problem
     if "defaults_group_suffix" in command_line:
         yield "--defaults-group-suffix shares the option file with other servers; give this one its own file"
     if variables["log_error"] == "stderr" or "log_sink_internal" not in variables["log_error_services"]:

@@ -39,8 +39,6 @@ _REQUIRED_VALUES = {
     "replica_exec_mode": "STRICT",
     "innodb_force_recovery": "0",
     "offline_mode": "OFF",
-    "default_password_lifetime": "0",
-    "validate_password.policy": "LOW",
 }
 """A variable that the server does not have passes the check."""
 _FIXED_NAMES = frozenset(
@@ -79,7 +77,17 @@ def _check_settings(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:
         yield "blocker", "filter", f"the filters {', '.join(facts.filters)} omit transactions; remove them"
     if facts.uncloned_tables:
         names = ", ".join(facts.uncloned_tables)
-        yield "warning", "storage_engine", f"a clone copies only InnoDB tables, so {names} would be empty"
+        yield "blocker", "storage_engine", f"a clone would lose the rows of {names}; convert them to InnoDB"
+    if facts.x_session_count:
+        message = (
+            f"the write gate cannot disconnect its {facts.x_session_count} X Protocol sessions; end them"
+        )
+        yield "blocker", "x_protocol", message
+    elif "mysqlx_port" in variables:
+        message = (
+            "X Protocol clients would bypass the write gate; allow none until a restart disables the plugin"
+        )
+        yield "warning", "x_protocol", message
 
 
 def _check_startup(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:

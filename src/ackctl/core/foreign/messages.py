@@ -63,6 +63,7 @@ class ServerFacts(Struct, frozen=True, kw_only=True):
     option_plugins: tuple[str, ...]
     """The active plugin libraries that only an option loads."""
     uncloned_tables: tuple[str, ...]
+    x_session_count: int
     host_problems: tuple[str, ...]
     """Why the agent could not manage the process or its files."""
 

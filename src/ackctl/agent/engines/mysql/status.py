@@ -66,7 +66,7 @@ def _measure_tablespaces(data_directory: Path) -> int:
     return size
 
 
-def _find_log_number_error(index_path: str) -> str | None:
+def find_log_number_error(index_path: str) -> str | None:
     """Read the index file, because SHOW BINARY LOG STATUS blocks behind a pending rotation."""
     with contextlib.suppress(OSError, ValueError), open(index_path, "rb") as index_file:
         index_file.seek(max(os.fstat(index_file.fileno()).st_size - 32, 0))
@@ -120,7 +120,7 @@ class StatusReader:
             owned_set = GtidSet.parse(_OWNER_PATTERN.sub("", owned["gtid_owned"]))
             held_set |= owned_set - owned_set.exclude_uuid(variables["server_uuid"])
         connected_replicas = self._get_instances([row for row in threads if row["is_dump_thread"]])
-        log_number_error = _find_log_number_error(variables["log_bin_index"])
+        log_number_error = find_log_number_error(variables["log_bin_index"])
         return EngineStatus(
             incarnation=variables["server_uuid"],
             held_set=held_set,

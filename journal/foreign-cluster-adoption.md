@@ -1,0 +1,48 @@
+# Adopting a foreign MySQL cluster
+
+## Problem
+
+The driver assumed that it had created the server: its accounts, paths, certificate and process. The agent also
+corrects a wrong role by closing the write gate, which fails writes. So a foreign server cannot simply be given a
+configuration.
+
+## Decision
+
+Separate steps bring each server into exactly the state that its role describes, and only then does a supervisor see
+it. `take_over` checks this with the supervisor's own `find_differences`, and refuses rather than close the gate. The
+record is then built by the code that handles a lost store, which already starts exposed. The planner did not change.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Login | A file on each database host, read by its agent. | Through the API: the password would pass the CLI, the controller and possibly the store. |
+| Accounts and marker table | Unlogged, on every server. | Logged on the primary: an account statement that waits for acks blocks every login, including the replica that is moving. |
+| Record | Stored first, blocked. It reserves the name, secret and numbers, so a retry resumes. | Stored last: an `apply` of the same name would create `NAME-1` over the half-adopted directory. |
+| Option file | Append the fenced options. | Replace it: loses `[client]` groups. `!include`: depends on a file that deletion removes and other users cannot read. |
+| Files | Links, plus per-server options. | Moving them needs a restart. |
+| `server_id` | Kept, unless it is a duplicate. | Renumbering all: the source keeps an ack under the old ID, so at K=2 one replica could count twice. For a duplicate that window remains, and the barrier covers it. |
+| Privileged accounts | A blocker, with `--admin-account`. | A warning: ackctl cannot tell an application from an operator, and a bypass breaks the gate silently. |
+| Durability settings | First. | Last: moving a needed acker could then trigger the fallback to async that the adoption is meant to remove. |
+
+These alternatives were rejected by reasoning; none was built.
+
+## What a restart by the former service needed
+
+The incarnation is the server UUID, which the agent renewed only before its own starts. A restart by the old service
+would have kept it, and a replica that lost its relay log would still have counted as a holder. The agent now writes
+the next UUID each time it connects to an adopted server, before it reports the current one. The same restart appends
+to the old error log, whose earlier shutdown messages would count as exposures, so the agent skips to the last start.
+
+## Measurements
+
+`pytest tests/adoption -rP`, MySQL 8.4, closed-loop clients, on a 32-core machine shared with other test runs (load
+average 14 to 50). The figures show the order of magnitude only. No write failed in any adoption.
+
+| Cluster | Longest write during the adoption, per run |
+|---|---|
+| 1 replica, K=1 | 1.00 s, 0.99 s, 1.00 s |
+| 2 replicas, K=2 | 0.41 s, 0.10 s, 0.10 s |
+| 2 replicas and an unlisted acker, K=1 | 0.93 s, 0.22 s, 0.05 s |
+
+In two traced runs, all steps together took 1.4 and 1.8 s. The stall with one replica begins at its move, although the receiver is back
+within 60 ms. It matches the 1 s poll of the source's ack receiver, which does not watch the new socket until then.
+The 0.93 s run was not traced.
