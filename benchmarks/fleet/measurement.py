@@ -17,6 +17,7 @@ from ackctl.lab.local.layout import NodeKind
 from ackctl.lab.waiting import wait_until
 
 MIB = 1024**2
+MEMORY_DIRECTORY = Path("/dev/shm")
 PROCESS_KINDS: tuple[NodeKind, ...] = ("controller", "store", "agent")
 
 
@@ -32,8 +33,12 @@ def measure_duration(action: Callable[[], object]) -> float:
 
 @contextlib.contextmanager
 def open_fleet_directory(directory: Path | None) -> Iterator[Path]:
-    """Yield `directory`, which is kept, or a temporary one."""
-    with tempfile.TemporaryDirectory(prefix="ackctl-fleet-") as temporary_directory:
+    """Yield `directory`, which is kept, or a temporary one, in memory if possible.
+
+    Thousands of instances that fsync to one disk would measure that disk.
+    """
+    parent = MEMORY_DIRECTORY if MEMORY_DIRECTORY.is_dir() else None
+    with tempfile.TemporaryDirectory(prefix="ackctl-fleet-", dir=parent) as temporary_directory:
         yield directory or Path(temporary_directory)
 
 

@@ -147,16 +147,21 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
             "resize",
             f"{duration:.1f} s for {clone_count} clones; {duration / bound:.2f} x the bound of {bound:.0f} s",
         )
+        time.sleep(options.baseline_duration)
+        experiment.begin_phase("check")
         if orphans := find_orphans(fleet):
             experiment.problems.append(f"orphan processes: {sorted(orphans)}")
         verdict = experiment.finish()
 
-    baseline, resize = (verdict.latencies[HOT_CLUSTER][phase] for phase in ("baseline", "resize"))
+    baseline, resize, after = (
+        verdict.latencies[HOT_CLUSTER][phase] for phase in ("baseline", "resize", "after")
+    )
     failed_count = sum(
         summary.failed_count for phases in verdict.latencies.values() for summary in phases.values()
     )
     print_figure("hot baseline", baseline.describe())
     print_figure("hot resize", f"{resize.describe()}; p99 ratio {resize.p99 / baseline.p99:.2f}")
+    print_figure("hot at its new size", after.describe())
     print_figure("failed writes in the fleet", str(failed_count))
     print(verdict.report.describe(), *verdict.problems, sep="\n")
     return verdict.is_ok

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -26,6 +27,7 @@ STORE_TIMEOUT = 2.0
 PEER_TIMEOUT = 2.0
 MAX_OWNER_POLL_TIMEOUT = 1.0
 """A wait asks again after this duration, since the owner can change."""
+MAX_POLLED_CLUSTERS = 32
 RETRY_INTERVAL = 0.05
 REPORT_TIMEOUT = 0.1
 """How long a status request waits for the first report after a new subscription."""
@@ -73,6 +75,8 @@ class QueryService:
             if not unsettled or time.monotonic() >= deadline:
                 is_ready = all(status.state == "ready" for status in statuses)
                 return api.WaitResponse(clusters=statuses, is_ready=is_ready)
+            # Polling a sample keeps a wait for a large fleet from competing with its resizes.
+            unsettled = unsettled[:: math.ceil(len(unsettled) / MAX_POLLED_CLUSTERS)]
             while unsettled and (remaining := deadline - time.monotonic()) > 0:
                 timeout = min(remaining, MAX_OWNER_POLL_TIMEOUT)
                 statuses = await self._collect_statuses(api.Selection(clusters=unsettled), timeout)

@@ -1,9 +1,9 @@
 """The control loop of one cluster: observe, plan, store, send."""
 
 import asyncio
+import math
 import random
 import time
-from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -17,6 +17,7 @@ from ackctl.controller.clock import RunningClock
 from ackctl.controller.cluster_link import RESEND_INTERVAL, ClusterLink
 from ackctl.controller.host_stream import HostStream
 from ackctl.controller.notifier import Notifier
+from ackctl.controller.pass_scheduler import PassScheduler
 from ackctl.controller.resources import FleetResources, RecordingResources
 from ackctl.controller.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
 from ackctl.controller.status import Assessment, assess_progress, assess_unobserved, create_cluster_status
@@ -28,10 +29,6 @@ from ackctl.core.reasons import Blocked
 from ackctl.store.interface import StoreError
 
 MAX_CONCURRENT_PASSES = 24
-"""Bounds the planning work in one iteration of the event loop, and the transactions ahead of a request.
-
-A pass waits for its turn before it plans, so it never stores a plan that has aged in a queue.
-"""
 MAX_IDLE_INTERVAL = 10.0
 RETRY_INTERVAL = 0.25
 CONFLICT_RETRY_INTERVAL = 0.02
@@ -48,10 +45,7 @@ class ReconcilerContext:
     clock: RunningClock
     has_pending_host: Callable[[], bool]
     state_changes: Notifier = field(default_factory=Notifier)
-    pass_limits: Mapping[bool, asyncio.Semaphore] = field(
-        default_factory=lambda: defaultdict(lambda: asyncio.Semaphore(MAX_CONCURRENT_PASSES))
-    )
-    """By urgency, so that a failover does not queue behind the resizes of the fleet."""
+    scheduler: PassScheduler = field(default_factory=lambda: PassScheduler(MAX_CONCURRENT_PASSES))
 
 
 class Reconciler:
@@ -59,7 +53,6 @@ class Reconciler:
         self.name = name
         self.link = ClusterLink(name, context.streams)
         self.awaits_host = False
-        self.pass_count = 0
         self._context = context
         self._is_woken = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
@@ -67,6 +60,8 @@ class Reconciler:
         self._assessment: Assessment | None = None
         """The result of the last pass. None once its inputs have changed."""
         self._failure: str | None = None
+        self._committed_at = -math.inf
+        self._is_expedited = False
         self._verified_version = INITIAL_VERSION
         self.is_ready = False
         """Whether the last pass found nothing to do."""
@@ -75,6 +70,9 @@ class Reconciler:
         """Run a pass after at most `delay` seconds."""
         if delay <= 0:
             self._assessment = None
+            if self._is_woken.is_set() and not self._is_expedited and self._is_urgent():
+                self._is_expedited = True
+                self._context.scheduler.expedite_turn(self.name)
             self._is_woken.set()
             return
         deadline = time.monotonic() + delay
@@ -86,8 +84,9 @@ class Reconciler:
     async def run_passes(self) -> None:
         try:
             while True:
-                async with self._context.pass_limits[self._is_urgent()]:
-                    await asyncio.sleep(0)
+                self._is_expedited = self._is_urgent()
+                scheduler = self._context.scheduler
+                async with scheduler.take_turn(self.name, self._committed_at, is_urgent=self._is_expedited):
                     self._is_woken.clear()
                     self._cancel_timer()
                     await self._run_guarded_pass()
@@ -182,7 +181,6 @@ class Reconciler:
         now = time.time()
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
-        self.pass_count += 1
         self.awaits_host = resources.was_host_refused
         self.is_ready = False
         if resources.has_requested_host and context.has_pending_host():
@@ -204,6 +202,7 @@ class Reconciler:
         if await commit_cluster(
             context.cache, context.resources, updated_cluster, context.controller_name, events
         ):
+            self._committed_at = time.monotonic()
             for event in events:
                 logger.info(event.message, cluster=self.name, kind=event.kind)
         else:
