@@ -13,6 +13,7 @@ from ackctl.sim.resp import ProtocolError
 FRAME_HEADER = struct.Struct("<BIQ")
 """Kind, body length, and a number whose meaning depends on the kind."""
 MAX_FRAME_SIZE = 2 * MAX_RECORD_SIZE
+LINGER_TIMEOUT = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -132,7 +133,9 @@ class PeerConnection(asyncio.Protocol):
     async def send_last_frame(self, frame: bytes) -> None:
         self.send_frame(frame)
         await self.wait_for_window(0)
-        self.transport.close()
+        # The peer closes first. A frame that it sent to a closed socket would reset the connection, and
+        # the reset would discard what the peer has not read yet.
+        asyncio.get_running_loop().call_later(LINGER_TIMEOUT, self.transport.close)
 
 
 class OutgoingConnection(PeerConnection):
