@@ -1,6 +1,7 @@
 """`ackctl local`, as an operator's script uses it."""
 
 import json
+import socket
 import subprocess
 import tomllib
 from collections import Counter
@@ -10,8 +11,8 @@ import psutil
 import pytest
 import redis
 
-from ackctl.lab.fleet import LocalFleet
-from ackctl.lab.local.layout import has_layout
+from ackctl.lab.fleet import FleetOptions, LocalFleet
+from ackctl.lab.local.layout import create_layout, has_layout
 from ackctl.lab.local.nodes import ACKCTL_COMMAND
 from ackctl.lab.local.processes import is_process_alive, kill_processes, list_descendants
 from tests.support.fleet_files import format_fleet_file
@@ -78,6 +79,25 @@ def test_start_revives_killed_nodes_and_down_finds_instances_of_a_dead_agent(run
     kill_processes([fleet.find_process("host-2")])
     run_local("down")
     assert not any(map(is_process_alive, instance_processes))
+
+
+def test_port_that_is_taken_after_the_probe_is_replaced(tmp_path, monkeypatch):
+    listeners = []
+
+    def create_layout_and_take_port(*arguments):
+        layout = create_layout(*arguments)
+        if not listeners:
+            node = layout.get_node("host-1")
+            listeners.append(socket.create_server((node.host, node.port)))
+        return layout
+
+    monkeypatch.setattr("ackctl.lab.fleet.create_layout", create_layout_and_take_port)
+    with (
+        LocalFleet.start(tmp_path, format_fleet_file(), FleetOptions(host_count=3)) as fleet,
+        listeners[0] as listener,
+    ):
+        node = fleet.layout.get_node("host-1")
+        assert (node.host, node.port) != listener.getsockname()
 
 
 def test_invalid_input_changes_nothing(run_local, tmp_path):

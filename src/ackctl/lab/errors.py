@@ -9,5 +9,9 @@ class InvalidLabInputError(LabError):
     """A scenario, an option or a name is invalid. Nothing was changed."""
 
 
+class PortInUseError(LabError):
+    """A node cannot listen on its port."""
+
+
 class WaitTimeoutError(LabError):
     """A condition did not hold before its deadline."""

@@ -1,6 +1,7 @@
 """A fleet of real controllers, agents, store members and databases on this machine."""
 
 import os
+import shutil
 import signal
 import subprocess
 from collections.abc import Callable, Iterable, Sequence
@@ -15,7 +16,7 @@ from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
 from ackctl.core.fleet_file import Fleet, parse_fleet_file
 from ackctl.core.spec import ClusterSpec
-from ackctl.lab.errors import InvalidLabInputError, LabError
+from ackctl.lab.errors import InvalidLabInputError, LabError, PortInUseError
 from ackctl.lab.local.instance_files import InstanceScanner, LocalInstance
 from ackctl.lab.local.layout import (
     FleetOptions,
@@ -28,7 +29,13 @@ from ackctl.lab.local.layout import (
 )
 from ackctl.lab.local.mysql import ensure_application_account, reduce_footprint
 from ackctl.lab.local.nodes import ACKCTL_COMMAND, NodeLauncher
-from ackctl.lab.local.processes import is_process_alive, kill_processes, list_descendants, send_signal
+from ackctl.lab.local.processes import (
+    is_listening,
+    is_process_alive,
+    kill_processes,
+    list_descendants,
+    send_signal,
+)
 from ackctl.lab.network.client import ProxyClient
 from ackctl.lab.network.messages import Listen, Route
 from ackctl.lab.tools import find_program
@@ -37,6 +44,7 @@ from ackctl.lab.waiting import wait_until
 __all__ = ["FleetOptions", "LocalFleet", "ProcessEntry"]
 
 DEFAULT_TIMEOUT = 180.0
+LAUNCH_ATTEMPT_COUNT = 3
 
 
 class ProcessEntry(Struct, frozen=True):
@@ -87,12 +95,26 @@ class LocalFleet:
         An existing `directory` keeps its nodes and ignores `options`.
         """
         declared = parse_fleet_file(fleet_file.encode()) if isinstance(fleet_file, str) else fleet_file
-        if not has_layout(directory):
-            if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-                raise InvalidLabInputError(f"{directory} is neither an empty directory nor a local fleet")
+        if has_layout(directory):
+            return cls._launch_existing(directory, declared)
+        if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+            raise InvalidLabInputError(f"{directory} is neither an empty directory nor a local fleet")
+        for remaining_attempts in reversed(range(LAUNCH_ATTEMPT_COUNT)):
             layout = create_layout(declared, options or FleetOptions())
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             save_layout(layout, directory)
+            try:
+                fleet = cls._launch_existing(directory, declared)
+                break
+            except PortInUseError:
+                # Another program took a port after it was probed. No cluster has been declared yet.
+                if not remaining_attempts:
+                    raise
+                shutil.rmtree(directory / "nodes")
+        return fleet
+
+    @classmethod
+    def _launch_existing(cls, directory: Path, declared: Fleet) -> Self:
         fleet = cls.open(directory)
         was_running = bool(fleet.list_processes())
         try:
@@ -312,11 +334,10 @@ class LocalFleet:
 
         def is_serving() -> bool:
             if not is_process_alive(process):
-                last_lines = log_path.read_text(errors="replace").splitlines()[-5:]
-                raise LabError(
-                    "\n".join([f"{node.name} exited at startup; {log_path} ends with:", *last_lines])
-                )
-            return self.launcher.is_serving(node)
+                last_lines = "\n".join(log_path.read_text(errors="replace").splitlines()[-5:])
+                error_type = PortInUseError if "address already in use" in last_lines.lower() else LabError
+                raise error_type(f"{node.name} exited at startup; {log_path} ends with:\n{last_lines}")
+            return is_listening(process, node.port) and self.launcher.is_serving(node)
 
         wait_until(is_serving, f"{node.name} to serve {node.address}; see {log_path}", DEFAULT_TIMEOUT)
 

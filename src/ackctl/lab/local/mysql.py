@@ -7,7 +7,8 @@ import msgspec
 from ackctl.api.client import MysqlAccount
 from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.core.spec import ClusterSpec, MysqlSettings
-from ackctl.transport.tokens import create_private_file, ensure_token
+from ackctl.transport.files import create_private_file
+from ackctl.transport.tokens import ensure_token
 
 
 def get_bootstrap_path(directory: Path) -> Path:

@@ -1,7 +1,6 @@
 """The files and the command line of each controller, agent and store member."""
 
 import http.client
-import os
 import sys
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +17,7 @@ from ackctl.lab.local.processes import find_spawned_process, spawn_process
 from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.tools import find_program
 from ackctl.store.settings import StoreSettings
+from ackctl.transport.files import write_private_file
 from ackctl.transport.settings import SecuritySettings
 from ackctl.transport.tokens import ensure_token
 
@@ -25,10 +25,7 @@ ACKCTL_COMMAND = (sys.executable, "-m", "ackctl")
 
 
 def write_toml_file(path: Path, document: Any) -> None:
-    temporary_path = path.with_suffix(".tmp")
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
-        file.write(format_toml(msgspec.to_builtins(document)))
-    temporary_path.replace(path)
+    write_private_file(path, format_toml(msgspec.to_builtins(document)))
 
 
 @dataclass(frozen=True)

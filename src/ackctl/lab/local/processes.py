@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 
 from ackctl.lab.waiting import wait_until
+from ackctl.transport.files import write_private_file
 
 
 def get_start_time(process: psutil.Process) -> float:
@@ -32,9 +33,7 @@ def spawn_process(
         ],
     )
     process = psutil.Process(pid)
-    temporary_path = pid_path.with_suffix(".tmp")
-    temporary_path.write_text(f"{pid} {get_start_time(process)}\n")
-    temporary_path.replace(pid_path)
+    write_private_file(pid_path, f"{pid} {get_start_time(process)}\n")
     return process
 
 
@@ -68,6 +67,17 @@ def is_process_stopped(process: psutil.Process) -> bool:
         return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
     except psutil.NoSuchProcess:
         return True
+
+
+def is_listening(process: psutil.Process, port: int) -> bool:
+    """An answer on `port` is no proof of that, since another program may have taken the port."""
+    try:
+        connections = process.net_connections("tcp4")
+    except psutil.Error:
+        return False
+    return any(
+        item.status == psutil.CONN_LISTEN and item.laddr and item.laddr.port == port for item in connections
+    )
 
 
 def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signals) -> None:
