@@ -17,12 +17,13 @@ from msgspec.structs import replace
 from ackctl.agent.engines.interface import Engine, EngineError, InstanceContext, ProcessState
 from ackctl.agent.latency import AckWaitHistory
 from ackctl.agent.settings import AgentSettings
-from ackctl.agent.state_file import StateFile, sync_directory
+from ackctl.agent.state_file import StateFile
 from ackctl.agent.watches import WatchList
 from ackctl.core.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.observation import Exposure, InstanceState, Notice, Observation
 from ackctl.transport.addresses import format_address
+from ackctl.transport.files import sync_directory
 
 OPERATION_TIMEOUT = 10.0
 OPERATION_ERRORS = (EngineError, OSError, TimeoutError)

@@ -1,7 +1,6 @@
 """What the agent remembers about one instance across its own restarts."""
 
 import asyncio
-import os
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +11,7 @@ from ackctl.agent.shielding import shield_operation
 from ackctl.core.configuration import Configuration, Version
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.observation import Exposure, Notice
+from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 
 STATE_FORMAT_VERSION = 1
@@ -91,18 +91,4 @@ class StateFile:
         if self.durable is None:
             self.directory.mkdir(mode=0o700, exist_ok=True)
             sync_directory(self.directory.parent)
-        temporary_path = self.directory / f"{STATE_FILE_NAME}.tmp"
-        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self.directory / STATE_FILE_NAME)
-        sync_directory(self.directory)
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        write_private_file(self.directory / STATE_FILE_NAME, content, is_durable=True)

@@ -15,8 +15,8 @@ from ackctl.controller.settings import ControllerSettings
 from ackctl.core.configuration import Version
 from ackctl.store import Store, open_store
 from ackctl.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, StoreError
+from ackctl.transport.files import create_private_file
 from ackctl.transport.settings import SettingsError, load_settings
-from ackctl.transport.tokens import create_private_file
 
 BACKED_UP_PREFIXES = (
     schema.CLUSTER_PREFIX,

@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from ackctl.transport.files import create_private_file
 from ackctl.transport.settings import SettingsError, TlsSettings
-from ackctl.transport.tokens import create_private_file
 
 AUTHORITY_NAME = "ca"
 AUTHORITY_VALIDITY = timedelta(days=3650)

@@ -1,25 +1,15 @@
-"""Bearer tokens and other secrets in files that only their owner can read."""
+"""Bearer tokens in files that only their owner can read."""
 
 import contextlib
 import os
 import secrets
 import stat
-import tempfile
 from pathlib import Path
 
+from ackctl.transport.files import create_private_file
 from ackctl.transport.settings import SettingsError
 
 MIN_TOKEN_LENGTH = 16
-
-
-def create_private_file(path: Path, content: bytes) -> None:
-    """Create path atomically with mode 0600. Raise FileExistsError rather than overwrite it."""
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-        os.link(file.name, path)
 
 
 def ensure_token(path: Path | str) -> str:

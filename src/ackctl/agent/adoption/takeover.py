@@ -10,13 +10,13 @@ from ackctl.agent.adoption.inspection import find_process
 from ackctl.agent.engines.interface import EngineError, InstanceContext
 from ackctl.agent.engines.mysql import files
 from ackctl.agent.engines.mysql.adopted import ADOPTED_FILE_NAME, AdoptedServer, load_adopted_server
-from ackctl.agent.state_file import sync_directory
 from ackctl.core.foreign.messages import ServerPlan
+from ackctl.transport.files import sync_directory, write_private_file
 
 
 def _store_server(context: InstanceContext, server: AdoptedServer) -> None:
     path = context.runtime_directory / ADOPTED_FILE_NAME
-    files.write_private_file(path, msgspec.json.encode(server).decode(), is_durable=True)
+    write_private_file(path, msgspec.json.encode(server), is_durable=True)
 
 
 def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Mapping[str, str]) -> None:

@@ -23,6 +23,7 @@ from ackctl.agent.engines.interface import (
 from ackctl.agent.engines.sim_session import AdminSession
 from ackctl.core.gtid import GtidSet
 from ackctl.core.spec import SimSettings
+from ackctl.transport.files import write_private_file
 
 EVIDENCE_DIRECTORY_VARIABLE = "ACKCTL_SIM_EVIDENCE_DIRECTORY"
 OPTIONS_FILE = "sim.json"
@@ -64,12 +65,9 @@ class SimEngine(Engine):
             "evidence_directory": os.environ.get(EVIDENCE_DIRECTORY_VARIABLE) or None,
             **msgspec.structs.asdict(settings),
         }
-        temporary_path = self._runtime_directory / f"{OPTIONS_FILE}.tmp"
         try:
             self._runtime_directory.mkdir(parents=True, exist_ok=True)
-            with open(temporary_path, "wb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-                file.write(msgspec.json.encode(options))
-            temporary_path.replace(self._runtime_directory / OPTIONS_FILE)
+            write_private_file(self._runtime_directory / OPTIONS_FILE, msgspec.json.encode(options))
         except OSError as error:
             raise EngineError(f"{context.instance}: cannot write the option file: {error}") from error
 

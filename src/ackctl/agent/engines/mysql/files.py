@@ -16,7 +16,6 @@ from ackctl.agent.engines.mysql.credentials import (
     derive_password,
     get_instance_number,
 )
-from ackctl.agent.state_file import sync_directory
 from ackctl.core.mysql_options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
@@ -27,6 +26,7 @@ from ackctl.core.mysql_options import (
     validate_mysql_options,
 )
 from ackctl.core.spec import MysqlSettings
+from ackctl.transport.files import write_private_file
 
 OPTION_FILE_NAME = "my.cnf"
 ROOT_OPTION_FILE_NAME = "root.cnf"
@@ -76,18 +76,6 @@ UPDATE mysql.user SET account_locked = 'Y' WHERE user LIKE '{REPLICA_USER_PREFIX
 FLUSH PRIVILEGES;
 """
 """mysqld runs `init_file` before it accepts a connection and before it enables `super_read_only`."""
-
-
-def write_private_file(path: Path, text: str, *, is_durable: bool = False) -> None:
-    temporary_path = path.with_name(f"{path.name}.tmp")
-    with open(temporary_path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(text)
-        if is_durable:
-            file.flush()
-            os.fsync(file.fileno())
-    temporary_path.replace(path)
-    if is_durable:
-        sync_directory(path.parent)
 
 
 def _write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:
