@@ -1,0 +1,1 @@
+"""A relay clone against waves. journal/relay-clone.md has the results."""
