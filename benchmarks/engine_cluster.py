@@ -14,10 +14,11 @@ from ackctl.agent.engines.interface import Engine, EngineError, EngineStatus, In
 from ackctl.agent.engines.mysql import MysqlEngine, connect_as_root
 from ackctl.agent.engines.mysql.sessions import Session
 from ackctl.agent.engines.sim import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.core.spec import EngineName, MysqlSettings, SimSettings
 from ackctl.lab.checker import Checker, Report
-from ackctl.lab.instances import InstanceLocation, MysqlAccount
+from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator, summarize_latency
 from ackctl.lab.load.sessions import RespConnection
 from ackctl.lab.local.mysql import ensure_application_account, get_bootstrap_path

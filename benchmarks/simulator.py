@@ -13,8 +13,8 @@ import psutil
 
 from ackctl.agent.engines.sim_process import find_pid
 from ackctl.core.spec import SimSettings
-from ackctl.lab.instances import raise_open_file_limit
 from ackctl.lab.load import summarize_latency
+from ackctl.lab.open_files import raise_open_file_limit
 from benchmarks.deployment import MIB, Parameters
 from benchmarks.runbook import UNTHROTTLED_RATE, Server, start_runbook
 

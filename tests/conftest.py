@@ -18,13 +18,6 @@ def mysqld_path() -> Path:
     return find_program("mysqld")
 
 
-@pytest.fixture(scope="session")
-def etcd_path() -> Path:
-    from ackctl.lab.tools import find_program
-
-    return find_program("etcd")
-
-
 @pytest.fixture
 def start_fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., "LocalFleet"]]:
     """Return `start(fleet_file_text, **fleet_options)`. Every fleet stops when the test ends."""

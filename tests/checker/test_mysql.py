@@ -4,8 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.lab.checker import Checker
-from ackctl.lab.instances import InstanceLocation, MysqlAccount
+from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, LoadGenerator
 from tests.support.engine_cluster import APP_PASSWORD, EngineCluster, EngineInstance
 

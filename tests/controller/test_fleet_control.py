@@ -16,10 +16,6 @@ def create_fleet_file(cluster_count, extra=""):
     return f'{extra}\n[defaults]\nengine = "sim"\nreplicas = 1\nack_count = 1\nack_floor = 1\n{clusters}'
 
 
-def get_owners(fleet):
-    return {status.controller for status in fleet.get_statuses()}
-
-
 @pytest.mark.parametrize("store", ["sqlite", pytest.param("etcd", marks=pytest.mark.etcd)])
 def test_resizes_finish_within_the_budget_when_a_controller_dies(start_fleet, store):
     fleet_file = create_fleet_file(8, "[limits]\nclones_per_fleet = 2")

@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-import os
 import re
-import shutil
 import socket
 import subprocess
 import time
@@ -19,8 +17,8 @@ from ackctl.agent.engines.mysql import connect_as_root
 from ackctl.agent.engines.mysql.sessions import Session
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.mysql import ensure_application_account
-from ackctl.lab.tools import get_tools_directory
 from ackctl.lab.waiting import wait_until
+from tests.support.programs import find_utility
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "haproxy"
 TIMEOUT = 600.0
@@ -43,12 +41,6 @@ class Write(NamedTuple):
     row_id: int
     started_at: float
     ended_at: float
-
-
-def find_tool(name: str) -> str:
-    path = shutil.which(name, path=f"{os.environ['PATH']}:{get_tools_directory() / 'bin'}")
-    assert path, f"{name} is not installed; run scripts/install_tools.py"
-    return path
 
 
 @contextlib.contextmanager
@@ -103,7 +95,7 @@ def test_only_the_switchover_fails_writes_and_no_acknowledged_row_is_missing(sta
     account = ensure_application_account(fleet.directory)
     (tmp_path / "sysbench.cfg").write_text(f"[general]\n[mysql]\nmysql-password={account.password}\n")
     sysbench_command = [
-        find_tool("sysbench"),
+        find_utility("sysbench"),
         str(EXAMPLE_DIRECTORY / "recorded_insert.lua"),
         f"--config-file={tmp_path / 'sysbench.cfg'}",
         *("--mysql-host=127.0.0.1", f"--mysql-port={port}", "--mysql-user=app", "--mysql-db=app"),
@@ -129,7 +121,9 @@ def test_only_the_switchover_fails_writes_and_no_acknowledged_row_is_missing(sta
         wait_until(has_every_thread_written, lambda: f"writes after {name}", TIMEOUT, 0.2)
         phases[name] = (started_at, time.monotonic())
 
-    with run_process([find_tool("haproxy"), "-f", str(tmp_path / "haproxy.cfg")], tmp_path / "haproxy.log"):
+    with run_process(
+        [find_utility("haproxy"), "-f", str(tmp_path / "haproxy.cfg")], tmp_path / "haproxy.log"
+    ):
         # HAProxy treats every server as up until its first check.
         server_count = sum(agent.extra_port_count for agent in fleet.layout.get_nodes("agent"))
         wait_until(

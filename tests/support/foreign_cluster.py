@@ -1,4 +1,4 @@
-"""A MySQL semi-sync cluster that is set up by hand, as an operator would, and clients that write to it."""
+"""A MySQL semi-sync cluster that is configured without ackctl, and clients that write to it."""
 
 import asyncio
 import contextlib

@@ -149,7 +149,7 @@ class Scenario:
         asyncio.run(run_statement())
 
     def disable_semi_sync(self, instance):
-        """Act as an operator behind the agent's back. The engine reports success for every waiting commit."""
+        """Change the setting without the agent. The engine reports success for every waiting commit."""
         if self.engine == "mysql":
             self.run_as_root(instance, "SET GLOBAL rpl_semi_sync_source_enabled = OFF")
         else:

@@ -195,7 +195,7 @@ class IncarnationMonitor:
 
     def _withdraw_confirmation(self) -> None:
         self._applied_configuration = None
-        self._gate.void_barrier()
+        self._gate.invalidate_barrier()
 
     def _get_confirmed_version(self, status: EngineStatus) -> Version | None:
         configuration = self._applied_configuration

@@ -40,7 +40,7 @@ class WriteGate:
         self._unlogged_marker_since: float | None = None
         self._has_reported_closure = False
 
-    def void_barrier(self) -> None:
+    def invalidate_barrier(self) -> None:
         """Ignore every marker that began before now."""
         self._current_markers.clear()
         self.barrier_set = self._committed_barrier_set = None

@@ -16,6 +16,7 @@ from urllib.parse import urlencode
 import msgspec
 from msgspec import Meta, Struct
 
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.api.types import (
     ERROR_STATUSES,
     AdoptServersRequest,
@@ -36,14 +37,6 @@ PROBE_TIMEOUT = 1.0
 RETRY_INTERVAL = 0.2
 LONG_REQUEST_TIMEOUT = 300.0
 _ERROR_CODES = {status: code for code, status in ERROR_STATUSES.items()}
-
-
-class MysqlAccount(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The application account of a local fleet. The API client does not use it."""
-
-    user: str
-    password: str
-    database: str
 
 
 class ClientSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

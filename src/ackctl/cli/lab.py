@@ -28,7 +28,7 @@ _directory_option = click.option(
 
 
 @click.group("lab")
-def app() -> None:
+def lab_group() -> None:
     """Run scenarios with traffic and faults, and check the history."""
 
 
@@ -46,7 +46,7 @@ def report_outcome(*, is_ok: bool, directory: Path, is_temporary: bool) -> None:
         shutil.rmtree(directory)
 
 
-@app.command("run")
+@lab_group.command("run")
 @click.argument("scenario_path", type=INPUT_FILE, metavar="SCENARIO.toml")
 @click.option("--engine", type=_ENGINE, help="Replaces the engine of every cluster.")
 @_directory_option
@@ -65,7 +65,7 @@ def run_scenario_file(scenario_path: Path, engine: EngineName | None, directory:
     report_outcome(is_ok=verdict.is_ok, directory=output_directory, is_temporary=directory is None)
 
 
-@app.command("campaign")
+@lab_group.command("campaign")
 @click.option("--engine", type=_ENGINE, default="sim", show_default=True)
 @click.option("--runs", "run_count", type=_COUNT, default=10, show_default=True, metavar="N")
 @click.option("--seed", "first_seed", type=click.IntRange(0), default=0, metavar="N", help="The first seed.")

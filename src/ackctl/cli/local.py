@@ -38,11 +38,11 @@ def translate_lab_errors() -> Iterator[None]:
 
 
 @click.group("local")
-def app() -> None:
+def local_group() -> None:
     """Run a whole fleet on this machine."""
 
 
-@app.command("up")
+@local_group.command("up")
 @click.argument("fleet_path", type=INPUT_FILE, metavar="FLEET.toml")
 @_directory_option
 @click.option(
@@ -97,7 +97,7 @@ def start_fleet(
     click.echo(f"export ACKCTL_CONFIG={shlex.quote(str(fleet.launcher.client_config_path))}")
 
 
-@app.command("ps")
+@local_group.command("ps")
 @_directory_option
 @options.json_option
 @translate_lab_errors()
@@ -109,7 +109,7 @@ def list_processes(directory: Path, as_json: bool) -> None:
     click.echo(render.format_json(entries) if as_json else render.format_table(header, rows))
 
 
-@app.command("start")
+@local_group.command("start")
 @click.argument("name")
 @_directory_option
 @translate_lab_errors()
@@ -119,7 +119,7 @@ def start_process(name: str, directory: Path) -> None:
     click.echo(f"{name} is running")
 
 
-@app.command("down")
+@local_group.command("down")
 @_directory_option
 @translate_lab_errors()
 def stop_fleet(directory: Path) -> None:

@@ -45,7 +45,7 @@ _SECTIONS = {
         "schema": "administration.print_schema",
         "completion": "administration.print_completion_script",
     },
-    "Test": {"local": "local.app", "lab": "lab.app"},
+    "Test": {"local": "local.local_group", "lab": "lab.lab_group"},
 }
 _COMMAND_PATHS = {name: path for commands in _SECTIONS.values() for name, path in commands.items()}
 

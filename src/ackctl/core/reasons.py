@@ -5,7 +5,7 @@ from typing import ClassVar
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from ackctl.core.steps.base import format_type_name
+from ackctl.core.names import convert_to_snake_case
 
 
 class Reason(Struct, frozen=True):
@@ -14,7 +14,7 @@ class Reason(Struct, frozen=True):
 
     @property
     def code(self) -> str:
-        return format_type_name(self)
+        return convert_to_snake_case(type(self).__name__)
 
     @property
     def next_action(self) -> str | None:

@@ -21,7 +21,7 @@ from ackctl.lab.errors import InvalidLabInputError, LabError, WaitTimeoutError
 from ackctl.lab.faults import ActiveFault, Fault, FaultInjector
 from ackctl.lab.faults.targets import Targets
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions, LocalFleet
-from ackctl.lab.instances import InstanceLocation, MysqlAccount
+from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, distribute_rate
 from ackctl.lab.local.mysql import ensure_application_account, reduce_footprint
 from ackctl.lab.verdict import Phase, Verdict, find_logged_exceptions, summarize_phases
@@ -254,7 +254,7 @@ class Experiment:
             rates.update(zip(other_names, distribute_rate(traffic.rate, len(other_names)), strict=True))
         account = None
         if self.fleet.layout.mysqld_path:
-            account = MysqlAccount(*msgspec.structs.astuple(ensure_application_account(self.fleet.directory)))
+            account = ensure_application_account(self.fleet.directory)
         return [
             ClusterLoad(
                 name, rate, engine=self.specs[name].engine, bursts=traffic.bursts, mysql_account=account

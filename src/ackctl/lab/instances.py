@@ -1,8 +1,6 @@
 """Where the load generator and the checker find database instances, without a controller."""
 
-import resource
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -21,21 +19,3 @@ class InstanceLocation(Struct, frozen=True, kw_only=True):
 
 ListInstances = Callable[[], Sequence[InstanceLocation]]
 """Returns every instance that has a directory on a host. It is polled from a background thread."""
-
-
-class MysqlAccount(NamedTuple):
-    user: str
-    password: str
-    database: str
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host, int(port)
-
-
-def raise_open_file_limit() -> None:
-    """A process that connects to a whole fleet exceeds the usual soft limit of 1,024 descriptors."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard_limit != resource.RLIM_INFINITY:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

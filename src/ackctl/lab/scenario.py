@@ -10,20 +10,20 @@ from msgspec import Meta, Struct
 
 from ackctl.core import steps as planner_steps
 from ackctl.core.fleet_file import Fleet, convert_fleet
+from ackctl.core.names import convert_to_snake_case
 from ackctl.core.spec import EngineName
 from ackctl.core.toml_tables import convert_table, parse_toml
 from ackctl.core.units import DURATION, RATE, Unit, parse_duration
 from ackctl.core.validation import ValidationError
 from ackctl.lab.experiment import Traffic
 from ackctl.lab.faults import AnyFault
-from ackctl.lab.faults.base import get_snake_case_name
 from ackctl.lab.faults.targets import ROLES, is_selector_valid
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions
 from ackctl.lab.local.layout import plan_hosts
 
 FLEET_TABLES = ("defaults", "limits", "hosts", "clusters")
 SPEC_COMMANDS = ("resize", "cancel", "apply")
-STEP_EVENT_KINDS = [get_snake_case_name(name) for name in planner_steps.__all__]
+STEP_EVENT_KINDS = [convert_to_snake_case(name) for name in planner_steps.__all__]
 
 
 def parse_signed_duration(text: str) -> float:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from ackctl.lab.checker import Report
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.load import History, LatencySummary, summarize_latency
+from ackctl.lab.tables import format_number_table
 
 MAX_DESCRIBED_CLUSTERS = 3
 
@@ -62,10 +63,7 @@ def format_latency_table(cluster: str, summaries: Mapping[str, LatencySummary]) 
             [f"  {phase}", f"{summary.write_count:,}", f"{summary.failed_count:,}"]
             + [f"{seconds * 1000:.1f} ms" if math.isfinite(seconds) else "inf" for seconds in durations]
         )
-    name_width, *widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    return "\n".join(
-        "  ".join([name.ljust(name_width), *map(str.rjust, cells, widths)]) for name, *cells in rows
-    )
+    return format_number_table(rows)
 
 
 def find_logged_exceptions(fleet: LocalFleet) -> list[str]:

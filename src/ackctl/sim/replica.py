@@ -173,7 +173,7 @@ class SourceConnection(OutgoingConnection):
                 async with asyncio.timeout(max(remaining_time, 0.01)):
                     await self.closed_event.wait()
             except TimeoutError:
-                # The second wait lets a process that was paused read its socket before it gives up.
+                # The second wait lets a process that was paused read its socket before the timeout.
                 if self._heard_at + timeout <= time.monotonic() and remaining_time <= 0:
                     self.close_connection(f"nothing received for {timeout} s")
 

@@ -64,7 +64,7 @@ async def fork_process(action: str, runtime_directory: Path) -> None:
     try:
         await asyncio.shield(request)
     except asyncio.CancelledError:
-        # The thread goes on. A stop that follows the cancellation must find the process.
+        # The thread continues. A stop that follows the cancellation must find the process.
         with contextlib.suppress(EngineError, OSError):
             await request
         raise

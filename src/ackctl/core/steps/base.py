@@ -1,16 +1,11 @@
 """The interface that all steps share."""
 
-import re
 from typing import ClassVar
 
 from msgspec import Struct
 
+from ackctl.core.names import convert_to_snake_case
 from ackctl.core.record import ClusterRecord
-
-
-def format_type_name(value: object) -> str:
-    """Return the class name of `value` in snake case."""
-    return re.sub(r"(?<=[a-z])(?=[A-Z])", "_", type(value).__name__).lower()
 
 
 class Step(Struct, frozen=True):
@@ -21,7 +16,7 @@ class Step(Struct, frozen=True):
 
     @property
     def kind(self) -> str:
-        return format_type_name(self)
+        return convert_to_snake_case(type(self).__name__)
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         raise NotImplementedError

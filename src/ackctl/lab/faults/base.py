@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import re
 import signal
 import threading
 from collections import Counter
@@ -16,6 +15,7 @@ import msgspec
 import psutil
 from msgspec import Struct
 
+from ackctl.core.names import convert_to_snake_case
 from ackctl.lab.errors import InvalidLabInputError
 from ackctl.lab.faults.targets import Selector, TargetResolver, Targets
 from ackctl.lab.fleet import LocalFleet
@@ -23,14 +23,10 @@ from ackctl.lab.local.processes import is_process_stopped, send_signal
 from ackctl.lab.waiting import wait_until
 
 
-def get_snake_case_name(class_name: str) -> str:
-    return re.sub(r"(?<!^)(?=[A-Z])", "_", class_name).lower()
-
-
 class Fault(
     Struct,
     frozen=True,
-    tag=get_snake_case_name,
+    tag=convert_to_snake_case,
     tag_field="kind",
     forbid_unknown_fields=True,
     omit_defaults=True,

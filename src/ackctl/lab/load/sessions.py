@@ -10,9 +10,10 @@ import hiredis
 from asyncmy.constants import CLIENT
 from asyncmy.errors import MySQLError
 
-from ackctl.lab.instances import MysqlAccount, split_address
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.lab.load.history import Outcome, Reply
 from ackctl.lab.load.workload import ClusterLoad
+from ackctl.transport.addresses import parse_address
 
 SESSION_ERRORS = (OSError, EOFError, MySQLError)
 """What an unreachable or refusing server raises. `TimeoutError` is an `OSError`."""
@@ -50,7 +51,7 @@ class RespConnection(asyncio.Protocol):
 
     @classmethod
     async def open(cls, address: str) -> "RespConnection":
-        return (await asyncio.get_running_loop().create_connection(cls, *split_address(address)))[1]
+        return (await asyncio.get_running_loop().create_connection(cls, *parse_address(address)))[1]
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -147,7 +148,7 @@ async def open_session(load: ClusterLoad, address: str, run_id: int) -> Session:
 
 
 async def _connect_mysql(address: str, account: MysqlAccount) -> Any:
-    host, port = split_address(address)
+    host, port = parse_address(address)
     try:
         return await asyncmy.connect(
             host=host,

@@ -12,10 +12,10 @@ import msgspec
 import numpy as np
 import uvloop
 
-from ackctl.lab.instances import raise_open_file_limit
 from ackctl.lab.load.client import ClusterClient
 from ackctl.lab.load.history import HistoryWriter, Outcome, Reply, Request
 from ackctl.lab.load.workload import ClusterLoad, draw_keys
+from ackctl.lab.open_files import raise_open_file_limit
 
 SCHEDULE_INTERVAL = 0.05
 """Arrivals are drawn, and timeouts checked, once per this duration."""

@@ -7,9 +7,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.core.spec import EngineName
 from ackctl.lab.errors import InvalidLabInputError
-from ackctl.lab.instances import MysqlAccount
 
 ZIPF_EXPONENT = 0.99
 RATE_PER_CONNECTION = 50

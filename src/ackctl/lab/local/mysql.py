@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from ackctl.api.client import MysqlAccount
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.core.spec import ClusterSpec, MysqlSettings
 from ackctl.transport.files import create_private_file

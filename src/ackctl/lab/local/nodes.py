@@ -9,7 +9,8 @@ from typing import Any
 import msgspec
 import psutil
 
-from ackctl.api.client import ClientSettings, MysqlAccount
+from ackctl.api.client import ClientSettings
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.lab.local.launcher import write_clock_offset
 from ackctl.lab.local.layout import Layout, Node
 from ackctl.lab.local.mysql import get_bootstrap_path

@@ -1,7 +1,6 @@
 """The proxy process. It exits when its stdin closes, so it never outlives its parent."""
 
 import asyncio
-import resource
 import sys
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
@@ -21,6 +20,7 @@ from ackctl.lab.network.messages import (
     ResetConnections,
     Route,
 )
+from ackctl.lab.open_files import raise_open_file_limit
 
 MAX_QUEUED_BYTES = 256 * 1024
 SEGMENT_SIZE = 16 * 1024
@@ -213,6 +213,5 @@ async def run_proxy() -> None:
 
 
 if __name__ == "__main__":
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    raise_open_file_limit()
     uvloop.run(run_proxy())

@@ -1,0 +1,143 @@
+"""The fleet resize on a deployed fleet whose hosts are registered. docs/multi-zone.md has the procedure."""
+
+import argparse
+import contextlib
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from ackctl.api import types as api
+from ackctl.api.client import ApiError, Client, read_client_settings
+from ackctl.api.mysql_account import MysqlAccount
+from ackctl.core.fleet_file import Fleet, parse_fleet_file
+from ackctl.lab.load import ClusterLoad, distribute_rate
+from ackctl.lab.local.mysql import reduce_footprint
+from ackctl.lab.open_files import raise_open_file_limit
+from benchmarks.fleet import remote_load
+from benchmarks.fleet.measurement import MIB, measure_duration, print_figure, wait_until_ready
+from benchmarks.fleet.resize import CHANGES, HOT_CLUSTER, RESIZE_TIMEOUT, assign_changes, format_fleet_file
+
+MYSQL_PREFIX = "mysql-"
+MYSQL_CHANGES = ("grow", "shrink", "replace", "raise-k")
+"""`lower-k` starts at K=3, which MySQL clusters do not support."""
+MYSQL_CLONE_RATE = 10 * MIB
+REPLACE_AFTER = 45.0
+STATUS_INTERVAL = 5.0
+
+
+def assign_all_changes(options: argparse.Namespace) -> dict[str, str]:
+    mysql_changes = [MYSQL_CHANGES[index % len(MYSQL_CHANGES)] for index in range(options.mysql_clusters)]
+    return assign_changes(options.clusters) | {
+        f"{MYSQL_PREFIX}{change}{index}": change for index, change in enumerate(mysql_changes)
+    }
+
+
+def build_fleet(options: argparse.Namespace, *, is_resized: bool) -> Fleet:
+    """Alternate groups of clusters, each with every kind of change, have `cross_zone_acks`."""
+    text = format_fleet_file(assign_all_changes(options), options.clone_budget, is_resized=is_resized)
+    fleet = parse_fleet_file(text.encode())
+    specs = {}
+    for index, (name, sim_spec) in enumerate(fleet.clusters.items()):
+        spec = replace(sim_spec, replace_after=REPLACE_AFTER, cross_zone_acks=index // len(CHANGES) % 2 == 0)
+        if name.startswith(MYSQL_PREFIX):
+            spec = replace(spec, engine="mysql", sim=type(spec.sim)(), max_clone_rate=MYSQL_CLONE_RATE)
+        specs[name] = reduce_footprint(spec)
+    return replace(fleet, clusters=specs)
+
+
+def apply_fleet(client: Client, fleet: Fleet) -> None:
+    request = api.ApplyRequest(clusters=fleet.clusters, limits=fleet.limits)
+    print_figure("apply", f"{measure_duration(lambda: client.call(api.APPLY, request)):.2f} s")
+
+
+def create_clusters(client: Client, options: argparse.Namespace) -> bool:
+    apply_fleet(client, build_fleet(options, is_resized=False))
+    print_figure("creation", f"{measure_duration(lambda: wait_until_ready(client, RESIZE_TIMEOUT)):.0f} s")
+    return True
+
+
+def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
+    """Print the fleet's states until `fault_duration` has passed and every cluster is ready."""
+    started_at = time.monotonic()
+    print_figure("Unix time", f"{time.time():.1f}")
+    apply_fleet(client, build_fleet(options, is_resized=True))
+    for name, change in assign_all_changes(options).items():
+        if change == "replace":
+            client.call(api.REPLACE, api.ReplaceRequest(clusters=(name,), instance=f"{name}-2"))
+    while (elapsed := time.monotonic() - started_at) < options.fault_duration + RESIZE_TIMEOUT:
+        with contextlib.suppress(ApiError):
+            statuses = client.call(api.STATUS, api.Selection()).clusters
+            counts = Counter(f"{status.state} {status.reason_code}".strip() for status in statuses)
+            print_figure(
+                f"{elapsed:.0f} s", ", ".join(f"{count} {key}" for key, count in counts.most_common())
+            )
+            if counts.keys() == {"ready"} and elapsed > options.fault_duration:
+                return True
+        time.sleep(STATUS_INTERVAL)
+    return False
+
+
+def plan_loads(options: argparse.Namespace, fleet: Fleet) -> list[ClusterLoad]:
+    """Shard 0 has the hot cluster. The other shards, or shard 0 if it is the only one, share the rest."""
+    account = MysqlAccount("app", options.mysql_password_file.read_text().strip(), "app")
+    names = [name for name, spec in fleet.clusters.items() if spec.engine == "sim" and name != HOT_CLUSTER]
+    loads = list(map(ClusterLoad, names, distribute_rate(options.other_rate, len(names))))
+    loads += [
+        ClusterLoad(name, options.mysql_rate, engine="mysql", mysql_account=account)
+        for name, spec in fleet.clusters.items()
+        if spec.engine == "mysql"
+    ]
+    if options.shard > 0:
+        return loads[options.shard - 1 :: options.shard_count - 1]
+    return [ClusterLoad(HOT_CLUSTER, options.hot_rate), *(loads if options.shard_count == 1 else [])]
+
+
+def load_clusters(client: Client, options: argparse.Namespace) -> bool:
+    if not 0 <= options.shard < options.shard_count:
+        sys.exit(f"--shard={options.shard} must be from 0 to {options.shard_count - 1}")
+    raise_open_file_limit()
+    fleet = build_fleet(options, is_resized=True)
+    loads = plan_loads(options, fleet)
+    directory = remote_load.InstanceDirectory(client, [load.cluster for load in loads])
+    histories = remote_load.run_load(directory, loads, options.dir)
+    is_ok = remote_load.check_histories(directory, histories, fleet.clusters)
+    if options.phase_file:
+        phases = remote_load.read_phases(options.phase_file)
+        remote_load.report_latencies(histories, phases, options.dir / "latencies.json")
+    return is_ok
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--config", type=Path, required=True, help="client settings")
+    parser.add_argument("--clusters", type=int, default=400, help="number of simulator clusters")
+    parser.add_argument("--mysql-clusters", type=int, default=8, help="number of MySQL clusters")
+    parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
+    commands = parser.add_subparsers(required=True)
+    commands.add_parser("create", help="create the clusters").set_defaults(run=create_clusters)
+    resize = commands.add_parser("resize", help="change every cluster and wait until all are ready")
+    resize.set_defaults(run=resize_clusters)
+    resize.add_argument("--fault-duration", type=float, default=0, help="seconds until the last fault ends")
+    load = commands.add_parser("load", help="write until SIGINT or SIGTERM, then check every write")
+    load.set_defaults(run=load_clusters)
+    load.add_argument("--dir", type=Path, required=True, help="receives the histories and latencies")
+    load.add_argument("--mysql-password-file", type=Path, required=True, help="of the account `app`")
+    load.add_argument("--phase-file", type=Path, help="lines of `UNIX_TIME NAME`, read after the load")
+    load.add_argument("--shard", type=int, default=0, help="this machine's share of the clusters, from 0")
+    load.add_argument("--shard-count", type=int, default=1, help="number of load machines")
+    load.add_argument("--hot-rate", type=float, default=4000, help="writes/s on the hot cluster")
+    load.add_argument("--other-rate", type=float, default=2000, help="writes/s on other simulator clusters")
+    load.add_argument("--mysql-rate", type=float, default=50, help="writes/s on each MySQL cluster")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    return 0 if options.run(Client(read_client_settings(options.config)), options) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

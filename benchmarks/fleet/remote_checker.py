@@ -1,0 +1,106 @@
+"""The checks of the lab's checker that need neither a shared clock nor access to the hosts' files.
+
+Their inputs are the client's history and each instance's answers on its client port, after the load.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import asyncmy
+import numpy as np
+
+from ackctl.api.mysql_account import MysqlAccount
+from ackctl.core.gtid import GtidSet
+from ackctl.core.spec import ClusterSpec
+from ackctl.lab.checker import promises, sim_source
+from ackctl.lab.checker.evidence import ASYNC, ClusterEvidence, Declaration, FinalState
+from ackctl.lab.checker.report import Promise, Violation
+from ackctl.lab.checker.timeline import Timeline
+from ackctl.lab.instances import InstanceLocation
+from ackctl.lab.load import History
+from ackctl.lab.load.sessions import SESSION_ERRORS, open_session
+from ackctl.transport.addresses import parse_address
+
+STATE_TIMEOUT = 10.0
+
+_STATE_QUERY = """
+SELECT @@read_only, @@offline_mode, @@rpl_semi_sync_source_wait_for_replica_count,
+    (SELECT VARIABLE_VALUE = 'ON' FROM performance_schema.global_status
+        WHERE VARIABLE_NAME = 'Rpl_semi_sync_source_status'),
+    (SELECT COUNT(DISTINCT USER) FROM performance_schema.processlist WHERE COMMAND LIKE 'Binlog Dump%'),
+    @@global.gtid_executed
+"""
+
+
+async def collect_evidence(
+    history: History, spec: ClusterSpec, locations: Sequence[InstanceLocation]
+) -> ClusterEvidence:
+    states = await asyncio.gather(*(_read_final_state(history, location) for location in locations))
+    evidence = ClusterEvidence(
+        history,
+        [Declaration(history.writes["scheduled"].min(), spec.replicas, spec.ack_count, spec.ack_floor)],
+        final_states={item.name: state for item, state in zip(locations, states, strict=True) if state},
+    )
+    if primaries := evidence.get_open_primaries():
+        address = next(location.address for location in locations if location.name == primaries[0])
+        with contextlib.closing(await open_session(history.load, address, history.run_id)) as session:
+            evidence.stored_write_ids = await session.read_write_ids(
+                np.unique(history.writes["key"]).tolist()
+            )
+    return evidence
+
+
+def find_violations(evidence: ClusterEvidence) -> Iterator[Violation]:
+    timeline = Timeline(evidence)
+    held = [timeline.find_writes_in(state.held_set) for state in evidence.final_states.values()]
+    copy_counts = sum(held, np.zeros(len(timeline.writes), np.int64))
+    yield from promises.check_replica_counts(timeline, copy_counts - 1)
+    yield from promises.check_final_copies(timeline)
+    yield from promises.check_stored_values(timeline)
+    yield from promises.check_ack_floor(timeline)
+    yield from promises.check_gate_errors(timeline)
+    yield from promises.check_completion(evidence)
+    replicas = evidence.declarations[-1].replicas
+    if write_count := int((copy_counts <= replicas).sum()):
+        message = f"{write_count:,} writes are not on the primary and all of replicas={replicas}"
+        yield Violation(
+            Promise.RESIZE_COMPLETION, evidence.history.cluster, "missing_copy", message, write_count
+        )
+
+
+async def _read_final_state(history: History, location: InstanceLocation) -> FinalState | None:
+    """Return None if the instance does not answer."""
+    if location.engine == "sim" or history.load.mysql_account is None:
+        return await sim_source.read_final_state(location, STATE_TIMEOUT)
+    try:
+        async with asyncio.timeout(STATE_TIMEOUT):
+            return await _read_mysql_state(location.address, history.load.mysql_account)
+    except SESSION_ERRORS:
+        return None
+
+
+async def _read_mysql_state(address: str, account: MysqlAccount) -> FinalState:
+    host, port = parse_address(address)
+    connection: Any = await asyncmy.connect(
+        host=host, port=port, user=account.user, password=account.password, allow_public_key_retrieval=True
+    )
+    with contextlib.closing(connection):
+        async with connection.cursor() as cursor:
+            await cursor.execute(_STATE_QUERY)
+            (
+                is_read_only,
+                is_offline,
+                ack_count,
+                is_semi_sync,
+                replica_count,
+                held_set,
+            ) = await cursor.fetchone()
+    return FinalState(
+        is_primary=not is_read_only,
+        is_gate_open=not is_offline,
+        connected_replica_count=replica_count,
+        ack_count=ack_count if is_semi_sync else ASYNC,
+        held_set=GtidSet.parse(held_set),
+    )
