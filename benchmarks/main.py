@@ -11,6 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from ackctl.api.client import ApiError
 from ackctl.lab.errors import LabError
@@ -36,7 +37,9 @@ def run_case(name: str, system: str, parameters: Parameters, parent_directory: P
     )
     try:
         with context as deployment:
+            first_steal_time = read_steal_time()
             case.run(deployment)
+            deployment.figures["CPU steal (s)"] = read_steal_time() - first_steal_time
             result = collect_result(name, case, system, deployment)
     except (LabError, ApiError, TimeoutError) as error:
         result = RunResult(case=name, system=system, problems=[f"did not finish: {error}"])
@@ -45,6 +48,11 @@ def run_case(name: str, system: str, parameters: Parameters, parent_directory: P
     else:
         shutil.rmtree(directory)
     return result
+
+
+def read_steal_time() -> float:
+    """Return how long a hypervisor has withheld this machine's CPUs. Steal time appears as latency."""
+    return getattr(psutil.cpu_times(), "steal", 0.0)
 
 
 def is_failure(result: RunResult) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import pytest
 
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.core.gtid import GtidSet
 from ackctl.lab.checker import Promise, Report
 from ackctl.lab.checker.evidence import (
@@ -19,7 +20,7 @@ from ackctl.lab.checker.evidence import (
 )
 from ackctl.lab.checker.mysql_source import MysqlSampler
 from ackctl.lab.checker.promises import check_cluster
-from ackctl.lab.instances import InstanceLocation, MysqlAccount
+from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, Outcome
 from ackctl.lab.load.history import UNREPORTED_ACK_COUNT
 from tests.support.histories import Write, create_history
@@ -156,6 +157,14 @@ def test_ack_count_may_fall_to_the_floor(evidence: ClusterEvidence) -> None:
 def test_raised_floor_binds_only_once_ack_count_reaches_it(evidence: ClusterEvidence) -> None:
     evidence.declarations[1] = Declaration(10.5, 3, 2, ack_floor=2)
     assert get_kinds(evidence) == set()
+
+
+def test_deposed_primary_that_sets_its_ack_count_again_raises_nothing(evidence: ClusterEvidence) -> None:
+    changes = [create_change(-1, 2), create_change(12.5, 0), create_change(12.6, 2)]
+    evidence.incarnations.append(Incarnation("deposed", "deposed", [], changes))
+    assert get_kinds(evidence) == set()
+    changes[-1] = create_change(12.6, 3)
+    assert "early_ack_count" in get_kinds(evidence)
 
 
 def test_write_with_unknown_outcome_may_commit_late(evidence: ClusterEvidence) -> None:

@@ -72,8 +72,19 @@ class Timeline:
     def get_ack_count_changes(self) -> list[AckCountChange]:
         """Return the changes of K on all primaries in time order, leaving out asynchronous periods."""
         changes: list[AckCountChange] = []
-        for change in sorted(c for run in self.evidence.incarnations for c in run.ack_count_changes):
-            if change.ack_count != ASYNC and (not changes or changes[-1].ack_count != change.ack_count):
+        own_ack_counts: dict[str, int] = {}
+        runs = self.evidence.incarnations
+        for change, uuid in sorted((c, run.uuid) for run in runs for c in run.ack_count_changes):
+            if change.ack_count == ASYNC:
+                continue
+            # A deposed primary that releases its waiting commits sets its own K again, which raises nothing.
+            is_repeated = own_ack_counts.get(uuid) == change.ack_count
+            own_ack_counts[uuid] = change.ack_count
+            if (
+                not changes
+                or change.ack_count < changes[-1].ack_count
+                or (change.ack_count > changes[-1].ack_count and not is_repeated)
+            ):
                 changes.append(change)
         return changes
 

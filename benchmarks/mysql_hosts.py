@@ -1,0 +1,260 @@
+"""Measure one MySQL cluster on a deployed fleet, with one instance on each of five hosts.
+
+The client settings need a `mysql` table, and the agents a `mysql_bootstrap_file` that creates that account.
+The benchmark creates its cluster if it is missing, and does not delete it.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import asyncmy
+import numpy as np
+import psutil
+
+from ackctl.api import types as api
+from ackctl.api.client import Client, read_client_settings
+from ackctl.core.spec import ClusterSpec, HostSpec, MysqlSettings
+from ackctl.lab.errors import WaitTimeoutError
+from ackctl.lab.instances import InstanceLocation
+from ackctl.lab.load import ClusterLoad, History, LoadGenerator, Outcome, summarize_latency
+from ackctl.lab.load.sessions import open_session
+from ackctl.lab.waiting import wait_until
+from ackctl.transport.addresses import parse_address
+from benchmarks.fleet.measurement import MIB, print_figure
+from benchmarks.product import PRELOAD_BATCH_ROW_COUNT, PRELOAD_ROW_SIZE
+
+CLUSTER = "benchmark"
+SERVER_OPTIONS = {"innodb_buffer_pool_size": "4G", "innodb_redo_log_capacity": "1G"}
+OPERATION_TIMEOUT = 240.0
+READ_BACK_TIMEOUT = 30.0
+POLL_INTERVAL = 0.1
+SETTLE_DURATION = 4.0
+SATURATION_DURATION = 10.0
+BASELINE_DURATION = 20.0
+
+Interval = tuple[float, float]
+
+
+def measure_interval(duration: float) -> Interval:
+    start = time.monotonic()
+    time.sleep(duration)
+    return start, time.monotonic()
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, output_directory: Path) -> None:
+        settings = read_client_settings(options.config)
+        if settings.mysql is None:
+            sys.exit(f"{options.config} has no [mysql] table with user, password and database")
+        self.options = options
+        self.missing_row_count = 0
+        self._account = settings.mysql
+        self._client = Client(settings)
+        self._output_directory = output_directory
+
+    def get_status(self) -> api.ClusterStatus:
+        return self._client.call(api.STATUS, api.Selection(clusters=(CLUSTER,))).clusters[0]
+
+    def list_instances(self) -> list[InstanceLocation]:
+        return [
+            InstanceLocation(
+                cluster=CLUSTER,
+                name=instance.name,
+                engine="mysql",
+                address=instance.address,
+                data_directory="",
+                runtime_directory="",
+            )
+            for instance in self.get_status().instances
+            if instance.address
+        ]
+
+    def wait_until_ready(self) -> None:
+        request = api.WaitRequest(clusters=(CLUSTER,))
+        wait_until(
+            lambda: self._client.call(api.WAIT, request).is_ready,
+            lambda: f"state=ready: {self.get_status().reason}",
+            OPERATION_TIMEOUT,
+        )
+
+    def apply_initial_spec(self) -> None:
+        hosts = {
+            f"db-{index}": HostSpec(address=address, slots=1)
+            for index, address in enumerate(self.options.agents, 1)
+        }
+        spec = ClusterSpec(
+            engine="mysql",
+            replicas=2,
+            ack_count=1,
+            ack_floor=1,
+            max_clone_rate=self.options.clone_rate * MIB,
+            removal_retention=0,
+            mysql=MysqlSettings(SERVER_OPTIONS),
+        )
+        self._client.call(api.APPLY, api.ApplyRequest(hosts=hosts, clusters={CLUSTER: spec}))
+        self.wait_until_ready()
+
+    async def preload_rows(self) -> None:
+        primary = next(instance for instance in self.get_status().instances if instance.role == "primary")
+        host, port = parse_address(primary.address)
+        connection = await asyncmy.connect(
+            host=host,
+            port=port,
+            user=self._account.user,
+            password=self._account.password,
+            database=self._account.database,
+            autocommit=True,
+            allow_public_key_retrieval=True,
+        )
+        with contextlib.closing(connection):
+            await connection.query("CREATE TABLE IF NOT EXISTS preload (id SERIAL, content BLOB)")
+            rows = ",".join([f"(RANDOM_BYTES({PRELOAD_ROW_SIZE}))"] * PRELOAD_BATCH_ROW_COUNT)
+            for _ in range(self.options.preload * MIB // (PRELOAD_ROW_SIZE * PRELOAD_BATCH_ROW_COUNT)):
+                await connection.query(f"INSERT INTO preload (content) VALUES {rows}")
+
+    @contextlib.contextmanager
+    def run_load(self, rate: float) -> Iterator[LoadGenerator]:
+        self.wait_until_ready()
+        load = ClusterLoad(CLUSTER, rate, engine="mysql", mysql_account=self._account)
+        with LoadGenerator([load], self.list_instances, self._output_directory) as generator:
+            generator.start()
+            time.sleep(SETTLE_DURATION)
+            yield generator
+
+    async def count_missing_rows(self, history: History, address: str) -> int:
+        """Read again until `READ_BACK_TIMEOUT`, because a replica may still be applying."""
+        expected_ids = history.select_writes(Outcome.SUCCEEDED)["write_id"]
+        deadline = time.monotonic() + READ_BACK_TIMEOUT
+        with contextlib.closing(await open_session(history.load, address, history.run_id)) as session:
+            while True:
+                missing_count = int((~np.isin(expected_ids, await session.read_write_ids(()))).sum())
+                if not missing_count or time.monotonic() > deadline:
+                    return missing_count
+
+    def read_back_rows(self, history: History) -> None:
+        counts = {
+            instance.name: asyncio.run(self.count_missing_rows(history, instance.address))
+            for instance in self.get_status().instances
+            if instance.address and instance.clone is None
+        }
+        self.missing_row_count += sum(counts.values())
+        row_count = len(history.select_writes(Outcome.SUCCEEDED))
+        print_figure("read back", f"{row_count:,} acknowledged rows, missing {counts}")
+
+    def measure_saturation(self) -> float:
+        with self.run_load(self.options.offered_rate) as generator:
+            psutil.cpu_percent()
+            first_count = generator.count_successes(CLUSTER)
+            start, end = measure_interval(SATURATION_DURATION)
+            rate = (generator.count_successes(CLUSTER) - first_count) / (end - start)
+            usage = f"offered {self.options.offered_rate:,.0f}, client CPU {psutil.cpu_percent():.0f}%"
+            print_figure("saturation", f"{rate:,.0f} writes/s, {usage}")
+            self.read_back_rows(generator.stop()[CLUSTER])
+        return rate
+
+    def grow_cluster(self) -> tuple[Interval, float]:
+        """Return the interval of the resize, and T: the bytes of one clone over `max_clone_rate`."""
+        start, clone_size = time.monotonic(), 0
+        self._client.call(api.RESIZE, api.ResizeRequest(clusters=(CLUSTER,), replicas=4, ack_count=2))
+        states: dict[str, str] = {}
+        while (status := self.get_status()).completed_generation < status.generation:
+            if (elapsed := time.monotonic() - start) > OPERATION_TIMEOUT:
+                raise WaitTimeoutError(f"not ready after {OPERATION_TIMEOUT:g} s: {status.reason}")
+            for instance in status.instances:
+                clone_size = max(clone_size, instance.clone.total_bytes if instance.clone else 0)
+                if states.get(instance.name) != instance.state:
+                    states[instance.name] = instance.state
+                    print_figure(f"  {elapsed:.1f} s", f"{instance.name} {instance.state}")
+            time.sleep(POLL_INTERVAL)
+        return (start, time.monotonic()), clone_size / status.spec.max_clone_rate
+
+    def measure_round(self, rate: float) -> None:
+        """Run a control without a resize, and then a resize, each after a baseline of its own."""
+        with self.run_load(rate) as generator:
+            control_baseline = measure_interval(BASELINE_DURATION)
+            control = measure_interval(self.options.control_duration)
+            grow_baseline = measure_interval(BASELINE_DURATION)
+            grow, clone_duration = self.grow_cluster()
+            time.sleep(SETTLE_DURATION)
+            history = generator.stop()[CLUSTER]
+        print_comparison("control", history, control_baseline, control)
+        print_comparison("grow", history, grow_baseline, grow)
+        duration = grow[1] - grow[0]
+        print_figure("time", f"{duration:.1f} s, T {clone_duration:.1f} s, {duration / clone_duration:.2f} T")
+        self.read_back_rows(history)
+        self.apply_initial_spec()
+
+    def measure_primary_changes(self, rate: float, count: int, orders_switchover: bool) -> None:
+        """Without `orders_switchover`, wait for the operator to kill each primary."""
+        name = "switchover" if orders_switchover else "failover"
+        intervals = []
+        with self.run_load(rate) as generator:
+            for _ in range(count):
+                start, primary = time.monotonic(), self.get_status().primary
+                if orders_switchover:
+                    self._client.call(api.SWITCHOVER, api.SwitchoverRequest(clusters=(CLUSTER,)))
+                self.wait_for_new_primary(primary)
+                self.wait_until_ready()
+                time.sleep(SETTLE_DURATION)
+                intervals.append((start, time.monotonic()))
+            history = generator.stop()[CLUSTER]
+        for interval in intervals:
+            print_figure(name, summarize_latency(history, *interval).describe())
+        self.read_back_rows(history)
+
+    def wait_for_new_primary(self, previous_primary: str | None) -> None:
+        wait_until(
+            lambda: self.get_status().primary not in (previous_primary, None),
+            f"a primary other than {previous_primary}",
+            OPERATION_TIMEOUT,
+        )
+
+
+def print_comparison(name: str, history: History, baseline: Interval, interval: Interval) -> None:
+    reference, summary = summarize_latency(history, *baseline), summarize_latency(history, *interval)
+    print_figure(f"{name} baseline", reference.describe())
+    ratios = f"{summary.p99 / reference.p99:.2f}, worst 5 s {summary.worst_window_p99 / reference.p99:.2f}"
+    print_figure(name, f"{summary.describe()}, p99 ratio {ratios}")
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("agents", nargs=5, metavar="HOST:PORT", help="the addresses of the five agents")
+    parser.add_argument("--config", type=Path, required=True, help="client settings")
+    parser.add_argument("--preload", type=int, default=1000, help="MiB of rows to insert first")
+    parser.add_argument("--clone-rate", type=int, default=50, help="max_clone_rate in MiB/s")
+    parser.add_argument("--offered-rate", type=float, default=24_000, help="writes/s of the saturation run")
+    parser.add_argument("--rate", type=float, help="writes/s to use instead of half the saturation rate")
+    parser.add_argument("--rounds", type=int, default=3, help="number of pairs of a control and a resize")
+    parser.add_argument("--control-duration", type=float, default=30, help="seconds of each control")
+    parser.add_argument("--switchovers", type=int, default=0, help="number of switchovers to order")
+    parser.add_argument("--failovers", type=int, default=0, help="number of primaries that you will kill")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    with tempfile.TemporaryDirectory(prefix="ackctl-mysql-hosts-") as output_directory:
+        benchmark = Benchmark(options, Path(output_directory))
+        benchmark.apply_initial_spec()
+        asyncio.run(benchmark.preload_rows())
+        rate = options.rate or benchmark.measure_saturation() / 2
+        print_figure("load", f"{rate:,.0f} writes/s")
+        for _ in range(options.rounds):
+            benchmark.measure_round(rate)
+        for count, orders_switchover in ((options.switchovers, True), (options.failovers, False)):
+            if count:
+                benchmark.measure_primary_changes(rate, count, orders_switchover)
+    return 1 if benchmark.missing_row_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
