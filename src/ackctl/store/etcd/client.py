@@ -129,18 +129,19 @@ class EtcdStore(Store):
         async with contextlib.aclosing(
             self._gateway.stream_responses(url, "watch", body, WatchResponse)
         ) as stream:
-            while (response := await self._receive_response(url, stream, revision)) is not None:
-                if response.result.canceled:
-                    return
-                events += response.result.events
-                if events and not response.result.fragment:
-                    changes = self._merge_events(events)
-                    revision, events = changes.revision, []
-                    yield changes
+            while (responses := await self._receive_responses(url, stream, revision)) is not None:
+                for response in responses:
+                    if response.result.canceled:
+                        return
+                    events += response.result.events
+                    if events and not response.result.fragment:
+                        changes = self._merge_events(events)
+                        revision, events = changes.revision, []
+                        yield changes
 
-    async def _receive_response(
-        self, url: str, stream: AsyncGenerator[WatchResponse], revision: int
-    ) -> WatchResponse | None:
+    async def _receive_responses(
+        self, url: str, stream: AsyncGenerator[list[WatchResponse]], revision: int
+    ) -> list[WatchResponse] | None:
         """Probe the member while the stream is idle: a paused or partitioned one closes no connection."""
         receiver = asyncio.ensure_future(anext(stream, None))
         probe = {"key": self._namespace + b"\0"}

@@ -17,6 +17,7 @@ ResponseT = TypeVar("ResponseT")
 Body = Mapping[str, object]
 
 RETRY_DELAY_SECONDS = 0.05
+READ_BUFFER_BYTES = 4 * 1024**2
 MAX_CONCURRENT_REQUESTS_PER_ROUTE = 64
 # The gRPC codes InvalidArgument, PermissionDenied, ResourceExhausted and Unauthenticated.
 _REFUSAL_CODES = frozenset({3, 7, 8, 16})
@@ -51,6 +52,7 @@ class Gateway:
             connector=create_connector(settings.tls),
             # A member without a leader then fails requests and ends its watches at once.
             headers={"Grpc-Metadata-Hasleader": "true"},
+            read_bufsize=READ_BUFFER_BYTES,
             timeout=aiohttp.ClientTimeout(total=None, connect=self.member_timeout_seconds),
         )
 
@@ -82,14 +84,14 @@ class Gateway:
 
     async def stream_responses(
         self, url: str, route: str, body: Body, response_type: type[ResponseT]
-    ) -> AsyncGenerator[ResponseT]:
+    ) -> AsyncGenerator[list[ResponseT]]:
+        """Yield all responses that have arrived together, so that a busy event loop does not fall behind."""
         decoder = msgspec.json.Decoder(response_type, strict=False)
         async with self._post(url, route, body, None) as response:
             buffer = b""
             async for chunk in response.content.iter_any():
                 lines, _, buffer = (buffer + chunk).rpartition(b"\n")
-                for message in decoder.decode_lines(lines):
-                    yield message
+                yield decoder.decode_lines(lines)
 
     def skip_member(self, url: str) -> None:
         if url == self.current_url:
