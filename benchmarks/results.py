@@ -3,13 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
 from ackctl.lab.load import History, Outcome, summarize_latency
 from ackctl.lab.load.latency import compute_p99_series
+from ackctl.lab.tables import format_number_table
 from benchmarks.cases import PRODUCT, SETTLE_DURATION, Case
 from benchmarks.deployment import Deployment
 
@@ -124,9 +124,7 @@ def format_results(name: str, case: Case, results: Sequence[RunResult]) -> str:
     for (system, phase_name), runs in phases.items():
         cells = [_format_value(metric, _get_worst_value(runs, metric)) for metric in COLUMNS]
         rows.append([f"{system}: {phase_name}", str(len(runs)), *cells])
-    first_width, *widths = (max(map(len, column)) for column in zip(*rows, strict=True))
-    lines = [f"{name}: {case.description}"]
-    lines += ["  ".join([first.ljust(first_width), *map(str.rjust, rest, widths)]) for first, *rest in rows]
+    lines = [f"{name}: {case.description}", format_number_table(rows)]
     for phase_name, metric, limit in case.targets:
         if runs := phases.get((PRODUCT, phase_name), []):
             values = ", ".join(_format_value(metric, getattr(run, metric)) for run in runs)
@@ -149,7 +147,7 @@ def _describe_run(result: RunResult) -> Iterator[str]:
         yield f"{result.system}: {problem}"
 
 
-def _get_worst_value(runs: Sequence[PhaseResult], metric: str) -> Any:
+def _get_worst_value(runs: Sequence[PhaseResult], metric: str) -> float:
     return max((getattr(run, metric) for run in runs), key=lambda value: (math.isnan(value), value))
 
 
