@@ -2,19 +2,17 @@
 
 import shutil
 import stat
-import uuid
 
-import msgspec
 import pytest
 
 from ackctl.api import types as api
-from ackctl.controller.backup import Backup, back_up_store, restore_store
-from ackctl.controller.schema import CLUSTER_PREFIX, StoredCluster
+from ackctl.controller.backup import back_up_store, restore_store
 from ackctl.lab.experiment import run_experiment
 from ackctl.lab.faults import RestoreDisk, SnapshotDisk
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.waiting import wait_until
 from ackctl.store.interface import StoreError
+from tests.support.stored_records import get_config_path, read_record
 
 FLEET_FILE = """
 [clusters.pay]
@@ -24,17 +22,6 @@ ack_count = 1
 ack_floor = 1
 removal_retention = 0
 """
-
-
-def get_config_path(fleet):
-    return fleet.launcher.get_config_path(fleet.layout.get_node("controller-1"))
-
-
-def read_record(fleet, directory):
-    path = directory / f"backup-{uuid.uuid4()}"
-    back_up_store(get_config_path(fleet), path)
-    values = msgspec.json.decode(path.read_bytes(), type=Backup).values
-    return msgspec.json.decode(values[f"{CLUSTER_PREFIX}pay"], type=StoredCluster).record
 
 
 def kill_controllers(fleet):
@@ -115,7 +102,7 @@ def test_deleted_instance_that_returns_with_an_old_disk_is_deleted_again(tmp_pat
         experiment.resize("pay", remove=["pay-3"])
         wait_until(lambda: not instance.data_directory.exists(), "the first deletion")
         # While the record lists the instance, its deletion is sent again and it is no orphan.
-        wait_until(lambda: "pay-3" not in read_record(fleet, tmp_path).instances, "the record to drop pay-3")
+        wait_until(lambda: "pay-3" not in read_record(fleet, "pay").instances, "the record to drop pay-3")
         experiment.inject(RestoreDisk()).heal()
         wait_until(lambda: "orphan" in {event.kind for event in fleet.get_events()}, "the orphan event")
         wait_until(lambda: not instance.data_directory.exists(), "the second deletion")

@@ -2,7 +2,8 @@
 
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
-from tests.support.scenario import SUCCESS, assert_throughout
+from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
+from tests.support.stored_records import read_record
 
 DEFAULT_ENGINE_ACK_TIMEOUT = 10
 
@@ -60,9 +61,13 @@ def test_08_released_barrier_does_not_pass(start_scenario):
         with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
             scenario.resize(remove=scenario.replicas[:1])
             wait_for_closed_gate(scenario)
+            passed_barrier = read_record(scenario.fleet, CLUSTER).durability.passed_barrier
             scenario.disable_semi_sync(scenario.primary)
             scenario.wait_for_events("mark_exposed")
             assert_throughout(5, lambda: not scenario.get_events("stop_instance"))
+            # The partition alone prevents the stop, so only the record shows whether a barrier has passed.
+            durability = read_record(scenario.fleet, CLUSTER).durability
+            assert (durability.passed_barrier, durability.is_exposed) == (passed_barrier, True)
         scenario.wait_for_events("stop_instance")
 
 
@@ -77,7 +82,7 @@ def test_09_write_whose_acks_are_lost_completes(start_scenario):
             assert_throughout(0.5, lambda: not write.done())
             scenario.inject(faults.Reset(scenario.replicas, peers=scenario.primary))
         assert write.result(heartbeat_interval) == SUCCESS
-        scenario.experiment.load.start_burst("payments", 600, 10_000)
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
 
 
 def test_16_destroyed_only_replica_is_cloned_from_the_primary(start_scenario):
@@ -104,7 +109,7 @@ def test_semi_sync_switched_off_by_hand_is_restored_and_reported(start_scenario)
         scenario.wait_until_ready()
         with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
             assert scenario.write(scenario.primary) != SUCCESS
-        scenario.experiment.load.start_burst("payments", 600, 10_000)
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
 
 
 def test_flapping_replica_causes_no_clone_and_no_failover(start_scenario):

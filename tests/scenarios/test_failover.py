@@ -1,5 +1,8 @@
 """Fault scenarios 3, 10 to 12 and 18, and other losses of the primary. docs/safety.md lists the scenarios."""
 
+from base64 import b64encode
+from pathlib import Path
+
 from ackctl.core.gtid import GtidSet
 from ackctl.lab import faults
 from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
@@ -42,6 +45,7 @@ def test_10_commit_on_an_isolated_primary_never_succeeds(start_scenario):
     with start_scenario(commit_timeout="120s") as scenario:
         with scenario.inject(faults.Partition(scenario.primary)):
             write = scenario.start_write(scenario.primary)
+            assert_throughout(0.5, lambda: not write.done())
             wait_for_promotion(scenario)
             scenario.wait_for_writes()
         assert write.result(180) != SUCCESS
@@ -83,6 +87,22 @@ def test_12_old_primary_with_an_unsent_transaction_is_errant(start_scenario):
         assert scenario.wait_for_events("errant_export")
 
 
+def test_12_unsent_transaction_is_exported(start_scenario, engine):
+    # Without other writes, the transaction is certain to reach the log before the crash.
+    with start_scenario(rate=0.001, commit_timeout="2s") as scenario:
+        with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
+            assert scenario.write(scenario.primary) != SUCCESS
+            outage = scenario.inject(faults.Kill(f"host:{scenario.primary}"))
+            wait_for_promotion(scenario)
+        outage.heal()
+        errant_set = scenario.wait_for_events("mark_errant")[0].message.rpartition(" ")[2]
+        message = scenario.wait_for_events("errant_export")[0].message
+        assert errant_set in message
+        expected = b64encode(b"single").decode() if engine == "sim" else "INSERT INTO `app`.`single_write`"
+        assert Path(message.rpartition(" ")[2]).read_text().count(expected) == 1
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
+
+
 def test_18_killed_primary_resumes_without_a_clone(start_scenario):
     with start_scenario(ack_count=2, ack_floor=2) as scenario:
         scenario.inject(faults.Kill(scenario.primary))
@@ -120,7 +140,7 @@ def test_blocked_failover_proceeds_only_with_accepted_data_loss(start_scenario):
         lost, survivor = scenario.replicas
         scenario.inject(faults.Destroy((scenario.primary, lost)))
         scenario.wait_for_status(lambda status: status.reason_code == "failover_unsafe")
-        assert scenario.fleet.run_command("failover", CLUSTER, check=False).returncode in (0, 1)
+        scenario.fleet.run_command("failover", CLUSTER)
         assert_throughout(2, lambda: scenario.get_status().primary == scenario.primary)
         scenario.experiment.allows_loss = True
         scenario.fleet.run_command("failover", CLUSTER, "--accept-data-loss", check=False)

@@ -16,6 +16,10 @@ def get_clone_progress(status):
     }
 
 
+def is_acking(status, name):
+    return any(item.name == name and item.acking for item in status.instances)
+
+
 def test_01_ack_count_never_exceeds_the_caught_up_ackers(start_scenario, engine):
     ack_count = 3 if engine == "sim" else 2
     with start_scenario(host_count=6, commit_timeout="10s") as scenario:
@@ -44,6 +48,21 @@ def test_02_removing_the_only_timely_acker_loses_nothing(start_scenario, engine)
             scenario.wait_for_events("delete_instance")
             scenario.inject(faults.Destroy(scenario.primary))
             scenario.wait_for_status(lambda status: status.primary == delayed)
+
+
+def test_02_only_holder_keeps_acking_until_another_replica_has_its_writes(start_scenario):
+    # A delay is shorter than a removal, so only a partition shows a removal that starts too early.
+    with start_scenario() as scenario:
+        holder, other = scenario.replicas
+        with scenario.inject(faults.Partition(other, peers=scenario.primary)):
+            scenario.wait_for_writes(100)
+            scenario.resize(remove=[holder])
+            assert_throughout(5, lambda: not scenario.get_events("stop_instance"))
+            scenario.wait_for_status(lambda status: is_acking(status, holder))
+            scenario.wait_for_writes()
+        scenario.wait_for_events("delete_instance")
+        scenario.inject(faults.Destroy(scenario.primary))
+        scenario.wait_for_status(lambda status: status.primary == other)
 
 
 def test_05_fewer_replicas_than_the_floor_are_rejected(start_scenario):
