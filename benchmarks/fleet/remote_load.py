@@ -1,0 +1,120 @@
+"""Write load on clusters of a deployed fleet, followed by the check of every acknowledged write."""
+
+import asyncio
+import contextlib
+import math
+import signal
+import statistics
+import threading
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from ackctl.api import types as api
+from ackctl.api.client import ApiError, Client
+from ackctl.core.spec import ClusterSpec
+from ackctl.lab.checker.report import Violation
+from ackctl.lab.instances import InstanceLocation
+from ackctl.lab.load import ClusterLoad, History, LatencySummary, LoadGenerator, Outcome
+from ackctl.lab.verdict import Phase, summarize_phases
+from benchmarks.fleet.measurement import print_figure
+from benchmarks.fleet.remote_checker import collect_evidence, find_violations
+
+DISCOVERY_INTERVAL = 2.0
+REPLICATION_DELAY = 3.0
+"""Replicas that do not ack must hold every write this long after the load has stopped."""
+MIN_REPORTED_STALL = 1.0
+
+
+class InstanceDirectory:
+    """The listed instances at their last known addresses. The status omits an unreachable one's address."""
+
+    def __init__(self, client: Client, clusters: Sequence[str]) -> None:
+        self._client = client
+        self._selection = api.Selection(clusters=tuple(clusters))
+        self._locations: dict[str, InstanceLocation] = {}
+
+    def list_instances(self) -> list[InstanceLocation]:
+        return list(self._locations.values())
+
+    def update_locations(self) -> None:
+        locations = {}
+        for status in self._client.call(api.STATUS, self._selection).clusters:
+            for instance in status.instances:
+                if instance.address:
+                    locations[instance.name] = InstanceLocation(
+                        cluster=status.name,
+                        name=instance.name,
+                        engine=status.spec.engine,
+                        address=instance.address,
+                        data_directory="",
+                        runtime_directory="",
+                    )
+                elif instance.name in self._locations:
+                    locations[instance.name] = self._locations[instance.name]
+        self._locations = locations
+
+
+def run_load(
+    directory: InstanceDirectory, loads: Sequence[ClusterLoad], output_directory: Path
+) -> dict[str, History]:
+    """Return after SIGINT or SIGTERM."""
+    is_stopping = threading.Event()
+    directory.update_locations()
+    with LoadGenerator(loads, directory.list_instances, output_directory) as generator:
+        generator.start()
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(signal_number, lambda *_: is_stopping.set())
+        print_figure("load", f"{sum(load.rate for load in loads):.0f} writes/s on {len(loads)} clusters")
+        while not is_stopping.wait(DISCOVERY_INTERVAL):
+            with contextlib.suppress(ApiError):
+                directory.update_locations()
+        return generator.stop()
+
+
+def check_histories(
+    directory: InstanceDirectory, histories: Mapping[str, History], specs: Mapping[str, ClusterSpec]
+) -> bool:
+    time.sleep(REPLICATION_DELAY)
+    directory.update_locations()
+    violations: list[Violation] = []
+    for cluster, history in histories.items():
+        locations = [location for location in directory.list_instances() if location.cluster == cluster]
+        violations += find_violations(asyncio.run(collect_evidence(history, specs[cluster], locations)))
+    for violation in violations:
+        print_figure(violation.cluster, f"{violation.kind}: {violation.message}")
+    success_count = sum(len(history.select_writes(Outcome.SUCCEEDED)) for history in histories.values())
+    print_figure(
+        "checked",
+        f"{success_count:,} acknowledged writes on {len(histories)} clusters; {len(violations)} violations",
+    )
+    return not violations
+
+
+def read_phases(path: Path) -> list[Phase]:
+    """Each line has the Unix time at which a phase began, and its name."""
+    clock_offset = time.monotonic() - time.time()
+    rows = [line.split(maxsplit=1) for line in path.read_text().splitlines()]
+    return [Phase(name, float(started_at) + clock_offset) for started_at, name in rows]
+
+
+def report_latencies(histories: Mapping[str, History], phases: Sequence[Phase], output_path: Path) -> None:
+    latencies = summarize_phases(phases, math.inf, histories)
+    output_path.write_bytes(msgspec.json.encode({"format_version": 1, "latencies": latencies}))
+    for phase in phases:
+        if summaries := [by_phase[phase.name] for by_phase in latencies.values() if phase.name in by_phase]:
+            print_figure(phase.name, _describe_summaries(summaries))
+
+
+def _describe_summaries(summaries: Sequence[LatencySummary]) -> str:
+    if len(summaries) == 1:
+        return summaries[0].describe()
+    stalls = [summary.longest_stall for summary in summaries if summary.longest_stall > MIN_REPORTED_STALL]
+    return (
+        f"{sum(summary.failed_count for summary in summaries):,} of "
+        f"{sum(summary.write_count for summary in summaries):,} writes failed; "
+        f"{len(stalls)} clusters stalled for over {MIN_REPORTED_STALL:g} s, "
+        f"median {statistics.median(stalls or [0]):.1f} s, longest {max(stalls, default=0):.1f} s"
+    )
