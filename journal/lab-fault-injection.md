@@ -44,5 +44,6 @@ or SIGXFSZ rather than ENOSPC, so MySQL's own wait-and-retry on ENOSPC is not co
 The lab cannot drop the page cache of one process, so it truncates the file that MySQL does not fsync before it
 acks: the last relay log, to half its size. The first version also cut a 158-byte relay log that held only its
 header, after which the applier never started. `strace` of `FLUSH RELAY LOGS` on 8.4.2 shows an `fdatasync` directly
-after the header's `write`, so no power loss produces that file. The fault now keeps the first 4 KiB. MySQL recovers
+after the header's `write`, so no power loss produces that file. The second version kept the first 4 KiB,
+which spared every transaction in a short log. The fault now keeps exactly the two header events. MySQL recovers
 from a cut in the middle of a later event by itself.

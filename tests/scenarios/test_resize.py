@@ -51,7 +51,7 @@ def test_02_removing_the_only_timely_acker_loses_nothing(start_scenario, engine)
 
 
 def test_02_only_holder_keeps_acking_until_another_replica_has_its_writes(start_scenario):
-    # A delay is shorter than a removal, so only a partition shows a removal that starts too early.
+    # Unlike a delay, a partition outlasts the removal, so an early stop is certain to be seen.
     with start_scenario() as scenario:
         holder, other = scenario.replicas
         with scenario.inject(faults.Partition(other, peers=scenario.primary)):

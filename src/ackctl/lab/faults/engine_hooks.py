@@ -8,6 +8,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
+from pathlib import Path
 from typing import Any
 
 import psutil
@@ -19,8 +20,8 @@ from ackctl.lab.waiting import wait_until
 from ackctl.sim import faults as sim_faults
 
 SESSION_TIMEOUT = 10.0
-RELAY_LOG_HEADER_LIMIT = 4096
-"""MySQL fsyncs the header of a relay log when it creates the file, so a power loss does not tear it."""
+LOG_MAGIC_SIZE = 4
+EVENT_SIZE_OFFSET = 9
 
 
 @contextlib.contextmanager
@@ -38,6 +39,16 @@ def deny_file_writes(find_process: Callable[[], psutil.Process | None]) -> Itera
             yield
     finally:
         set_size_limit(None)
+
+
+def read_relay_header_size(path: Path) -> int:
+    """MySQL fsyncs the format description and previous-GTIDs events when it creates a relay log."""
+    header_size = LOG_MAGIC_SIZE
+    with path.open("rb") as file:
+        for _ in range(2):
+            file.seek(header_size + EVENT_SIZE_OFFSET)
+            header_size += int.from_bytes(file.read(4), "little")
+    return header_size
 
 
 class EngineHooks(ABC):
@@ -99,7 +110,7 @@ class MysqlHooks(EngineHooks):
         relay_logs = sorted(self.instance.data_directory.glob("*relay*.[0-9][0-9][0-9][0-9][0-9][0-9]"))
         if relay_logs:
             size = relay_logs[-1].stat().st_size
-            os.truncate(relay_logs[-1], max(size // 2, min(size, RELAY_LOG_HEADER_LIMIT)))
+            os.truncate(relay_logs[-1], max(size // 2, min(size, read_relay_header_size(relay_logs[-1]))))
 
     def fill_disk(self) -> AbstractContextManager[None]:
         return deny_file_writes(self.instance.find_process)
