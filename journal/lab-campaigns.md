@@ -1,0 +1,43 @@
+# Random fault campaigns
+
+## Problem
+
+Hand-written scenarios test the failures that we thought of. A random campaign must find the others, and a failed
+run must mean a defect, so that nobody learns to ignore failures.
+
+## Decisions
+
+- **A seed gives a scenario file**, which `lab run` executes. The alternative, a loop that draws the next fault from
+  the live state, can aim better, but leaves nothing to replay or reduce. Roles and event triggers give the file most
+  of that aim.
+- **Every run must end ready with every write.** Accepting `blocked` as an outcome would allow any mix of faults, but
+  5 of the failures below were runs that ended blocked. So the generator loses one copy at a time instead.
+- **A traceback in a log, or a running instance that no status lists, fails the run.** These two cheap checks found
+  three defects that broke no promise.
+- **Network splits are a round of their own.** Independent faults rarely leave the latest writes only on replicas
+  that the controller cannot reach. With split rounds, a mutant that promotes once any one acker is fenced loses
+  writes in 2 of 50 seeds (17,118 and 5,925 writes). That rate is low, so 50 runs are weak evidence for the failover
+  rule; the model checker covers it densely.
+
+## What the campaigns found
+
+No run of the unmodified product lost an acknowledged write.
+
+| Symptom | Cause | Fixed in |
+|---|---|---|
+| A 60 ms full disk stopped writes until the run ended, while status showed `serving` | The log call raised inside the supervisor's exception handler and ended its task | Logging |
+| A deleted instance ran again, unlisted | A host restored from a snapshot had lost the tombstone | Controller |
+| Tracebacks after a paused agent resumed, and after a cancelled status read | Unhandled errors of abandoned requests | Agent |
+| 3 MySQL runs hung at exit | `asyncio.wait_for` in Python 3.11 drops a cancellation that coincides with a failed connect; the agent used the same call | MySQL driver |
+| 2 of 250 runs blocked after an ordered failover and a wipe | Fencing all at once left the healthy old primary errant | Planner |
+| 3 of 250 runs blocked after a power loss right after a switchover | The simulator reported unsynced transactions as applied, which MySQL cannot do | Simulator |
+| False "unsafe deletion" | A restored copy counted as destroyed after it had caught up | Checker |
+| False "K rose early", 1 of 280 runs | A deposed primary set its own K again behind its closed gate | Checker |
+| The load generator crashed, 2 of 80 MySQL runs | asyncmy raises `RuntimeError` if the socket closes during the connect | Load generator |
+| A MySQL applier never started | The fault tore a header that MySQL fsyncs (`lab-fault-injection.md`) | Fault |
+
+A wrong turn: the first answer to the ordered failover was to keep it out of rounds that lose data, since blocking
+was the documented behavior. Fencing the primary first fixed the cause, and the restriction was removed again.
+
+Reading the checker also showed that it excused a loss by adding up destroyed copies over a whole run. Campaigns now
+excuse none.
