@@ -2,7 +2,7 @@
 
 from ackctl.core.planner.decisions import Decisions, Timer, check_lag
 from ackctl.core.reasons import AwaitingBarrier, Blocked, TooFewCrossZoneReplicas, Wait
-from ackctl.core.record import InstanceRecord
+from ackctl.core.record import InstanceRecord, ReplacementCause
 from ackctl.core.steps import (
     DegradeAckCount,
     LowerAckCount,
@@ -58,6 +58,15 @@ def plan_ackers(view: ClusterView) -> Decisions:
             yield StopAcking(replica.name, view.get_problem(replica) or "it has failed")
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
+        elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
+            # Each removal needs every acker to apply a barrier, also the one that frees a host for this one.
+            yield StopAcking(replica.name, "its applier makes no progress")
+
+
+def _is_stalled_and_lost(view: ClusterView, replica: InstanceRecord) -> bool:
+    observation = view.get_live_observation(replica)
+    is_stalled = observation is not None and observation.is_applier_failed
+    return is_stalled and replica.replacement_cause is ReplacementCause.LOST
 
 
 def _plan_degradation(view: ClusterView, acker_count: int) -> Decisions:
@@ -83,7 +92,9 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if len(retained) <= spec.replicas or record.is_paused:
         return
     eligible_count = sum(view.is_ack_eligible(replica) for replica in replicas)
-    if eligible_count < spec.ack_count and not primary.replacement_cause:
+    # A switchover changes which zones may ack, but it needs a quorum under the current primary.
+    is_switchover_pending = primary.replacement_cause and len(view.get_working_ackers()) >= record.ack_count
+    if eligible_count < spec.ack_count and not is_switchover_pending:
         yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
     elif record.ack_count < spec.ack_count <= eligible_count and all(map(view.is_ready, replicas)):
         yield check_lag(view, replicas, len(replicas), spec.max_replica_lag) or RaiseAckCount(spec.ack_count)
