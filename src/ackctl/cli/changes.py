@@ -10,6 +10,7 @@ import msgspec
 from ackctl.api import types
 from ackctl.cli import options, render
 from ackctl.cli.errors import EXIT_FAILED, CommandFailedError
+from ackctl.cli.render_changes import format_change
 from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
 from ackctl.core.fleet_file import Fleet, parse_fleet_file
 from ackctl.core.validation import ValidationError
@@ -52,7 +53,7 @@ def submit_change(
     options.check_wait_options(wait, timeout)
     client = options.create_client(config)
     response = client.call(route, route.request_type(**fields))
-    click.echo(render.format_json(response) if as_json else render.format_change(response, verbose))
+    click.echo(render.format_json(response) if as_json else format_change(response, verbose))
     if response.plan and any(cluster.blocked_reason for cluster in response.plan.clusters):
         sys.exit(EXIT_FAILED)
     generations = {

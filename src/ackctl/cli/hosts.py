@@ -7,6 +7,7 @@ import click
 from ackctl.api import types
 from ackctl.api.client import Client
 from ackctl.cli import options, render
+from ackctl.cli.render_changes import format_change
 from ackctl.cli.waiting import WaitTarget, wait_until_ready
 
 _host_options = options.combine_decorators(
@@ -82,4 +83,4 @@ def _change_hosts(
     idempotency_key: str | None,
 ) -> None:
     response = client.call(route, types.HostsRequest(hosts=hosts, idempotency_key=idempotency_key))
-    click.echo(render.format_change(response))
+    click.echo(format_change(response))

@@ -1,4 +1,4 @@
-"""Text for API responses. `click.echo` removes the colors when the output is not a terminal."""
+"""Text for statuses and events. `click.echo` removes the colors when the output is not a terminal."""
 
 import re
 from collections import Counter
@@ -9,13 +9,9 @@ import click
 import msgspec
 
 from ackctl.api.types import (
-    ChangeResponse,
-    ChangeResult,
     CloneStatus,
-    ClusterPlan,
     ClusterStatus,
     Event,
-    FleetPlan,
     FleetResponse,
     HostStatus,
     InstanceStatus,
@@ -75,7 +71,7 @@ def format_status(clusters: Sequence[ClusterStatus], is_detailed: bool) -> str:
     rows = (
         (
             cluster.name,
-            _format_state(cluster.state),
+            format_state(cluster.state),
             cluster.primary or "-",
             f"{_count_serving_replicas(cluster)}/{cluster.spec.replicas}",
             _format_toward(cluster.ack_count, cluster.spec.ack_count),
@@ -90,7 +86,7 @@ def format_status(clusters: Sequence[ClusterStatus], is_detailed: bool) -> str:
 
 def format_state_counts(clusters: Sequence[ClusterStatus]) -> str:
     counts = Counter[str](cluster.state for cluster in clusters)
-    terms = (f"{counts[state]} {_format_state(state)}" for state in _STATE_COLORS if counts[state])
+    terms = (f"{counts[state]} {format_state(state)}" for state in _STATE_COLORS if counts[state])
     return f"{format_count(len(clusters), 'cluster')}: {', '.join(terms)}"
 
 
@@ -100,7 +96,7 @@ def format_reason(cluster: ClusterStatus) -> str:
 
 def format_headline(cluster: ClusterStatus) -> str:
     reason = f": {format_reason(cluster)}" if cluster.reason and cluster.state != "ready" else ""
-    return f"{cluster.name} is {_format_state(cluster.state)}{reason}"
+    return f"{cluster.name} is {format_state(cluster.state)}{reason}"
 
 
 def format_clone(clone: CloneStatus) -> str:
@@ -156,7 +152,7 @@ def _count_serving_replicas(cluster: ClusterStatus) -> int:
     return sum(instance.role == "replica" and instance.state == "serving" for instance in cluster.instances)
 
 
-def _format_state(state: str) -> str:
+def format_state(state: str) -> str:
     return click.style(state, fg=_STATE_COLORS[state])
 
 
@@ -173,114 +169,25 @@ def format_event(event: Event) -> str:
     return f"{time}  {event.cluster or '-'}  {event.kind}  {event.message}  [{event.actor}]"
 
 
-def format_change(response: ChangeResponse, is_detailed: bool = False) -> str:
-    if response.plan is None:
-        return _format_results(response.results)
-    others = [r for r in response.results if r.kind != "cluster" and r.outcome != "unchanged"]
-    prefix = _format_results(others, verb="would be ") + "\n\n" if others else ""
-    return prefix + _format_plan(response.plan, is_detailed)
-
-
-def _format_results(results: Sequence[ChangeResult], verb: str = "") -> str:
-    if len(results) > MAX_DETAILED_CLUSTERS:
-        counts = Counter((result.kind, result.outcome) for result in results)
-        return "\n".join(
-            f"{'limits' if kind == 'limits' else format_count(count, kind)} {verb}{outcome}"
-            for (kind, outcome), count in counts.items()
-        )
-    return "\n".join(
-        ("limits" if result.kind == "limits" else f"{result.kind} {result.name}")
-        + f" {verb}{result.outcome}"
-        + (f" (generation {result.generation})" if result.generation else "")
-        for result in results
-    )
-
-
-def _format_plan(plan: FleetPlan, is_detailed: bool) -> str:
-    affected = [cluster for cluster in plan.clusters if cluster.steps or cluster.blocked_reason]
-    sections: list[str] = []
-    if is_detailed or len(affected) <= MAX_DETAILED_CLUSTERS:
-        sections += map(_format_cluster_plan, affected)
-    else:
-        header = ("CLUSTER", "STEPS", "CLONES", "ESTIMATE", "TOLERATES", "HOSTS")
-        rows = (
-            (
-                c.cluster,
-                len(c.steps),
-                c.clone_count,
-                _format_estimate(c.estimated_seconds),
-                c.tolerated_failures,
-                ",".join(c.hosts),
-            )
-            for c in sorted(affected, key=lambda c: -c.estimated_seconds)[:MAX_DETAILED_CLUSTERS]
-        )
-        step_counts = Counter(step.kind for cluster in affected for step in cluster.steps)
-        sections += (
-            f"The longest changes; --verbose lists all:\n{format_table(header, rows)}",
-            format_table(("STEP", "COUNT"), step_counts.items()),
-            "At the weakest step of any cluster, acknowledged writes survive the failure of any "
-            + format_count(min(cluster.tolerated_failures for cluster in affected), "instance"),
-        )
-    names_by_warning: dict[str, list[str]] = {}
-    for cluster in plan.clusters:
-        for warning in cluster.warnings:
-            names_by_warning.setdefault(warning, []).append(cluster.cluster)
-    lines = [
-        f"{click.style('warning:', fg='yellow')} {format_names(names)}: {warning}"
-        for warning, names in names_by_warning.items()
-    ]
-    blocked = [cluster for cluster in affected if cluster.blocked_reason]
-    lines += (f"{_format_state('blocked')}: {c.cluster}: {c.blocked_reason}" for c in blocked)
-    if not affected:
-        return "\n".join(
-            [*lines, f"Plan: no step is needed for {format_count(len(plan.clusters), 'cluster')}."]
-        )
-    lines.append(
-        f"Plan: {len(affected)} of {format_count(len(plan.clusters), 'cluster')} to change, "
-        f"{format_count(sum(c.clone_count for c in affected), 'clone')}, {len(blocked)} blocked, "
-        f"about {_format_estimate(plan.estimated_seconds)}. Nothing was changed."
-    )
-    return "\n\n".join([*sections, "\n".join(lines)])
-
-
 def format_names(names: Sequence[str], limit: int = 3) -> str:
     return ", ".join(names[:limit]) + (f" and {len(names) - limit} more" if len(names) > limit else "")
-
-
-def _format_estimate(seconds: float) -> str:
-    return format_duration(max(1, round(seconds)) if seconds else 0)
-
-
-def _format_cluster_plan(plan: ClusterPlan) -> str:
-    lines = [click.style(plan.cluster, bold=True)]
-    lines += (f"  {number:>2}. {step.description}" for number, step in enumerate(plan.steps, start=1))
-    if plan.hosts:
-        lines.append(f"  new instances on: {', '.join(plan.hosts)}")
-    if plan.donors:
-        lines.append(f"  donors: {', '.join(plan.donors)}")
-    lines.append(f"  estimate: {_format_estimate(plan.estimated_seconds)}")
-    lines.append(
-        f"  at the weakest step, acknowledged writes survive the failure of any "
-        f"{format_count(plan.tolerated_failures, 'instance')}"
-    )
-    return "\n".join(lines)
 
 
 def format_fleet(fleet: FleetResponse) -> str:
     header = ("HOST", "STATE", "ZONE", "ADDRESS", "SLOTS", "CLONES", "INSTANCES")
     rows = (
         (
-            h.name,
-            _format_host_state(h),
-            h.zone,
-            h.address,
-            f"{h.used_slots}/{h.slots}",
-            h.clone_count,
-            format_names(h.instances, 8),
+            host.name,
+            _format_host_state(host),
+            host.zone,
+            host.address,
+            f"{host.used_slots}/{host.slots}",
+            host.clone_count,
+            format_names(host.instances, 8),
         )
-        for h in fleet.hosts
+        for host in fleet.hosts
     )
-    controllers = ((c.name, c.address, c.cluster_count) for c in fleet.controllers)
+    controllers = ((item.name, item.address, item.cluster_count) for item in fleet.controllers)
     return (
         f"{format_table(header, rows)}\n\n"
         f"{format_table(('CONTROLLER', 'ADDRESS', 'CLUSTERS'), controllers)}\n\n"

@@ -44,7 +44,7 @@ def wait_until_ready(client: Client, target: WaitTarget, timeout: float | None) 
                 clusters = _poll_clusters(
                     client, target, min(POLL_TIMEOUT, max(0.0, deadline - started_at)), deadline
                 )
-                pending = [c for c in clusters if not _is_ready(c, target)]
+                pending = [cluster for cluster in clusters if not _is_ready(cluster, target)]
                 if not pending and len(clusters) >= len(target.generations) and target.is_complete():
                     return clusters
             except ApiError as error:
@@ -56,7 +56,7 @@ def wait_until_ready(client: Client, target: WaitTarget, timeout: float | None) 
             else:
                 problem = _describe_pending(clusters, pending)
                 display(_format_progress(clusters, pending), _get_progress_key(pending))
-                if not pending or any(c.state not in ("blocked", "paused") for c in pending):
+                if not pending or any(cluster.state not in ("blocked", "paused") for cluster in pending):
                     progressed_at = time.monotonic()
             now = time.monotonic()
             if now - progressed_at >= BLOCKED_TIMEOUT:
@@ -87,7 +87,10 @@ def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
 def _get_progress_key(pending: Sequence[ClusterStatus]) -> object:
     if len(pending) > render.MAX_DETAILED_CLUSTERS:
         return "summary"
-    return [(c.name, c.state, c.reason_code, [i.state for i in c.instances]) for c in pending]
+    return [
+        (cluster.name, cluster.state, cluster.reason_code, [instance.state for instance in cluster.instances])
+        for cluster in pending
+    ]
 
 
 def _describe_pending(clusters: Sequence[ClusterStatus], pending: Sequence[ClusterStatus]) -> str:
@@ -99,7 +102,11 @@ def _format_progress(clusters: Sequence[ClusterStatus], pending: Sequence[Cluste
     lines = [render.format_state_counts(clusters)] if len(clusters) > 1 else []
     for cluster in render.sort_by_urgency(pending)[: render.MAX_DETAILED_CLUSTERS]:
         lines.append(render.format_headline(cluster))
-        lines += (f"  {i.name}: {render.format_clone(i.clone)}" for i in cluster.instances if i.clone)
+        lines += (
+            f"  {instance.name}: {render.format_clone(instance.clone)}"
+            for instance in cluster.instances
+            if instance.clone
+        )
     return "\n".join(lines)
 
 
@@ -108,13 +115,14 @@ def format_completion(clusters: Sequence[ClusterStatus], generations: Mapping[st
         lines = [f"{render.format_count(len(clusters), 'cluster')} ready"]
     else:
         lines = [
-            f"{render.format_headline(c)}: primary={c.primary} "
-            f"replicas={c.spec.replicas} ack_count={c.ack_count}"
-            for c in clusters
+            f"{render.format_headline(cluster)}: primary={cluster.primary} "
+            f"replicas={cluster.spec.replicas} ack_count={cluster.ack_count}"
+            for cluster in clusters
         ]
     lines += (
-        f"{c.name}: generation {c.generation} superseded generation {generations[c.name]} during the wait"
-        for c in clusters
-        if c.generation > generations.get(c.name, c.generation)
+        f"{cluster.name}: generation {cluster.generation} "
+        f"superseded generation {generations[cluster.name]} during the wait"
+        for cluster in clusters
+        if cluster.generation > generations.get(cluster.name, cluster.generation)
     )
     return "\n".join(lines)

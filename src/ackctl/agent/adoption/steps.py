@@ -14,7 +14,7 @@ from ackctl.agent.engines.interface import REPLICATION_TIMEOUT, EngineError
 from ackctl.agent.engines.mysql import MysqlEngine, allow_list, files, replication
 from ackctl.agent.engines.mysql.adopted import AdoptedServer, load_adopted_server
 from ackctl.agent.engines.mysql.credentials import derive_password, get_replica_user
-from ackctl.agent.engines.mysql.engine import lift_super_read_only
+from ackctl.agent.engines.mysql.engine import suspend_super_read_only
 from ackctl.agent.engines.mysql.sessions import Session, StatementError
 from ackctl.agent.host import Host
 from ackctl.agent.instance import create_instance_context
@@ -78,7 +78,7 @@ class ServerAdoption:
         session, context = self._session, self._context
         variables = await read_variables(session)
         await asyncio.to_thread(takeover.link_server_files, context, self._plan, variables)
-        async with lift_super_read_only(session):
+        async with suspend_super_read_only(session):
             plugins = await session.execute("SELECT plugin_name AS name FROM information_schema.plugins")
             for name in files.PLUGIN_LIBRARIES.keys() - {row["name"] for row in plugins}:
                 await session.execute(f"INSTALL PLUGIN {name} SONAME %s", files.PLUGIN_LIBRARIES[name])
@@ -164,7 +164,7 @@ class ServerAdoption:
                 await asyncio.gather(*markers, return_exceptions=True)
 
     async def _lock_accounts(self) -> None:
-        async with lift_super_read_only(self._session):
+        async with suspend_super_read_only(self._session):
             for account in self._load_server().locked_accounts:
                 await self._session.execute(
                     "ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", account.user, account.host

@@ -51,7 +51,7 @@ class _Connection:
 
 
 @contextlib.asynccontextmanager
-async def lift_super_read_only(session: Session) -> AsyncIterator[None]:
+async def suspend_super_read_only(session: Session) -> AsyncIterator[None]:
     """Permit account statements, which super_read_only rejects. read_only still excludes clients.
 
     After a cancellation the variable stays OFF; the status then reports it as an unsafe setting.
@@ -83,6 +83,7 @@ async def _require_no_x_protocol_commit(session: Session) -> None:
 
 class MysqlEngine(Engine):
     clone_rate_delay = 1.0
+    needs_catch_up_pacing = True
 
     def __init__(self, context: InstanceContext) -> None:
         super().__init__(context)
@@ -246,7 +247,7 @@ class MysqlEngine(Engine):
         async with self._connection.control.acquire() as session:
             unlocked_users = await allow_list.list_unlocked_users(session)
             if unlocked_users != users:
-                async with lift_super_read_only(session):
+                async with suspend_super_read_only(session):
                     await allow_list.update_accounts(
                         session,
                         self.context,
