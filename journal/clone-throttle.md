@@ -55,6 +55,5 @@ The fluid model in `tests/agent/test_rate_control.py` gave the model figures.
 ## Catch-up
 
 The measured intervals include catch-up from the primary. With a fixed rate and headroom, the worst window was 1.1 to
-1.3 times the baseline at K = replicas, so catch-up is not paced. The simulator keeps one frame in flight for a
-replica that is behind. MySQL has no rate limit for a dump thread, and neither its catch-up nor the throttle on a
-limited link was measured there. If catch-up hurts, the remaining means is a rate-limited relay in the recipient's agent.
+1.3 times the baseline at K = replicas, so at first catch-up was not paced. That did not hold for a long
+backlog on a narrow link, or on MySQL: see journal/catch-up.md.

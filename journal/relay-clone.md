@@ -5,8 +5,8 @@
 T is the time to clone one copy at the donor's cap. Waves double the donors, so 2 to 8 replicas need 2 T. If each
 recipient forwards data while it still receives, the roofline is 1 T for any number of recipients.
 
-**The product keeps waves.** A relay reaches the roofline on the simulator. On MySQL it gains 2 to 11% at the same
-load on the donor, and needs a second copy on the donor's disk.
+**The product keeps waves.** A relay reaches the roofline on the simulator. On MySQL it gains 2 to 10% when it
+stages at the cap, and needs a second copy on the donor's disk.
 
 ## The prototype
 

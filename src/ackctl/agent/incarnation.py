@@ -4,6 +4,7 @@ import asyncio
 import time
 from typing import Any
 
+from ackctl.agent.catch_up import CatchUpPacer
 from ackctl.agent.engines.interface import EngineError, EngineStatus
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.roles import (
@@ -42,6 +43,7 @@ class IncarnationMonitor:
         self._instance = instance
         self._settings = instance.host.settings
         self._gate = WriteGate(instance)
+        self._catch_up_pacer = CatchUpPacer(instance)
         self._status: EngineStatus | None = None
         self._applied_configuration: Configuration | None = None
         """The last one whose effective role was read back, unless a setting has drifted since."""
@@ -84,6 +86,7 @@ class IncarnationMonitor:
         finally:
             self._cancel_unresponsive_timer()
             self._gate.cancel_markers()
+            self._catch_up_pacer.close_proxy()
 
     async def _connect(self) -> None:
         self._gate.cancel_markers()
@@ -167,6 +170,7 @@ class IncarnationMonitor:
             self._gate.cancel_markers()
             self._gate = WriteGate(self._instance)
         self._withdraw_confirmation()
+        role = await self._catch_up_pacer.route_role(role)
         if find_differences(self._settings, role, status) or self._is_receiver_missing(role, status):
             await apply_role(self._instance, role, status)
             status = await self._read_status()

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from ackctl.agent.engines.interface import CloneStatus, EngineError
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.state_file import ProvisioningAttempt
-from ackctl.agent.throttle import CloneThrottle
+from ackctl.agent.throttle import Throttle
 from ackctl.agent.timing import RateMeter, get_wait_poll_interval
 from ackctl.core.configuration import Bootstrap, CloneOrder, Lifecycle
 from ackctl.core.observation import CloneProgress, InstanceState
@@ -75,7 +75,7 @@ class CloneAttempt:
     def __init__(self, instance: Instance, order: CloneOrder) -> None:
         self._instance = instance
         self._order = order
-        self._throttle = CloneThrottle(instance, order)
+        self._throttle = Throttle(instance, order.primary, instance.engine.clone_rate_delay)
         self._rate_limit: int | None = None
         self._rate_meter = RateMeter()
         self._copied_bytes = 0
@@ -94,7 +94,7 @@ class CloneAttempt:
                 InstanceState.PROVISIONING, clone=CloneProgress(attempt=self._order.attempt)
             )
             await _initialize_data(instance, self._order.attempt, is_first_copy=False)
-        throttle_task = asyncio.create_task(self._throttle.run())
+        throttle_task = asyncio.create_task(self._throttle.run(instance.wake_up))
         try:
             await self._supervise_clone()
         finally:
@@ -136,7 +136,7 @@ class CloneAttempt:
             and isinstance(order, CloneOrder)
             and order.attempt == self._order.attempt
         ):
-            self._order = self._throttle.order = order
+            self._order, self._throttle.primary = order, order.primary
             return True
         return False
 
@@ -160,7 +160,7 @@ class CloneAttempt:
             await engine.connect()
             self._is_connected = True
         status = await engine.read_clone_status()
-        rate_limit = self._throttle.get_rate_limit()
+        rate_limit = max(1, int(self._order.max_rate * self._throttle.get_share()))
         if status is None:
             self._has_run_clone = True
             self._progress_at = time.monotonic() if self._rate_limit is None else self._progress_at

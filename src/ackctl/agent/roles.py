@@ -9,17 +9,22 @@ from ackctl.agent.instance import Instance
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import MIN_POLL_INTERVAL
-from ackctl.core.configuration import PrimaryRole, ReplicaRole, Role, WriteMode
+from ackctl.core.configuration import Peer, PrimaryRole, ReplicaRole, Role, WriteMode
 
 DRAIN_TIMEOUT = 0.05
 """How long waiting commits get to receive their acks before a change to read-only releases them."""
 READ_ONLY_TIMEOUT = 0.25
 
 
+class LocalPeer(Peer, frozen=True):
+    """A source behind a proxy on this host, to whose address `peer_host_map` does not apply."""
+
+
 def get_source_address(settings: AgentSettings, role: Role) -> str | None:
-    if isinstance(role, ReplicaRole) and role.source:
-        return settings.translate_address(role.source.address)
-    return None
+    if not isinstance(role, ReplicaRole) or role.source is None:
+        return None
+    address = role.source.address
+    return address if isinstance(role.source, LocalPeer) else settings.translate_address(address)
 
 
 def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) -> list[str]:

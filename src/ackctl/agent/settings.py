@@ -30,7 +30,7 @@ class AgentSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     heartbeat_interval: Annotated[float, Meta(gt=0)] = 5.0
     """Seconds without a commit after which a writable primary gets a heartbeat transaction."""
     paces_clones: bool = True
-    """False runs every clone at its cap, whatever that does to commit latency."""
+    """False runs every clone at its cap and catch-up unpaced, whatever that does to commit latency."""
     log_level: LogLevel = "info"
 
     def __post_init__(self) -> None:

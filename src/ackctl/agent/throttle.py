@@ -1,6 +1,7 @@
-"""Paces a clone by the primary's ack-wait latency, read from the primary's agent without a controller."""
+"""Paces a transfer by the primary's ack-wait latency, read from the primary's agent without a controller."""
 
 import asyncio
+from collections.abc import Callable
 
 import aiohttp
 import msgspec
@@ -8,7 +9,7 @@ import msgspec
 from ackctl.agent.instance import Instance
 from ackctl.agent.latency import AckWaitSample
 from ackctl.agent.rate_control import REFERENCE_INTERVAL, RateController
-from ackctl.core.configuration import CloneOrder
+from ackctl.core.configuration import Peer
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
@@ -19,24 +20,25 @@ MIN_WINDOW_WAIT_COUNT = 5
 """A primary with few commits is sampled less often, so that a window's mean is meaningful."""
 
 
-class CloneThrottle:
-    def __init__(self, instance: Instance, order: CloneOrder) -> None:
-        self.order = order
+class Throttle:
+    def __init__(self, instance: Instance, primary: Peer, reaction_time: float = 0.0) -> None:
+        """`reaction_time` is the number of seconds that the transfer needs to follow a new share."""
+        self.primary = primary
         self._instance = instance
-        self._min_interval = max(REFERENCE_INTERVAL, instance.engine.clone_rate_delay)
+        self._min_interval = max(REFERENCE_INTERVAL, reaction_time)
         self._controller = RateController(self._min_interval)
         self._is_enabled = instance.host.settings.paces_clones
         self._has_logged_failure = False
 
-    def get_rate_limit(self) -> int:
-        return max(1, int(self.order.max_rate * (self._controller.share if self._is_enabled else 1.0)))
+    def get_share(self) -> float:
+        return self._controller.share if self._is_enabled else 1.0
 
-    async def run(self) -> None:
-        """Wake the instance whenever the rate limit changes."""
+    async def run(self, report_change: Callable[[], None] = lambda: None) -> None:
+        """Call `report_change` whenever the share changes."""
         previous: AckWaitSample | None = None
         interval = self._min_interval
         while self._is_enabled:
-            sample, rate_limit = await self._fetch_sample(), self.get_rate_limit()
+            sample, share = await self._fetch_sample(), self.get_share()
             if sample is None:
                 self._controller.hold_share()
                 interval = max(self._min_interval, MAX_SAMPLE_INTERVAL)
@@ -46,8 +48,8 @@ class CloneThrottle:
                 self._controller.update_share(latency, sample.latency_threshold, elapsed)
                 interval = self._choose_interval(elapsed, sample.wait_count - previous.wait_count, sample)
             previous = sample
-            if self.get_rate_limit() != rate_limit:
-                self._instance.wake_up()
+            if self.get_share() != share:
+                report_change()
             await asyncio.sleep(interval)
 
     def _choose_interval(self, elapsed: float, wait_count: int, sample: AckWaitSample) -> float:
@@ -59,7 +61,7 @@ class CloneThrottle:
         return max(self._min_interval, min(interval, MAX_SAMPLE_INTERVAL))
 
     async def _fetch_sample(self) -> AckWaitSample | None:
-        host, primary = self._instance.host, self.order.primary
+        host, primary = self._instance.host, self.primary
         try:
             address = host.settings.translate_address(primary.agent_address)
             url = get_base_url(address, host.settings.security.tls)

@@ -6,14 +6,15 @@ import logging
 from ackctl.core.gtid import GtidSet
 from ackctl.sim.commit import Committer
 from ackctl.sim.gtid_tracker import GtidTracker
-from ackctl.sim.link import Link
+from ackctl.sim.link import TIMER_RESOLUTION, Link
 from ackctl.sim.log import find_first_segment
 from ackctl.sim.peer import FrameKind, PeerConnection, encode_frame
 from ackctl.sim.records import BATCH_HEADER, RECORD_HEADER, FormatError
 from ackctl.sim.resp import ProtocolError
 from ackctl.sim.storage import Storage
 
-CATCH_UP_FRAME_SIZE = 32 * 1024
+MAX_CATCH_UP_GAIN = 32 * 1024
+"""The most bytes by which one frame reduces a replica's backlog."""
 HEARTBEAT_FRAME = encode_frame(FrameKind.HEARTBEAT)
 
 logger = logging.getLogger(__name__)
@@ -126,9 +127,12 @@ class ReplicaSession(PeerConnection):
                 previous_end_position = log.end_position
                 await asyncio.sleep(0)
                 await self.wait_for_window(0)
-                # One frame is in flight, so it must outgrow what is logged during its transmission.
+                # One frame is in flight, so it must outgrow what is logged during its transmission. It does
+                # so by one timer tick of the link, because every commit queues behind it.
                 logged_size = log.end_position - previous_end_position
-                frame_size = max(CATCH_UP_FRAME_SIZE, min(2 * logged_size, self.link.window_size))
+                tick_size = int(self.link.bandwidth * TIMER_RESOLUTION)
+                gain = max(RECORD_HEADER.size, min(MAX_CATCH_UP_GAIN, tick_size))
+                frame_size = gain + min(logged_size, self.link.window_size)
                 records, self.position = log.read_records(self.position, frame_size)
                 if body := b"".join([record for record in records if self._is_missing(record)]):
                     kind = FrameKind.OLD_RECORDS if self.position < log.end_position else FrameKind.RECORDS

@@ -105,6 +105,8 @@ class Engine(ABC):
 
     clone_rate_delay: float = 0.0
     """Seconds that a clone needs to follow `set_clone_rate`."""
+    needs_catch_up_pacing: bool = False
+    """A source sends its log to a replica that is behind as fast as the connection accepts it."""
 
     def __init__(self, context: InstanceContext) -> None:
         self.context = context

@@ -1,0 +1,130 @@
+"""Paced catch-up: which roles use the proxy, and what the proxy does to a connection."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import struct
+
+import pytest
+
+from ackctl.agent.engines.sim import SimEngine
+from ackctl.agent.window_proxy import MAX_WINDOW_SIZE, WindowProxy
+from ackctl.core.configuration import FENCED_ROLE, ReplicaRole
+from ackctl.transport.addresses import format_address, parse_address
+from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT, AgentHarness
+
+SEND_WINDOW_FIELD = struct.Struct("=228xI")
+"""`tcpi_snd_wnd` in Linux's `struct tcp_info`."""
+
+
+@pytest.fixture
+async def catching_up_agent(tmp_path, monkeypatch):
+    """`SECOND_REPLICA` replicates without acking. The host map would misdirect the proxy's own address."""
+    monkeypatch.setattr(SimEngine, "needs_catch_up_pacing", True)
+    agent = AgentHarness(tmp_path, peer_host_map={"127.0.0.1": "127.0.0.2"})
+    await agent.start_agent()
+    try:
+        await agent.create_cluster(REPLICA, SECOND_REPLICA)
+        await agent.confirm_role(SECOND_REPLICA, ReplicaRole(agent.get_peer(PRIMARY)))
+        yield agent
+    finally:
+        await agent.close()
+
+
+def get_source_address(agent):
+    return agent.call_admin(SECOND_REPLICA, "read_status")["source_address"]
+
+
+async def replicate_write(agent):
+    assert await agent.write_key() == "OK"
+    held_set = (await agent.host.instances[PRIMARY].engine.read_status()).held_set
+    await agent.wait_until(SECOND_REPLICA, lambda seen: held_set <= seen.applied_set)
+
+
+async def assert_proxy_is_closed(address):
+    with pytest.raises(ConnectionRefusedError):
+        await asyncio.open_connection(*parse_address(address))
+
+
+@pytest.mark.parametrize("changes", [{"acking": True}, {"serving": True}], ids=["acking", "serving"])
+async def test_only_a_replica_that_neither_acks_nor_serves_uses_the_proxy(catching_up_agent, changes):
+    agent = catching_up_agent
+    proxy_address = get_source_address(agent)
+    assert proxy_address != agent.get_peer(PRIMARY).address
+    await replicate_write(agent)
+
+    await agent.change_role(SECOND_REPLICA, **changes)
+
+    assert get_source_address(agent) == agent.get_peer(PRIMARY).address
+    await assert_proxy_is_closed(proxy_address)
+    await replicate_write(agent)
+
+
+async def test_a_new_version_of_the_same_role_keeps_the_proxy_and_a_fence_closes_it(catching_up_agent):
+    agent = catching_up_agent
+    proxy_address = get_source_address(agent)
+    await agent.change_role(SECOND_REPLICA)
+    assert get_source_address(agent) == proxy_address
+
+    await agent.confirm_role(SECOND_REPLICA, FENCED_ROLE)
+
+    assert get_source_address(agent) is None
+    await assert_proxy_is_closed(proxy_address)
+
+
+async def test_catch_up_resumes_after_a_restart_of_the_agent(catching_up_agent):
+    await catching_up_agent.restart_agent()
+    await catching_up_agent.wait_until(PRIMARY, lambda seen: seen.is_gate_open)
+    await replicate_write(catching_up_agent)
+
+
+async def test_the_loss_of_the_primary_is_reported_through_the_proxy(catching_up_agent):
+    agent = catching_up_agent
+    await agent.wait_until(SECOND_REPLICA, lambda seen: seen.is_source_connected)
+    await agent.change_role(PRIMARY, allowed_replicas=frozenset({REPLICA}))
+    await agent.wait_until(SECOND_REPLICA, lambda seen: not seen.is_source_connected)
+
+
+@contextlib.asynccontextmanager
+async def connect_through_proxy(upstream_address, get_share):
+    with contextlib.closing(WindowProxy(upstream_address, get_share)) as proxy:
+        reader, writer = await asyncio.open_connection(*parse_address(await proxy.start_listening()))
+        with contextlib.closing(writer):
+            async with asyncio.timeout(WAIT_TIMEOUT):
+                yield reader, writer
+
+
+async def test_the_upstream_window_follows_the_share_and_the_bytes_are_unchanged():
+    content, share, window_sizes = os.urandom(2 * 1024**2), 1 / 64, []
+
+    async def serve_content(reader, writer):
+        with contextlib.closing(writer):
+            while await reader.read(1):
+                info = writer.get_extra_info("socket").getsockopt(
+                    socket.IPPROTO_TCP, socket.TCP_INFO, SEND_WINDOW_FIELD.size
+                )
+                window_sizes.extend(SEND_WINDOW_FIELD.unpack(info))
+                writer.write(content)
+
+    async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
+        address = format_address(*server.sockets[0].getsockname())
+        async with connect_through_proxy(address, lambda: share) as (reader, writer):
+            for share in (1 / 64, 1.0, 1 / 16, 1 / 16):  # noqa: B007
+                writer.write(b"?")
+                assert await reader.readexactly(len(content)) == content
+
+    _, small_window, large_window, reduced_window = window_sizes
+    assert small_window <= MAX_WINDOW_SIZE / 32
+    assert large_window >= MAX_WINDOW_SIZE / 4
+    assert reduced_window <= MAX_WINDOW_SIZE / 8
+
+
+async def test_an_unreachable_upstream_closes_the_connection():
+    with socket.socket() as reservation:
+        reservation.bind(("127.0.0.1", 0))
+        async with connect_through_proxy(format_address(*reservation.getsockname()), lambda: 1.0) as (
+            reader,
+            _,
+        ):
+            assert await reader.read() == b""
