@@ -18,8 +18,8 @@ def install_crash_points(marker_directory):
     advance_record, commit_cluster = reconciler.advance_record, reconciler.commit_cluster
     step_kinds = []
 
-    def crash_once(position):
-        markers = [marker_directory / f"{position}-{kind}" for kind in step_kinds]
+    def crash_once(position, kinds):
+        markers = [marker_directory / f"{position}-{kind}" for kind in kinds]
         if new_markers := [marker for marker in markers if not marker.exists()]:
             for marker in new_markers:
                 marker.touch()
@@ -31,9 +31,11 @@ def install_crash_points(marker_directory):
         return progress
 
     async def commit_with_crashes(*arguments):
-        crash_once("before")
+        # A status request plans too, and can replace `step_kinds` during the commit.
+        kinds = tuple(step_kinds)
+        crash_once("before", kinds)
         if is_committed := await commit_cluster(*arguments):
-            crash_once("after")
+            crash_once("after", kinds)
         return is_committed
 
     reconciler.advance_record, reconciler.commit_cluster = record_step_kinds, commit_with_crashes
