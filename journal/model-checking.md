@@ -58,7 +58,7 @@ The exhaustive search gave the shortest trace of the first bug below; all were f
 | A fenced replica counted as a witness of a lost primary, so a controller restart could fence a healthy cluster's ackers. | Outage without a fault | 2 in 20,000 |
 | A replica that could not write its log was promoted. | Second failover | about 3 in 120,000 |
 | One broken acker that was ahead of a whole quorum blocked the failover. | Outage | about 10 in 1,200,000 |
-| Endless waits: a candidate that cannot apply, a finished clone that never answers, a spare host that never becomes free, and instances that an adoption leaves deleted or without a donor. | Stuck resize | 1 to 75 in 1,000,000 each |
+| Endless waits: a candidate that cannot apply, a finished clone that never answers, a spare host that never becomes free, a stalled acker that holds up the removal which would free its successor's host, too few zones during a drain, and instances that an adoption leaves deleted or without a donor. | Stuck resize | from under 1 to 75 in 1,000,000 each |
 
 Each fix has a cost or a limit:
 
