@@ -74,7 +74,7 @@ def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
             print_figure(
                 f"{elapsed:.0f} s", ", ".join(f"{count} {key}" for key, count in counts.most_common())
             )
-            if counts.keys() == {"ready"} and elapsed > options.fault_duration:
+            if all(status.state == "ready" for status in statuses) and elapsed > options.fault_duration:
                 return True
         time.sleep(STATUS_INTERVAL)
     return False
