@@ -24,6 +24,8 @@ MYSQL_PREFIX = "mysql-"
 MYSQL_CHANGES = ("grow", "shrink", "replace", "raise-k")
 """`lower-k` starts at K=3, which MySQL clusters do not support."""
 MYSQL_CLONE_RATE = 10 * MIB
+HOT_CONNECTION_COUNT = 512
+"""Each connection has one write in flight, and the default pool is sized for the latency of one machine."""
 REPLACE_AFTER = 45.0
 STATUS_INTERVAL = 5.0
 
@@ -92,7 +94,8 @@ def plan_loads(options: argparse.Namespace, fleet: Fleet) -> list[ClusterLoad]:
     ]
     if options.shard > 0:
         return loads[options.shard - 1 :: options.shard_count - 1]
-    return [ClusterLoad(HOT_CLUSTER, options.hot_rate), *(loads if options.shard_count == 1 else [])]
+    hot_load = ClusterLoad(HOT_CLUSTER, options.hot_rate, connection_count=HOT_CONNECTION_COUNT)
+    return [hot_load, *(loads if options.shard_count == 1 else [])]
 
 
 def load_clusters(client: Client, options: argparse.Namespace) -> bool:
@@ -128,7 +131,7 @@ def parse_options() -> argparse.Namespace:
     load.add_argument("--phase-file", type=Path, help="lines of `UNIX_TIME NAME`, read after the load")
     load.add_argument("--shard", type=int, default=0, help="this machine's share of the clusters, from 0")
     load.add_argument("--shard-count", type=int, default=1, help="number of load machines")
-    load.add_argument("--hot-rate", type=float, default=4000, help="writes/s on the hot cluster")
+    load.add_argument("--hot-rate", type=float, default=2000, help="writes/s on the hot cluster")
     load.add_argument("--other-rate", type=float, default=2000, help="writes/s on other simulator clusters")
     load.add_argument("--mysql-rate", type=float, default=50, help="writes/s on each MySQL cluster")
     return parser.parse_args()
