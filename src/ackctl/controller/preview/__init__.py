@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from ackctl.api.types import FleetPlan
 from ackctl.controller.errors import RequestError
-from ackctl.controller.preview.cluster_run import ClusterRun
+from ackctl.controller.preview.dry_run import ClusterRun
 from ackctl.controller.resources import FleetResources
 from ackctl.core.observation import Observation
 from ackctl.core.record import ClusterRecord
