@@ -246,6 +246,8 @@ class MysqlEngine(Engine):
         users = {get_replica_user(self.context, instance) for instance in instances}
         async with self._connection.control.acquire() as session:
             unlocked_users = await allow_list.list_unlocked_users(session)
+            if users and not unlocked_users:
+                await replication.rotate_log_for_promotion(session)
             if unlocked_users != users:
                 async with suspend_super_read_only(session):
                     await allow_list.update_accounts(

@@ -42,6 +42,8 @@ DEFAULT_OPTIONS = {
     # Each thread that a clone adds begins with a burst above the rate limit.
     "clone_max_concurrency": "4",
     "max_connections": "1000",
+    # A replica that connects cannot ack until the primary has scanned one log file from its start.
+    "max_binlog_size": "128M",
     # The built-in default differs between distributions, and a clone requires equal values.
     "character_set_server": "utf8mb4",
     # Without a host cache, a load balancer's TCP checks never get its host blocked.

@@ -79,6 +79,15 @@ async def prepare_channel(session: Session, context: InstanceContext) -> None:
         await set_source(session, context, None, acking=False)
 
 
+async def rotate_log_for_promotion(session: Session) -> None:
+    """A dump thread scans a log file from its start, so the first acks would wait for the current file.
+
+    With semi-sync enabled the server is already a primary, where a waiting commit would block the rotation.
+    """
+    if not await session.read_value("SELECT @@global.rpl_semi_sync_source_enabled"):
+        await session.execute("FLUSH LOCAL BINARY LOGS")
+
+
 async def _create_channel(session: Session, context: InstanceContext) -> None:
     """The applier starts only on a channel that has a source. This placeholder is never contacted."""
     await session.execute(
