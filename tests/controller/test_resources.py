@@ -108,3 +108,11 @@ def test_only_hosts_that_fail_together_hold_rebuilds():
     assert [resources.get_rebuild_hold(host) for host in ("a1", "a2", "b1")] == [1500.0, 1501.0, None]
     resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
     assert [resources.get_rebuild_hold(host) for host in ("a1", "a2")] == [None, None]
+
+
+def test_hosts_that_return_from_a_mass_failure_get_time_to_attach():
+    resources = create_resources("a1 a2 a3 b1", mass_failure_hosts=3, mass_failure_grace=500)
+    resources.unreachable_since = {"a1": 1000.0, "a2": 1000.0, "a3": 1000.0}
+    resources.mark_host_reachable("a1", 1100.0)
+    holds = [resources.get_rebuild_hold(host) for host in ("a1", "a2", "a3", "b1")]
+    assert holds == [1220.0, 1220.0, 1220.0, None]

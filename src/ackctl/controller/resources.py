@@ -20,6 +20,8 @@ from ackctl.core.limits import FleetLimits
 from ackctl.core.record import ClusterRecord, InstanceRecord, Placement
 
 MASS_FAILURE_WINDOW = 60.0
+RECOVERY_GRACE_PERIOD = 120.0
+"""Seconds that the hosts of a mass failure get, once one of them returns, to attach their replicas again."""
 """Hosts that become unreachable within this many seconds of each other belong to one outage."""
 
 
@@ -30,6 +32,7 @@ class FleetResources:
         self.hosts: dict[str, StoredHost] = {}
         self.limits = FleetLimits()
         self.unreachable_since: dict[str, float] = {}
+        self._recovery_deadlines: dict[str, float] = {}
         self.ledger = ClaimLedger()
         self.queue: list[QueuedClone] = []
         """Sorted: repairs first, then by age."""
@@ -124,7 +127,16 @@ class FleetResources:
     def is_host_registered(self, host: str) -> bool:
         return host in self.hosts
 
+    def mark_host_reachable(self, host: str, now: float) -> None:
+        if self._get_outage_hold(host) is not None:
+            self._recovery_deadlines |= dict.fromkeys(self.unreachable_since, now + RECOVERY_GRACE_PERIOD)
+        self.unreachable_since.pop(host, None)
+
     def get_rebuild_hold(self, host: str) -> float | None:
+        recovery_deadline = None if self.is_draining(host) else self._recovery_deadlines.get(host)
+        return max(filter(None, (self._get_outage_hold(host), recovery_deadline)), default=None)
+
+    def _get_outage_hold(self, host: str) -> float | None:
         failed_at = self.unreachable_since.get(host)
         if failed_at is None or self.is_draining(host):
             return None

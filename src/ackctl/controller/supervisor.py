@@ -81,7 +81,7 @@ class Supervisor:
     def handle_reachability_change(self, host: str, is_reachable: bool) -> None:
         self._pending_hosts.discard(host)
         if is_reachable:
-            self.resources.unreachable_since.pop(host, None)
+            self.resources.mark_host_reachable(host, time.time())
         else:
             self.resources.unreachable_since[host] = time.time()
         self._wake_host_clusters(host)
