@@ -128,7 +128,7 @@ class FleetResources:
         return host in self.hosts
 
     def mark_host_reachable(self, host: str, now: float) -> None:
-        if self._get_outage_hold(host) is not None:
+        if (self._get_outage_hold(host) or now) > now:
             self._recovery_deadlines |= dict.fromkeys(self.unreachable_since, now + RECOVERY_GRACE_PERIOD)
         self.unreachable_since.pop(host, None)
 
