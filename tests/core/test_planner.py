@@ -152,6 +152,19 @@ def test_ordered_failover_fences_the_primary_before_the_replicas():
     assert get_kinds(cluster.run_for(1)).startswith("fence_instance fence_instance promote")
 
 
+@pytest.mark.parametrize(("ack_floor", "expected_ack_count"), [(1, 1), (2, 2)])
+def test_promotion_drops_an_unconfirmed_raise_down_to_the_floor(ack_floor, expected_ack_count):
+    cluster = PlannedCluster(replicas=3)
+    cluster.declare(ack_count=2, ack_floor=ack_floor)
+    cluster.record = steps.RaiseAckCount(2).apply(cluster.record, cluster.now)
+    cluster.unreachable = {"db-1"}
+    for _ in range(10):
+        if "promote" in get_kinds(cluster.run_for(ROUND_TRIP_SECONDS / 2)):
+            break
+    assert cluster.record.primary.instance != "db-1"
+    assert cluster.record.primary_role.ack_count == expected_ack_count
+
+
 def test_version_above_the_record_blocks_the_cluster():
     cluster = PlannedCluster()
     observations = cluster.get_observations()

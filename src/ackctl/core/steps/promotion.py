@@ -71,7 +71,10 @@ class Promote(Step, frozen=True):
         for name in record.instances:
             record = edits.update_instance(record, name, is_caught_up=False, required_barrier=None)
         record = edits.update_instance(record, self.member.instance, is_leaving=False, unhealthy_since=None)
-        record = edits.issue_version(record)
+        # A raise that no barrier has confirmed is taken again once the replicas have caught up with the
+        # new primary. It may have been in effect, so K stays at the floor if it has reached it.
+        ack_count = max(record.durability.min_ack_count, min(record.ack_count, record.spec.ack_floor))
+        record = replace(edits.issue_version(record), ack_count=ack_count)
         durability = Durability(
             min_ack_count=record.ack_count, checkpoint=self.held_set, passed_barrier=record.version
         )
