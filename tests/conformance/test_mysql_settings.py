@@ -165,3 +165,15 @@ async def test_persisted_startup_options_are_ignored(mysql_cluster):
     await instance.restart_process()
     query = "SELECT CONCAT_WS(' ', @@relay_log_recovery, @@skip_replica_start, @@replica_skip_errors)"
     assert await instance.execute_as_root(query) == "0 1 OFF"
+
+
+@pytest.mark.parametrize(("ack_count", "expected_rotation_count"), [(None, 1), (1, 0)])
+async def test_first_allowed_replica_rotates_the_log_only_before_semi_sync_is_enabled(
+    mysql_cluster, ack_count, expected_rotation_count
+):
+    candidate, replica = await mysql_cluster.start_copies(2)
+    await candidate.engine.set_ack_count(ack_count)
+    async with candidate.open_root_session() as session:
+        file_count = len(await session.execute("SHOW BINARY LOGS"))
+        await candidate.engine.set_allowed_replicas(frozenset({replica.name}))
+        assert len(await session.execute("SHOW BINARY LOGS")) == file_count + expected_rotation_count
