@@ -130,6 +130,10 @@ class GateClosed(Reason, frozen=True):
     required_count: int
     available_count: int
 
+    def describe(self) -> str:
+        suffix = "; it opens when a heartbeat commits" if self.available_count >= self.required_count else ""
+        return super().describe() + suffix
+
 
 class RemovalHeld(Reason, frozen=True):
     message_template = "{instance} stays until enough other replicas are caught up and acking"
