@@ -63,3 +63,9 @@ observation can confirm a version that is not stored yet.
 - A candidate whose applier had failed for good left the failover waiting, not `blocked`.
 - Under a partition, errors said "required acks: 1, available acks: 1", because the engine keeps a silent
   replica connected. The simulator now counts the ackers that have acked the oldest waiting commit.
+- Campaign seed 94 (1 of 300 runs): K was raised in the record just as the primary was cut off, and the
+  successor started at that K while two replicas were 0.19 s behind. A promotion now starts at the last K that
+  a barrier confirmed. Starting at `min_ack_count` alone would lower a K that had reached a raised floor, so the
+  floor still binds; in that case the successor can still start ahead of its replicas. All 300 seeds then passed.
+- An ordered failover fenced the primary and the replicas together, which left the old primary errant by its
+  last commits. The primary is now fenced first.
