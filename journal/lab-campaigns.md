@@ -42,12 +42,12 @@ was the documented behavior. Fencing the primary first fixed the cause, and the 
 Reading the checker also showed that it excused a loss by adding up destroyed copies over a whole run. Campaigns now
 excuse none.
 
-## Open: K rises at a promotion
+## K rose at a promotion
 
 At `f1c0861`, 300 of 300 simulator runs and 51 of 51 MySQL runs passed. At `5b4cb1a`, simulator seed 94 failed with
 "K rose to 2 with 1 of 2 replicas caught up". `raise_ack_count` was recorded at the moment of a partition, the old
 primary never applied it, and the primary promoted 8 s later started at K=2. Two replicas lacked writes from before
 the outage and caught up 0.19 s after the promotion. No write was lost or under-replicated.
 
-Either a promotion should start at the last K that a barrier confirmed, or the checker should date an increase by its
-decision. The first keeps the check as strict as it is. Neither is done, and the run counts as failed.
+A promotion now starts at the last K that a barrier confirmed (planner.md). The check is unchanged, and at `e533923`
+300 of 300 simulator runs and 54 of 54 MySQL runs passed.
