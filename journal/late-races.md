@@ -1,0 +1,30 @@
+# Races found under load
+
+## The rebuild hold ended too early
+
+In the multi-zone run, 77 replicas were scheduled for a rebuild at the moment their zone returned. The hold
+ended with the reconnect, one round trip before the replicas could attach.
+
+| Option | Result |
+|---|---|
+| The planner never replaces a live, fenced replica | Rejected: one that never confirms would stay for ever. |
+| Every host of the outage gets 120 s once one returns | Chosen. It also covers the last hosts, which alone are too few to count as a mass failure. |
+
+Only a unit test covers this; the multi-zone run was not repeated.
+
+## A finished simulator clone failed with a broken pipe
+
+Seen once, at a load average of 50. By reading, the donor closed its socket after the last frame, and a rate
+frame from the recipient then reset the connection before it had read that frame. The recipient now closes
+first, and the donor after 5 s at the latest. The failure was not reproduced, so no test covers it.
+
+## Tests that raced
+
+Each keeps its assertions.
+
+- The orphan test restored an old disk while the record still listed the instance, so the deletion was repeated
+  without an orphan event. It now waits for the record to drop the instance.
+- The crash test read its step kinds after the commit, when a status request could have replaced them. That is
+  the likely cause of one missed crash point. It now copies them before the commit.
+- The simulator's gate test closed the gate with an ack in flight. It now waits until the replica has applied
+  the write.
