@@ -1,20 +1,10 @@
 """Transactions of two controllers whose caches do not follow each other."""
 
-import pytest
-
 from ackctl.controller.cache import StoreCache
-from ackctl.controller.event_log import EventLog
-from ackctl.controller.schema import CLAIM_PREFIX, EVENT_PREFIX, NewEvent, StoredCluster
+from ackctl.controller.schema import CLAIM_PREFIX, NewEvent, StoredCluster
 from ackctl.controller.writer import commit_cluster
-from ackctl.store import StoreSettings, open_store
 from tests.support.controller_records import create_placed_record, create_resources, start_clone
-
-
-@pytest.fixture
-async def store(tmp_path):
-    store = await open_store(StoreSettings(path=str(tmp_path / "store.db")))
-    yield store
-    await store.close()
+from tests.support.event_logs import read_event_log
 
 
 def create_writer(store, **options):
@@ -28,13 +18,6 @@ def create_writer(store, **options):
         return await commit_cluster(cache, resources, StoredCluster(record=record), "tester", events)
 
     return write_record
-
-
-async def read_event_log(store):
-    log = EventLog()
-    for entry in sorted((await store.read_prefix(EVENT_PREFIX)).entries, key=lambda entry: entry.revision):
-        log.add_entry(entry)
-    return log
 
 
 async def test_last_slot_goes_to_one_controller(store):

@@ -136,6 +136,20 @@ async def test_watch_reports_deletion_and_recreation(store, create_mirror):
     await mirror.wait_for_values({"a": b"x" * 500_000})
 
 
+async def test_watch_omits_prefixes_from_the_snapshot_only(store):
+    keys = ("a", "b", "b/", "b/1", "b0", "d/1", "e")
+    revision = await store.compare_and_swap({}, [Put(key, b"") for key in keys])
+    async with contextlib.aclosing(store.watch_prefix("", omitted_prefixes=("d/", "b/"))) as watch:
+        snapshot = await anext(watch)
+        assert ([entry.key for entry in snapshot.entries], snapshot.revision) == (
+            ["a", "b", "b0", "e"],
+            revision,
+        )
+        await store.compare_and_swap({}, [Put("b/2", b""), Delete("d/1")])
+        changes = await asyncio.wait_for(anext(watch), 60)
+        assert ([entry.key for entry in changes.entries], changes.deleted_keys) == (["b/2"], ("d/1",))
+
+
 async def test_watch_resynchronizes_after_a_restore_that_reuses_revisions(backend, store, create_mirror):
     await store.compare_and_swap({}, [Put("kept", b"")])
     await asyncio.to_thread(backend.back_up)

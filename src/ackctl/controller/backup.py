@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.controller import schema
-from ackctl.controller.event_log import create_event_put
+from ackctl.controller.event_log import create_event_batch
 from ackctl.controller.settings import ControllerSettings
 from ackctl.core.configuration import Version
 from ackctl.store import Store, open_store
@@ -104,7 +104,8 @@ async def _replace_contents(config_path: Path, puts: list[Put], created_at: floa
         ]
         created_text = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(created_at))
         message = f"the store was restored from a backup of {created_text}; run `ackctl adopt`"
-        events.append(create_event_put(None, "restore", [schema.NewEvent("restore", message)]))
+        batch = create_event_batch(None, "restore", [schema.NewEvent("restore", message)])
+        events.append(schema.create_put(batch.key, batch.value))
         await _write_batches(store, [Delete(key) for key in keys], MAX_TRANSACTION_OPERATIONS)
         state = [put for put in puts if not put.key.startswith(schema.EVENT_PREFIX)]
         await _write_batches(store, state, PUTS_PER_TRANSACTION)

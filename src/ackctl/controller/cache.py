@@ -1,15 +1,17 @@
-"""A copy of the whole store that follows one watch."""
+"""A copy of the store, without claims and idempotency keys, that follows one watch."""
 
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
-from typing import Generic, TypeVar
+from typing import Generic
 
-import msgspec
+import structlog
 
 from ackctl.controller import schema
-from ackctl.controller.event_log import EventLog
+from ackctl.controller.event_log import EventBatch, EventLog, get_entry_order
+from ackctl.controller.group_commit import GroupCommitter
 from ackctl.controller.notifier import Notifier
+from ackctl.controller.schema import ValueT
 from ackctl.store.interface import (
     ABSENT,
     Changes,
@@ -22,7 +24,11 @@ from ackctl.store.interface import (
     StoreUnavailableError,
 )
 
-ValueT = TypeVar("ValueT", bound=schema.StoredValue)
+OMITTED_PREFIXES = (schema.CLAIM_PREFIX, schema.EVENT_PREFIX, schema.REQUEST_PREFIX)
+"""Most of a full store's keys. A controller drives clusters and accepts changes without having read them."""
+HISTORY_RETRY_INTERVAL = 0.5
+
+logger = structlog.get_logger()
 
 
 class Table(Generic[ValueT]):
@@ -33,7 +39,7 @@ class Table(Generic[ValueT]):
         self.values: dict[str, ValueT] = {}
         self.listeners: list[Callable[[str], None]] = []
         self._revisions: dict[str, int] = {}
-        self._decoder = msgspec.json.Decoder(value_type)
+        self._value_type = value_type
 
     def get_revision(self, name: str) -> int:
         return self._revisions.get(name, ABSENT)
@@ -43,12 +49,7 @@ class Table(Generic[ValueT]):
         revision = self.get_revision(name)
         if entry.revision <= revision and not allows_older:
             return
-        try:
-            value = self._decoder.decode(entry.value)
-        except msgspec.DecodeError as error:
-            raise StoreError(
-                f"key={entry.key} has a format that this version cannot read: {error}"
-            ) from error
+        value = schema.decode_entry(entry, self._value_type)
         self._revisions[name] = entry.revision
         if value != self.values.get(name):
             self.values[name] = value
@@ -72,18 +73,36 @@ class StoreCache:
         self.hosts = Table(schema.HOST_PREFIX, schema.StoredHost)
         self.limits = Table(schema.LIMITS_KEY, schema.StoredLimits)
         self.controllers = Table(schema.CONTROLLER_PREFIX, schema.StoredController)
-        self.requests = Table(schema.REQUEST_PREFIX, schema.StoredRequest)
         self.events = EventLog()
         self.revision = 0
         """The copy includes every transaction up to this revision."""
         self.updates = Notifier()
-        tables = (self.clusters, self.hosts, self.limits, self.controllers, self.requests)
+        self._committer = GroupCommitter(store)
+        self._has_new_snapshot = asyncio.Event()
+        tables = (self.clusters, self.hosts, self.limits, self.controllers)
         self._tables = {table.prefix.rstrip("/"): table for table in tables}
 
     async def follow_store(self) -> None:
-        async with contextlib.aclosing(self.store.watch_prefix("")) as updates:
+        watch = self.store.watch_prefix("", omitted_prefixes=OMITTED_PREFIXES)
+        async with contextlib.aclosing(watch) as updates:
             async for update in updates:
                 self._apply_update(update)
+                self.updates.notify_all()
+
+    async def load_event_history(self) -> None:
+        """After each snapshot, read the events that it omits."""
+        while True:
+            await self._has_new_snapshot.wait()
+            self._has_new_snapshot.clear()
+            try:
+                history = await self.store.read_prefix(schema.EVENT_PREFIX)
+            except StoreError as error:
+                logger.warning("reading the event log failed", error=str(error))
+                self._has_new_snapshot.set()
+                await asyncio.sleep(HISTORY_RETRY_INTERVAL)
+                continue
+            if not self._has_new_snapshot.is_set():
+                self.events.add_history(history.entries)
                 self.updates.notify_all()
 
     async def catch_up(self, timeout: float) -> int:
@@ -107,10 +126,10 @@ class StoreCache:
             self._put_in_table(entry)
 
     async def commit_transaction(
-        self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
+        self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete], events: EventBatch | None
     ) -> bool:
         """Compare and swap. Afterward the tables hold the written values, or else the conflicting ones."""
-        revision = await self.store.compare_and_swap(expected_revisions, [*writes, Put(schema.HEAD_KEY, b"")])
+        revision = await self._committer.compare_and_swap(expected_revisions, writes, events)
         if revision is None:
             for key in filter(self._find_table_name, expected_revisions):
                 await self.refresh_key(key)
@@ -131,12 +150,13 @@ class StoreCache:
     def _apply_update(self, update: Snapshot | Changes) -> None:
         is_snapshot = isinstance(update, Snapshot)
         if isinstance(update, Snapshot):
-            self.events.clear_entries()
+            self.events.restart_after(update.revision)
+            self._has_new_snapshot.set()
             cached_keys = {table.prefix + name for table in self._tables.values() for name in table.values}
             deleted_keys = tuple(cached_keys - {entry.key for entry in update.entries})
         else:
             deleted_keys = update.deleted_keys
-        for entry in sorted(update.entries, key=lambda entry: entry.revision):
+        for entry in sorted(update.entries, key=get_entry_order):
             if entry.key.startswith(schema.EVENT_PREFIX):
                 self.events.add_entry(entry)
             else:

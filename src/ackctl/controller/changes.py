@@ -40,7 +40,7 @@ class ChangeService:
         await self._cache.catch_up(STORE_TIMEOUT)
         edits = await self._create_edits(path.rpartition("/")[2], request)
         transaction = Transaction(self._cache, self._resources, request, actor, path)
-        transaction.validate_edits(edits)
+        await transaction.validate_edits(edits)
         if isinstance(request, api.ApplyRequest | api.ClusterChange) and request.dry_run:
             return await self._preview_edits(transaction, edits)
         # Hosts and limits come first, so that no cluster is placed among a part of the hosts.

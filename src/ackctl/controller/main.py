@@ -80,6 +80,7 @@ async def serve_controller(
         stack.push_async_callback(server.close)
         membership.address = settings.advertised_address or server.address
         tasks.create_task(cache.follow_store())
+        tasks.create_task(cache.load_event_history())
         tasks.create_task(membership.keep_lease(supervisor.reaches_most_hosts))
         tasks.create_task(prune_periodically(cache, membership, settings.max_event_batches))
         tasks.create_task(OrphanCollector(supervisor.context, membership, agents).check_hosts_periodically())

@@ -19,11 +19,12 @@ from ackctl.controller.selection import create_not_found_error, select_clusters
 from ackctl.controller.status import UNOBSERVED_CODE, assess_unobserved, create_cluster_status, is_settled
 from ackctl.controller.supervisor import Supervisor
 from ackctl.core.observation import Observation
-from ackctl.store.interface import StoreError
+from ackctl.store.interface import StoreError, StoreUnavailableError
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError, TlsSettings
 
 STORE_TIMEOUT = 2.0
+EVENT_HISTORY_TIMEOUT = 10.0
 PEER_TIMEOUT = 2.0
 MAX_OWNER_POLL_TIMEOUT = 1.0
 """A wait asks again after this duration, since the owner can change."""
@@ -90,8 +91,12 @@ class QueryService:
         if request.cluster is not None and request.cluster not in cache.clusters.values:
             raise create_not_found_error("cluster", request.cluster, cache.clusters.values)
         await cache.updates.wait_until(
-            lambda: cache.events.read_events(request.cluster, request.after, 1), request.timeout
+            lambda: cache.events.is_complete and cache.events.read_events(request.cluster, request.after, 1),
+            request.timeout,
         )
+        # An answer without the history would move the client's cursor past it.
+        if not await cache.updates.wait_until(lambda: cache.events.is_complete, EVENT_HISTORY_TIMEOUT):
+            raise StoreUnavailableError(f"the event log was not read within timeout={EVENT_HISTORY_TIMEOUT}s")
         events = cache.events.read_events(request.cluster, request.after, request.limit)
         cursor = events[-1].sequence if events else request.after or 0
         return api.EventsResponse(events=tuple(events), cursor=cursor)

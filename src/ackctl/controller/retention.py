@@ -6,25 +6,39 @@ import time
 
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.membership import Membership
-from ackctl.controller.schema import EVENT_PREFIX, REQUEST_PREFIX
-from ackctl.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, StoreError
+from ackctl.controller.schema import EVENT_PREFIX, REQUEST_PREFIX, StoredRequest, decode_entry
+from ackctl.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 
 IDEMPOTENCY_KEY_RETENTION = 24 * 3600.0
 PRUNE_INTERVAL = 2.0
+SCAN_PAGE_SIZE = 512
 
 
 async def prune_periodically(cache: StoreCache, membership: Membership, max_event_batches: int) -> None:
+    start_key = ""
     while True:
         await asyncio.sleep(PRUNE_INTERVAL)
         if not membership.is_owned(EVENT_PREFIX):
             continue
-        keys = cache.events.get_excess_keys(max_event_batches)
-        expiry_time = time.time() - IDEMPOTENCY_KEY_RETENTION
-        for name, request in cache.requests.values.items():
-            if request.time > expiry_time:
-                break
-            keys.append(REQUEST_PREFIX + name)
         with contextlib.suppress(StoreError):
-            for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
-                deletes = [Delete(key) for key in keys[start : start + MAX_TRANSACTION_OPERATIONS]]
-                await cache.store.compare_and_swap({}, deletes)
+            if cache.events.is_complete:
+                await _delete_keys(cache.store, cache.events.get_excess_keys(max_event_batches))
+            start_key = await delete_expired_requests(cache.store, start_key)
+
+
+async def delete_expired_requests(store: Store, start_key: str) -> str:
+    """Scan from `start_key` until a page has no expired key. Return the start key of the next scan."""
+    expiry_time = time.time() - IDEMPOTENCY_KEY_RETENTION
+    while True:
+        page = (await store.read_prefix(REQUEST_PREFIX, start_key=start_key, limit=SCAN_PAGE_SIZE)).entries
+        expired_keys = [entry.key for entry in page if decode_entry(entry, StoredRequest).time <= expiry_time]
+        await _delete_keys(store, expired_keys)
+        start_key = page[-1].key + "\0" if len(page) == SCAN_PAGE_SIZE else ""
+        if not (expired_keys and start_key):
+            return start_key
+
+
+async def _delete_keys(store: Store, keys: list[str]) -> None:
+    for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
+        deletes = [Delete(key) for key in keys[start : start + MAX_TRANSACTION_OPERATIONS]]
+        await store.compare_and_swap({}, deletes)

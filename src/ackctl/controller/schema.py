@@ -1,6 +1,6 @@
 """The keys and values that controllers keep in the store."""
 
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -9,7 +9,7 @@ from ackctl.api.types import ChangeResult
 from ackctl.core.limits import FleetLimits
 from ackctl.core.record import ClusterRecord
 from ackctl.core.spec import HostSpec
-from ackctl.store.interface import Put
+from ackctl.store.interface import Entry, Put, StoreError
 
 CLUSTER_PREFIX = "clusters/"
 HOST_PREFIX = "hosts/"
@@ -26,14 +26,21 @@ class StoredValue(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
 
 
-class QueuedClone(Struct, frozen=True, order=True):
+class QueuedClone(Struct, frozen=True, order=True, kw_only=True):
     """A clone that waits for a budget. The field order is the queue order."""
 
+    is_deferrable: bool = True
+    """False if the cluster refuses writes for lack of this copy."""
     is_planned: bool
     queued_at: float
     cluster: str
     instance: str
     pools: tuple[str, ...]
+
+    @property
+    def priority(self) -> tuple[bool, bool]:
+        """A clone leaves the budgets to those with a lower value."""
+        return self.is_deferrable, self.is_planned
 
 
 class StoredCluster(StoredValue, frozen=True, kw_only=True):
@@ -79,6 +86,18 @@ class StoredEvents(StoredValue, frozen=True, kw_only=True):
     time: float
     actor: str
     events: tuple[NewEvent, ...]
+    first_index: int = 0
+    """The number of events that the same transaction has stored under lower keys."""
+
+
+ValueT = TypeVar("ValueT", bound=StoredValue)
+
+
+def decode_entry(entry: Entry, value_type: type[ValueT]) -> ValueT:
+    try:
+        return msgspec.json.decode(entry.value, type=value_type)
+    except msgspec.DecodeError as error:
+        raise StoreError(f"key={entry.key} has a format that this version cannot read: {error}") from error
 
 
 def create_put(key: str, value: StoredValue, lease_id: int | None = None) -> Put:

@@ -1,4 +1,4 @@
-"""Execution of an operator's request as one idempotent transaction for each cluster or host."""
+"""Execution of an operator's request as one idempotent commit for each cluster or host."""
 
 import asyncio
 import hashlib
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from ackctl.api.types import Change, ChangeResult
 from ackctl.controller.cache import StoreCache, Table
 from ackctl.controller.errors import RequestError
-from ackctl.controller.event_log import create_event_put
+from ackctl.controller.event_log import create_event_batch
 from ackctl.controller.resources import FleetResources
 from ackctl.controller.schema import (
     REQUEST_PREFIX,
@@ -23,15 +23,17 @@ from ackctl.controller.schema import (
     StoredRequest,
     StoredValue,
     create_put,
+    decode_entry,
 )
 from ackctl.controller.writer import commit_cluster
 from ackctl.core.commands import CommandError
 from ackctl.core.validation import ValidationError
-from ackctl.store.interface import ABSENT, Delete, Put
+from ackctl.store.interface import ABSENT, Delete, Entry, Put
 
-MAX_CONCURRENT_EDITS = 64
+MAX_CONCURRENT_EDITS = 512
 MAX_ATTEMPT_COUNT = 100
 MAX_CONFLICT_DELAY = 0.05
+EDIT_ERRORS = (CommandError, ValidationError, RequestError)
 
 
 @dataclass(frozen=True)
@@ -51,16 +53,26 @@ class Transaction:
         self._actor = actor
         encoded_request = msgspec.json.encode((path, request), order="sorted")
         self._fingerprint = hashlib.sha256(encoded_request).hexdigest()[:32]
+        self._stored_requests: dict[str, Entry] = {}
 
-    def validate_edits(self, edits: Sequence[Edit]) -> None:
+    async def validate_edits(self, edits: Sequence[Edit]) -> None:
         """Raise an error with the problems of all edits, before any of them is stored."""
-        problems: list[str] = []
-        for edit in edits:
+        errors: dict[int, Exception] = {}
+        for index, edit in enumerate(edits):
             try:
-                if self._find_stored_result(edit) is None:
-                    edit.compute_value()
-            except (CommandError, ValidationError) as error:
-                problems.append(str(error))
+                edit.compute_value()
+            except EDIT_ERRORS as error:
+                errors[index] = error
+        # Read after the validation, so that it finds every earlier attempt whose effect the validation saw.
+        if self._idempotency_key is not None:
+            stored = await self._cache.store.read_prefix(f"{REQUEST_PREFIX}{self._idempotency_key}/")
+            self._stored_requests = {entry.key: entry for entry in stored.entries}
+        problems: list[str] = []
+        for index, edit in enumerate(edits):
+            if self._find_stored_result(edit) is None and index in errors:
+                if isinstance(errors[index], RequestError):
+                    raise errors[index]
+                problems.append(str(errors[index]))
         if problems:
             raise ValidationError(*problems)
 
@@ -83,7 +95,7 @@ class Transaction:
 
         workers = [commit_remaining_edits() for _ in range(min(len(edits), MAX_CONCURRENT_EDITS))]
         for error in await asyncio.gather(*workers, return_exceptions=True):
-            if isinstance(error, CommandError | ValidationError | RequestError) and results:
+            if isinstance(error, EDIT_ERRORS) and results:
                 message = f"{error}; {len(results)} of {len(edits)} changes were stored before this conflict"
                 raise RequestError("conflict", message) from error
             if error:
@@ -91,10 +103,16 @@ class Transaction:
         return [results[index] for index in range(len(edits))]
 
     async def _commit_edit(self, edit: Edit) -> ChangeResult:
+        if result := self._find_stored_result(edit):
+            return result
         for _ in range(MAX_ATTEMPT_COUNT):
-            if result := self._find_stored_result(edit):
-                return result
-            value, event = edit.compute_value()
+            try:
+                value, event = edit.compute_value()
+            except EDIT_ERRORS:
+                # A concurrent attempt of this request may have made the change.
+                if result := await self._read_stored_result(edit):
+                    return result
+                raise
             result = self.create_result(edit, value)
             if result.outcome == "unchanged" and self._idempotency_key is None:
                 return result
@@ -102,6 +120,8 @@ class Transaction:
             if await self._commit_value(
                 edit, value, result, [] if result.outcome == "unchanged" else [event]
             ):
+                return result
+            if result := await self._read_stored_result(edit):
                 return result
             await asyncio.sleep(random.uniform(0, MAX_CONFLICT_DELAY))
         raise RequestError("unavailable", f"{edit.kind} {edit.name}: {MAX_ATTEMPT_COUNT} attempts conflicted")
@@ -112,7 +132,7 @@ class Transaction:
         created_keys = {}
         if self._idempotency_key is not None:
             stored_request = StoredRequest(time=time.time(), fingerprint=self._fingerprint, result=result)
-            created_keys[REQUEST_PREFIX + self._get_request_name(edit)] = msgspec.json.encode(stored_request)
+            created_keys[self._get_request_key(edit)] = msgspec.json.encode(stored_request)
             key_details = {"idempotency_key": self._idempotency_key}
             events = [replace(event, details=event.details | key_details) for event in events]
         if isinstance(value, StoredCluster):
@@ -123,10 +143,9 @@ class Transaction:
         key = table.prefix + edit.name
         writes: list[Put | Delete] = [Delete(key) if value is None else create_put(key, value)]
         writes += (Put(*item) for item in created_keys.items())
-        if events:
-            writes.append(create_event_put(None, self._actor, events))
+        event_batch = create_event_batch(None, self._actor, events) if events else None
         expected_revisions = dict.fromkeys(created_keys, ABSENT) | {key: table.get_revision(edit.name)}
-        return await self._cache.commit_transaction(expected_revisions, writes)
+        return await self._cache.commit_transaction(expected_revisions, writes, event_batch)
 
     def _get_table(self, edit: Edit) -> Table[Any]:
         cache = self._cache
@@ -134,16 +153,22 @@ class Transaction:
             cache.clusters if edit.kind == "cluster" else cache.hosts if edit.kind == "host" else cache.limits
         )
 
-    def _get_request_name(self, edit: Edit) -> str:
-        return f"{self._idempotency_key}/{edit.kind}/{edit.name}"
+    def _get_request_key(self, edit: Edit) -> str:
+        return f"{REQUEST_PREFIX}{self._idempotency_key}/{edit.kind}/{edit.name}"
+
+    async def _read_stored_result(self, edit: Edit) -> ChangeResult | None:
+        key = self._get_request_key(edit)
+        if self._idempotency_key is not None and (entry := await self._cache.store.read_key(key)):
+            self._stored_requests[key] = entry
+        return self._find_stored_result(edit)
 
     def _find_stored_result(self, edit: Edit) -> ChangeResult | None:
-        if self._idempotency_key is None:
+        if (entry := self._stored_requests.get(self._get_request_key(edit))) is None:
             return None
-        stored = self._cache.requests.values.get(self._get_request_name(edit))
-        if stored and stored.fingerprint != self._fingerprint:
+        stored = decode_entry(entry, StoredRequest)
+        if stored.fingerprint != self._fingerprint:
             message = (
                 f"idempotency_key={self._idempotency_key} was used for a different request; use a new key"
             )
             raise RequestError("conflict", message)
-        return stored.result if stored else None
+        return stored.result

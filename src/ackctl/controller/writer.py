@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from ackctl.controller.cache import StoreCache
-from ackctl.controller.event_log import create_event_put
+from ackctl.controller.event_log import create_event_batch
 from ackctl.controller.resources import FleetResources
 from ackctl.controller.schema import CLUSTER_PREFIX, NewEvent, StoredCluster, create_put
 from ackctl.store.interface import ABSENT, Delete, Put
@@ -34,11 +34,10 @@ async def commit_cluster(
     writes: list[Put | Delete] = [create_put(CLUSTER_PREFIX + name, replace(cluster, claims=claims))]
     writes += (Put(key, value) for key, value in new_values.items())
     writes += map(Delete, held_claims - claims)
-    if events:
-        writes.append(create_event_put(name, actor, events))
+    event_batch = create_event_batch(name, actor, events) if events else None
     reservation = f"{name}/{secrets.token_hex(8)}"
     resources.ledger.set_claims(reservation, claims - held_claims)
     try:
-        return await cache.commit_transaction(expected_revisions, writes)
+        return await cache.commit_transaction(expected_revisions, writes, event_batch)
     finally:
         resources.ledger.set_claims(reservation, frozenset())

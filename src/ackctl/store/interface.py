@@ -6,7 +6,7 @@ a snapshot whatever its revision.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from typing import Final
 
 from msgspec import Struct
@@ -89,12 +89,17 @@ class Store(ABC):
         """
 
     @abstractmethod
-    def watch_prefix(self, prefix: str) -> AsyncGenerator[Snapshot | Changes]:
+    def watch_prefix(
+        self, prefix: str, *, omitted_prefixes: Sequence[str] = ()
+    ) -> AsyncGenerator[Snapshot | Changes]:
         """Yield a Snapshot, then Changes, until the caller closes the generator.
 
         The watch retries through outages. Whenever it cannot prove that its history is continuous
         (a reconnect, a compaction, a restore), it yields a new Snapshot. It may skip intermediate
         values of a key, and may lag behind the caller's own transactions.
+
+        Snapshots, but not Changes, leave out the keys under omitted_prefixes. Each of these must start
+        with prefix, and none with another.
         """
 
     @abstractmethod
@@ -125,6 +130,13 @@ def validate_transaction(expected_revisions: Mapping[str, int], writes: Sequence
         raise ValueError(f"transaction writes keys more than once: {duplicate_keys}")
     if "" in keys or "" in expected_revisions:
         raise ValueError("transaction has an empty key")
+
+
+def get_key_ranges(prefix: bytes, omitted_prefixes: Iterable[bytes]) -> list[tuple[bytes, bytes]]:
+    """Return, in key order, the start and exclusive end of the ranges between omitted_prefixes."""
+    omitted_starts = sorted(omitted_prefixes)
+    starts = [prefix, *map(get_prefix_end, omitted_starts)]
+    return list(zip(starts, [*omitted_starts, get_prefix_end(prefix)], strict=True))
 
 
 def get_prefix_end(prefix: bytes) -> bytes:

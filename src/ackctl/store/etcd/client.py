@@ -25,12 +25,16 @@ from ackctl.store.interface import (
     Snapshot,
     Store,
     StoreError,
+    get_key_ranges,
     get_prefix_end,
     validate_transaction,
 )
 from ackctl.store.settings import StoreSettings
 
-MAX_PAGE_SIZE = 512
+FIRST_PAGE_SIZE = 512
+MAX_PAGE_SIZE = 8192
+TARGET_PAGE_BYTES = 2 * 1024**2
+"""For each page etcd 3.4 visits every remaining key of the range, so small pages take quadratic time."""
 WATCH_RETRY_DELAY_SECONDS = 0.2
 WATCH_PROBE_INTERVAL_SECONDS = 1.0
 
@@ -50,24 +54,7 @@ class EtcdStore(Store):
         self, prefix: str, *, start_key: str = "", limit: int | None = None, reverse: bool = False
     ) -> Snapshot:
         body = {**self._encode_range(prefix, start_key), "sort_order": "DESCEND" if reverse else "NONE"}
-        pairs: list[KeyValue] = []
-        page_size, revision = MAX_PAGE_SIZE, 0
-        while True:
-            # etcd reads limit=0 as unlimited, and revision=0 as the latest.
-            body["limit"] = page_size if limit is None else max(1, min(page_size, limit - len(pairs)))
-            body["revision"] = revision
-            try:
-                page = await self._gateway.send_request("kv/range", body, RangeResponse)
-            except ResponseTooLargeError:
-                if page_size == 1:
-                    raise
-                page_size //= 2
-                continue
-            pairs += page.kvs
-            revision = revision or page.header.revision
-            if not page.more or (limit is not None and len(pairs) >= limit):
-                return Snapshot(tuple(map(self._convert_entry, pairs[:limit])), revision)
-            body |= {"range_end": pairs[-1].key} if reverse else {"key": pairs[-1].key + b"\0"}
+        return await self._read_pages(body, limit=limit)
 
     async def compare_and_swap(
         self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
@@ -84,13 +71,15 @@ class EtcdStore(Store):
         response = await self._gateway.send_request("kv/txn", body, TransactionResponse, is_repeatable=False)
         return response.header.revision if response.succeeded else None
 
-    async def watch_prefix(self, prefix: str) -> AsyncGenerator[Snapshot | Changes]:
+    async def watch_prefix(
+        self, prefix: str, *, omitted_prefixes: Sequence[str] = ()
+    ) -> AsyncGenerator[Snapshot | Changes]:
         # A restore restarts every member and so ends the stream. Revisions from before it are
         # meaningless afterwards, so a watch never resumes: it always starts from a new snapshot.
         while not self._gateway.is_closed:
             url = self._gateway.current_url
             try:
-                snapshot = await self.read_prefix(prefix)
+                snapshot = await self._read_snapshot(prefix, omitted_prefixes)
                 url = self._gateway.current_url
                 yield snapshot
                 async with contextlib.aclosing(
@@ -119,6 +108,39 @@ class EtcdStore(Store):
 
     async def close(self) -> None:
         await self._gateway.close()
+
+    async def _read_snapshot(self, prefix: str, omitted_prefixes: Sequence[str]) -> Snapshot:
+        entries: list[Entry] = []
+        revision = 0
+        for start, end in get_key_ranges(self._encode_key(prefix), map(self._encode_key, omitted_prefixes)):
+            part = await self._read_pages({"key": start or b"\0", "range_end": end}, revision=revision)
+            entries += part.entries
+            revision = part.revision
+        return Snapshot(tuple(entries), revision)
+
+    async def _read_pages(self, key_range: Body, *, revision: int = 0, limit: int | None = None) -> Snapshot:
+        body = dict(key_range)
+        pairs: list[KeyValue] = []
+        page_size = FIRST_PAGE_SIZE
+        while True:
+            # etcd reads limit=0 as unlimited, and revision=0 as the latest.
+            body["limit"] = page_size if limit is None else max(1, min(page_size, limit - len(pairs)))
+            body["revision"] = revision
+            try:
+                page = await self._gateway.send_request("kv/range", body, RangeResponse)
+            except ResponseTooLargeError:
+                if page_size == 1:
+                    raise
+                page_size //= 2
+                continue
+            pairs += page.kvs
+            revision = revision or page.header.revision
+            if not page.more or (limit is not None and len(pairs) >= limit):
+                return Snapshot(tuple(map(self._convert_entry, pairs[:limit])), revision)
+            is_descending = body.get("sort_order") == "DESCEND"
+            body |= {"range_end": pairs[-1].key} if is_descending else {"key": pairs[-1].key + b"\0"}
+            page_bytes = sum(len(pair.key) + len(pair.value) for pair in page.kvs)
+            page_size = max(1, min(MAX_PAGE_SIZE, len(page.kvs) * TARGET_PAGE_BYTES // page_bytes))
 
     async def _stream_changes(self, url: str, prefix: str, revision: int) -> AsyncGenerator[Changes]:
         """Yield changes after revision. Return if etcd cancels the watch, as it does after compaction."""

@@ -21,6 +21,7 @@ from ackctl.store.interface import (
     Snapshot,
     Store,
     StoreUnavailableError,
+    get_key_ranges,
     get_prefix_end,
     validate_transaction,
 )
@@ -66,7 +67,8 @@ class SqliteStore(Store):
         self, prefix: str, *, start_key: str = "", limit: int | None = None, reverse: bool = False
     ) -> Snapshot:
         with self._begin_read():
-            return self._select_snapshot(prefix, start_key, limit, reverse)
+            key_range = (max(prefix, start_key).encode(), get_prefix_end(prefix.encode()))
+            return self._select_snapshot([key_range], limit, reverse)
 
     async def compare_and_swap(
         self, expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]
@@ -76,13 +78,15 @@ class SqliteStore(Store):
         deleted_keys = [write.key for write in writes if isinstance(write, Delete)]
         return await self._send_request(Transact(dict(expected_revisions), puts, deleted_keys))
 
-    async def watch_prefix(self, prefix: str) -> AsyncGenerator[Snapshot | Changes]:
+    async def watch_prefix(
+        self, prefix: str, *, omitted_prefixes: Sequence[str] = ()
+    ) -> AsyncGenerator[Snapshot | Changes]:
         position = (0, 0)
         while not self._is_closed:
             next_commit = self._next_commit
             try:
                 with self._begin_read():
-                    update = self._select_update(prefix, position)
+                    update = self._select_update(prefix, omitted_prefixes, position)
                     position = read_position(self._connection)
             except StoreUnavailableError as error:
                 logger.warning("store watch failed", prefix=prefix, error=str(error))
@@ -131,24 +135,26 @@ class SqliteStore(Store):
             raise self._create_error(error) from error
 
     def _select_snapshot(
-        self, prefix: str, start_key: str = "", limit: int | None = None, reverse: bool = False
+        self, key_ranges: Sequence[tuple[bytes, bytes]], limit: int | None = None, reverse: bool = False
     ) -> Snapshot:
-        rows = self._connection.execute(
+        """`limit` and `reverse` apply to each range."""
+        query = (
             "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? AND value IS NOT NULL "
-            f"ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT ?",
-            (
-                max(prefix, start_key).encode(),
-                get_prefix_end(prefix.encode()),
-                -1 if limit is None else limit,
-            ),
+            f"ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT {-1 if limit is None else limit:d}"
         )
-        entries = tuple(Entry(key.decode(), value, revision) for key, value, revision in rows)
+        entries = tuple(
+            Entry(key.decode(), value, revision)
+            for key_range in key_ranges
+            for key, value, revision in self._connection.execute(query, key_range)
+        )
         return Snapshot(entries, read_position(self._connection)[0])
 
-    def _select_update(self, prefix: str, position: tuple[int, int]) -> Snapshot | Changes:
+    def _select_update(
+        self, prefix: str, omitted_prefixes: Sequence[str], position: tuple[int, int]
+    ) -> Snapshot | Changes:
         execute = self._connection.execute
         if execute("SELECT 1 FROM revisions WHERE revision = ? AND token = ?", position).fetchone() is None:
-            return self._select_snapshot(prefix)
+            return self._select_snapshot(get_key_ranges(prefix.encode(), map(str.encode, omitted_prefixes)))
         rows = execute(
             "SELECT key, value, revision FROM entries INDEXED BY entries_by_revision "
             "WHERE revision > ? AND key >= ? AND key < ? ORDER BY revision",
