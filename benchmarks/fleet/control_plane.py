@@ -1,24 +1,30 @@
 """Measure the control plane's throughput on a large fleet, for several numbers of controllers.
 
-Each round raises K in every cluster and lowers it again. A change of K needs a request, several store
-transactions and a barrier, but no clone, so the control plane is its bottleneck.
+Controllers, agents and etcd are real processes, and the database instances are in memory. Each round raises
+K in every cluster and lowers it again. A change of K needs a request, several store transactions and a
+barrier, but no clone, so the control plane is its bottleneck. Every cluster is checked after each change.
 """
 
 import argparse
+import signal
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
-from ackctl.core.fleet_file import parse_fleet_file
+from ackctl.core.fleet_file import Fleet, parse_fleet_file
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.verdict import find_logged_exceptions
 from ackctl.lab.waiting import wait_until
+from benchmarks.fleet.in_memory.fleet import MAX_CLUSTER_COUNT, InMemoryFleet
+from benchmarks.fleet.in_memory.state import CLUSTER_PREFIX
 from benchmarks.fleet.measurement import (
     UsageMeter,
-    find_orphans,
     measure_duration,
     open_fleet_directory,
     print_figure,
@@ -26,14 +32,15 @@ from benchmarks.fleet.measurement import (
 )
 
 TIMEOUT = 600.0
-IDLE_DURATION = 10.0
+ACK_COUNTS = (2, 1)
+MAX_PRINTED_PROBLEMS = 10
 
 
-def format_fleet_file(cluster_count: int) -> str:
+def create_declaration(cluster_count: int) -> Fleet:
     defaults = {"engine": "sim", "replicas": 2, "ack_count": 1, "ack_floor": 1}
-    limits = {"clones_per_host": 16, "clones_per_zone": 256, "clones_per_fleet": 256}
-    clusters = "".join(f"[clusters.c{index}]\n" for index in range(cluster_count))
-    return f"{format_toml({'defaults': defaults, 'limits': limits})}\n{clusters}"
+    limits = {"clones_per_host": 64, "clones_per_zone": 1024, "clones_per_fleet": 1024}
+    clusters = "".join(f"[clusters.{CLUSTER_PREFIX}{index}]\n" for index in range(cluster_count))
+    return parse_fleet_file(f"{format_toml({'defaults': defaults, 'limits': limits})}\n{clusters}".encode())
 
 
 def set_controller_count(fleet: LocalFleet, controller_count: int) -> None:
@@ -45,34 +52,38 @@ def set_controller_count(fleet: LocalFleet, controller_count: int) -> None:
     wait_until_ready(fleet.client, TIMEOUT)
 
 
-def change_ack_count(client: Client, ack_count: int) -> float:
-    """Return the seconds until the request was stored."""
-    request = api.ResizeRequest(clusters=("*",), ack_count=ack_count)
-    duration = measure_duration(lambda: client.call(api.RESIZE, request))
-    wait_until_ready(client, TIMEOUT)
-    return duration
-
-
-def measure_round(client: Client) -> str:
+def measure_round(client: Client, check_clusters: Callable[[int], object] = lambda _: None) -> str:
+    """`check_clusters` receives the K that must be in effect. Its duration is not counted."""
     started_at = time.monotonic()
     cluster_count = len(client.call(api.STATUS, api.Selection()).clusters)
-    status_duration, started_at = time.monotonic() - started_at, time.monotonic()
-    request_duration = max(change_ack_count(client, ack_count) for ack_count in (2, 1))
-    rate = 2 * cluster_count / (time.monotonic() - started_at)
-    return f"{rate:.0f} resizes/s, request {request_duration:.1f} s, status {status_duration:.2f} s"
+    status_duration = time.monotonic() - started_at
+    request_duration = total_duration = 0.0
+    for ack_count in ACK_COUNTS:
+        started_at = time.monotonic()
+        client.call(api.RESIZE, api.ResizeRequest(clusters=("*",), ack_count=ack_count))
+        request_duration = max(request_duration, time.monotonic() - started_at)
+        wait_until_ready(client, TIMEOUT)
+        total_duration += time.monotonic() - started_at
+        check_clusters(ack_count)
+    rate = len(ACK_COUNTS) * cluster_count / total_duration
+    return f"{rate:.0f} resizes/s, request {request_duration:.2f} s, status {status_duration:.2f} s"
 
 
-def measure_local_round(fleet: LocalFleet) -> str:
-    meter = UsageMeter(fleet)
-    time.sleep(IDLE_DURATION)
-    idle_usage, meter = meter.describe_usage(), UsageMeter(fleet)
-    return f"{measure_round(fleet.client)}\n  busy {meter.describe_usage()}\n  idle {idle_usage}"
+def measure_restart(fleet: LocalFleet) -> None:
+    node = fleet.layout.get_nodes("controller")[0]
+    fleet.kill_nodes([node])
+    serving_duration = measure_duration(lambda: fleet.start_process(node.name))
+    ready_duration = serving_duration + measure_duration(lambda: wait_until_ready(fleet.client, TIMEOUT))
+    print_figure(
+        "restart",
+        f"{node.name} serves after {serving_duration:.1f} s, all clusters ready after {ready_duration:.1f} s",
+    )
 
 
 def measure_deployed_fleet(config_path: Path, cluster_count: int) -> None:
     """Create the clusters on the registered hosts if they are missing, and run one round."""
     client = Client(read_client_settings(config_path))
-    declared = parse_fleet_file(format_fleet_file(cluster_count).encode())
+    declared = create_declaration(cluster_count)
     names = {status.name for status in client.call(api.STATUS, api.Selection()).clusters}
     if other_names := names - declared.clusters.keys():
         sys.exit(f"the benchmark changes every cluster, and {min(other_names)} is not one of its own")
@@ -86,29 +97,43 @@ def measure_deployed_fleet(config_path: Path, cluster_count: int) -> None:
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
-    controller_counts = sorted(options.controllers, reverse=True)
+    controller_counts = sorted(set(options.controllers), reverse=True)
     fleet_options = FleetOptions(
         controller_count=controller_counts[0], host_count=options.hosts, store="etcd"
     )
+    declared = create_declaration(options.clusters)
+    problems: list[str] = []
+
+    def check_clusters(ack_count: int) -> None:
+        specs = {name: replace(spec, ack_count=ack_count) for name, spec in declared.clusters.items()}
+        problems.extend(fleet.check_clusters(specs))
+
+    print_figure(
+        "setup",
+        f"{options.clusters} clusters of 3 IN-MEMORY instances, without data or client load; real processes "
+        f"for the controllers, {options.hosts} agents and {fleet_options.etcd_member_count} etcd members",
+    )
     started_at = time.monotonic()
-    with LocalFleet.launch(directory, format_fleet_file(options.clusters), fleet_options) as fleet:
+    with InMemoryFleet.launch(directory, declared, fleet_options) as fleet:
         wait_until_ready(fleet.client, TIMEOUT)
-        duration = time.monotonic() - started_at
-        print_figure(
-            "creation",
-            f"{options.clusters} clusters, {len(fleet.list_instances())} instances in {duration:.0f} s",
-        )
+        print_figure("creation", f"{time.monotonic() - started_at:.0f} s")
         for controller_count in controller_counts:
             set_controller_count(fleet, controller_count)
-            print_figure(f"{controller_count} controllers", measure_local_round(fleet))
-        statuses = fleet.get_statuses()
-        problems = find_logged_exceptions(fleet) + [f"{name} is an orphan" for name in find_orphans(fleet)]
-        problems += [
-            f"{status.name}: {status.state}, primary={status.primary}, ack_count={status.ack_count}"
-            for status in statuses
-            if (status.primary, status.ack_count, status.is_gate_open) != (f"{status.name}-1", 1, True)
-        ]
-    print_figure("problems", f"{len(problems)} {problems[:3]}")
+            for _ in range(options.rounds):
+                meter = UsageMeter(fleet)
+                figures = measure_round(fleet.client, check_clusters)
+                print_figure(f"{controller_count} controllers", f"{figures}; {meter.describe_usage()}")
+            meter = UsageMeter(fleet)
+            time.sleep(options.idle_seconds)
+            print_figure(f"{controller_count} controllers", f"idle; {meter.describe_usage()}")
+        measure_restart(fleet)
+        check_clusters(ACK_COUNTS[-1])
+        problems += find_logged_exceptions(fleet)
+    problems = list(dict.fromkeys(problems))
+    for problem in problems[:MAX_PRINTED_PROBLEMS]:
+        print_figure("problem", problem)
+    verdict = f"FAIL, {len(problems)} problems" if problems else "PASS"
+    print_figure("check", f"{verdict} ({options.clusters} clusters, in-memory instances)")
     return not problems
 
 
@@ -116,9 +141,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument(
-        "--clusters", type=int, default=4000, help="number of clusters, of three processes each"
-    )
+    parser.add_argument("--clusters", type=int, default=4000, help="number of clusters")
+    parser.add_argument("--rounds", type=int, default=3, help="rounds for each number of controllers")
+    parser.add_argument("--idle-seconds", type=float, default=5.0, help="duration of each idle measurement")
     parser.add_argument("--hosts", type=int, default=48, help="number of agents")
     parser.add_argument(
         "--controllers", type=int, nargs="+", default=[1, 2, 4, 8], help="numbers of controllers"
@@ -126,6 +151,12 @@ def main() -> int:
     parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
     parser.add_argument("--config", type=Path, help="client settings of a deployed fleet to use instead")
     options = parser.parse_args()
+    if not 1 <= options.clusters <= MAX_CLUSTER_COUNT:
+        parser.error(f"--clusters={options.clusters} is not between 1 and {MAX_CLUSTER_COUNT}")
+    if min(*options.controllers, options.rounds) < 1 or options.idle_seconds <= 0:
+        parser.error("--controllers, --rounds and --idle-seconds must be positive")
+    # The nodes are detached, so only the exit of the fleet's context stops them.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     if options.config:
         measure_deployed_fleet(options.config, options.clusters)
         return 0

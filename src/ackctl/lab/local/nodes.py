@@ -81,7 +81,7 @@ class NodeLauncher:
         else:
             config_path = self.get_config_path(node)
             write_toml_file(config_path, self._get_settings(node))
-            arguments = [*self._get_ackctl_command(node), node.kind, "--config", str(config_path)]
+            arguments = [*self.get_ackctl_command(node), node.kind, "--config", str(config_path)]
         records_evidence = self.layout.options.records_evidence
         environment = (
             {"ACKCTL_SIM_EVIDENCE_DIRECTORY": str(self.evidence_directory)} if records_evidence else {}
@@ -110,7 +110,7 @@ class NodeLauncher:
         self.sqlite_path.parent.mkdir(mode=0o700, exist_ok=True)
         return StoreSettings(path=str(self.sqlite_path))
 
-    def _get_ackctl_command(self, node: Node) -> tuple[str, ...]:
+    def get_ackctl_command(self, node: Node) -> tuple[str, ...]:
         if not self.layout.options.injects_faults:
             return ACKCTL_COMMAND
         offset_path = self.get_clock_offset_path(node)

@@ -1,0 +1,1 @@
+"""A fleet of real controllers, agents and etcd members whose database instances are in memory."""
