@@ -5,7 +5,8 @@ A position is a byte offset in the concatenation of all segments. A segment is n
 
 import logging
 import os
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +27,9 @@ MIN_SEGMENT_SIZE = 4096
 MAX_SEGMENT_SIZE = 8 * 1024**2
 MIN_PADDING_SIZE = 4096
 MAX_PADDING_SIZE = 512 * 1024
+INDEX_INTERVAL = 32 * 1024
+"""Log bytes between two entries of the in-memory index."""
+MAX_INDEX_ENTRY_COUNT = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +38,11 @@ class Segment(NamedTuple):
     path: Path
     start_position: int
     header_size: int
+    previous_set: GtidSet
+
+
+class IndexEntry(NamedTuple):
+    position: int
     previous_set: GtidSet
 
 
@@ -86,6 +95,7 @@ class Log:
         """An injected fault."""
         self._directory = data_directory / files.LOG_DIRECTORY
         self._limit = limit
+        self._index = deque([IndexEntry(end_position, held_set)], MAX_INDEX_ENTRY_COUNT)
         self._segment_size = max(MIN_SEGMENT_SIZE, min(MAX_SEGMENT_SIZE, limit // 4))
         self._position_descriptor = os.open(
             data_directory / files.SYNC_POSITION_FILE, os.O_WRONLY | os.O_CREAT, 0o600
@@ -157,6 +167,22 @@ class Log:
         self.end_position += len(records)
         for batch in batches:
             self.held.add_range(batch.origin, batch.first_number, batch.count)
+        if self.end_position - self._index[-1].position >= INDEX_INTERVAL:
+            self._index.append(IndexEntry(self.end_position, self.held.get_set()))
+
+    def find_position(self, gtid_set: GtidSet) -> int | None:
+        """Return a late position that only `gtid_set` precedes, or None if the log has purged all of them.
+
+        Without the index, each new replica would make the event loop scan up to a whole segment.
+        """
+        if self.held.get_set() <= gtid_set:
+            return self.end_position
+        segment_index = find_first_segment(self.segments, gtid_set)
+        if segment_index is None:
+            return None
+        entry_count = bisect_left(self._index, True, key=lambda entry: not entry.previous_set <= gtid_set)
+        indexed_position = self._index[entry_count - 1].position if entry_count else 0
+        return max(self.segments[segment_index].start_position, indexed_position)
 
     def sync_records(self) -> None:
         try:

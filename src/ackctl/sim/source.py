@@ -7,7 +7,6 @@ from ackctl.core.gtid import GtidSet
 from ackctl.sim.commit import Committer
 from ackctl.sim.gtid_tracker import GtidTracker
 from ackctl.sim.link import TIMER_RESOLUTION, Link
-from ackctl.sim.log import find_first_segment
 from ackctl.sim.peer import FrameKind, PeerConnection, encode_frame
 from ackctl.sim.records import BATCH_HEADER, RECORD_HEADER, FormatError
 from ackctl.sim.resp import ProtocolError
@@ -150,10 +149,8 @@ def open_replica_session(
     if instance not in source.allowed_replicas:
         return encode_frame(FrameKind.REFUSAL, body=f"the account of {instance} is locked".encode())
     log = source.storage.log
-    index = find_first_segment(log.segments, replica_set)
-    if index is None:
+    position = log.find_position(replica_set)
+    if position is None:
         reason = f"the source has purged required transactions: {log.purged_set - replica_set}"
         return encode_frame(FrameKind.FATAL_ERROR, body=reason.encode())
-    is_current = log.held.get_set() <= replica_set
-    position = log.end_position if is_current else log.segments[index].start_position
     return ReplicaSession(source, instance, replica_set, position, is_acking=is_acking)
