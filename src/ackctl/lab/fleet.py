@@ -135,9 +135,8 @@ class LocalFleet:
 
     def list_instances(self, cluster: str | None = None) -> list[LocalInstance]:
         """Return the instances that the agents' state files name, except deleted ones."""
-        return [
-            instance for instance in self._scanner.scan_instances() if cluster in (None, instance.cluster)
-        ]
+        instances = self._scanner.scan_instances(f"{cluster}-" if cluster else "")
+        return [instance for instance in instances if cluster in (None, instance.cluster)]
 
     def get_instance(self, name: str) -> LocalInstance:
         instances = {instance.name: instance for instance in self.list_instances()}

@@ -128,6 +128,9 @@ class LoadGenerator:
                 ]
                 worker.send_plan(replace(worker.plan, loads=loads))
 
+    def list_worker_pids(self) -> list[int]:
+        return [worker.process.pid for worker in self._workers]
+
     def count_successes(self, cluster: str) -> int:
         self._check_workers()
         return sum(

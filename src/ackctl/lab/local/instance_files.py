@@ -77,18 +77,18 @@ class InstanceScanner:
         self._launcher = launcher
         self._cache: dict[str, tuple[tuple[int, int], LocalInstance]] = {}
 
-    def scan_instances(self) -> list[LocalInstance]:
+    def scan_instances(self, name_prefix: str) -> list[LocalInstance]:
         return [
             instance
             for node in self._launcher.layout.get_nodes("agent")
-            for instance in self._scan_host(node)
+            for instance in self._scan_host(node, name_prefix)
             if instance.configuration.lifecycle is not Lifecycle.DELETED or instance.data_directory.exists()
         ]
 
-    def _scan_host(self, node: Node) -> list[LocalInstance]:
+    def _scan_host(self, node: Node, name_prefix: str) -> list[LocalInstance]:
         parent = self._launcher.get_data_directory(node) / "instances"
         try:
-            names = sorted(os.listdir(parent))
+            names = sorted(name for name in os.listdir(parent) if name.startswith(name_prefix))
         except FileNotFoundError:
             return []
         instances = []
