@@ -32,6 +32,7 @@ class CloneRecipient:
         self._context = context
         self._connector = connector
         self._statement: asyncio.Task[StatementError | None] | None = None
+        self._total_bytes = 0
 
     async def start_clone(self, session: Session, donor_address: str, rate_limit: int) -> None:
         """Return when the server reports the clone. The statement goes on if its session is closed."""
@@ -48,18 +49,28 @@ class CloneRecipient:
         while not self._statement.done() and await self.read_status(session) is None:
             await asyncio.sleep(START_POLL_INTERVAL)
 
+    def get_completed_status(self) -> CloneStatus | None:
+        """Use no session: after a complete copy the server closes them, and takes seconds to shut down."""
+        if (error := self._get_error()) is None or error.code != RESTART_FAILED_ERROR:
+            return None
+        return CloneStatus(copied_bytes=self._total_bytes, total_bytes=self._total_bytes, is_complete=True)
+
+    def _get_error(self) -> StatementError | None:
+        return self._statement.result() if self._statement and self._statement.done() else None
+
     async def read_status(self, session: Session) -> CloneStatus | None:
-        error = self._statement.result() if self._statement and self._statement.done() else None
+        error = self._get_error()
         states, (progress,) = await session.execute_batch(_STATUS_QUERIES)
         copied_bytes, total_bytes = int(progress["copied"]), int(progress["total"])
         if not states or states[0]["state"] == "Not Started":
             return CloneStatus(copied_bytes=0, total_bytes=0, error=str(error)) if error else None
         state = states[0]
+        self._total_bytes = max(total_bytes, copied_bytes)
         is_complete = state["state"] == "Completed" or state["error_no"] == RESTART_FAILED_ERROR
         is_failed = state["state"] == "Failed" and not is_complete
         return CloneStatus(
             copied_bytes=copied_bytes,
-            total_bytes=max(total_bytes, copied_bytes),
+            total_bytes=self._total_bytes,
             is_complete=is_complete,
             error=f"error {state['error_no']}: {state['error_message']}" if is_failed else None,
         )

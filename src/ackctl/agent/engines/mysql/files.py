@@ -56,6 +56,19 @@ DEFAULT_OPTIONS = {
 }
 """The user's options override these."""
 
+_EMPTY_RECIPIENT_OPTIONS = {
+    "innodb_buffer_pool_size": "64M",
+    "innodb_log_buffer_size": "8M",
+    "innodb_redo_log_capacity": "32M",
+}
+"""These override the user's options until a clone has replaced the data. Allocation dominates a start."""
+
+_RECIPIENT_INITIALIZATION_OPTIONS = _EMPTY_RECIPIENT_OPTIONS | {
+    "innodb_doublewrite": "OFF",
+    "innodb_flush_log_at_trx_commit": "0",
+}
+"""The shutdown that ends an initialization syncs every file, and an interrupted one starts over."""
+
 PLUGIN_LIBRARIES = {
     "rpl_semi_sync_source": "semisync_source.so",
     "rpl_semi_sync_replica": "semisync_replica.so",
@@ -116,7 +129,7 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
     }
     _write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
     tuning_options = DEFAULT_OPTIONS | _get_user_options(context)
-    if not fixed_options:
+    if "plugin_load" not in fixed_options:
         # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
         tuning_options = {
             f"loose_{name.removeprefix('loose_')}": value for name, value in tuning_options.items()
@@ -144,7 +157,7 @@ def renew_server_uuid(context: InstanceContext) -> None:
     write_private_file(context.data_directory / "auto.cnf", text, is_durable=True)
 
 
-def write_option_files(context: InstanceContext) -> None:
+def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = False) -> None:
     """Prepare a fenced start."""
     adopted_server = load_adopted_server(context.runtime_directory)
     options = {
@@ -160,6 +173,7 @@ def write_option_files(context: InstanceContext) -> None:
         _FENCING_SCRIPT,
         {
             **options,
+            **(_EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}),
             **_PLUGIN_OPTIONS,
             **DURABILITY_OPTIONS,
             **REPLICATION_OPTIONS,
@@ -208,4 +222,4 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
     script = "".join(f"{statement};\n" for statement in statements)
     if is_first_copy and context.mysql_bootstrap_file:
         script += context.mysql_bootstrap_file.read_text()
-    _write_server_files(context, script, {})
+    _write_server_files(context, script, {} if is_first_copy else _RECIPIENT_INITIALIZATION_OPTIONS)
