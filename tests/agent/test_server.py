@@ -1,6 +1,7 @@
 """The HTTP routes, invalid input and the command line."""
 
 import asyncio
+import signal
 import sys
 
 import aiohttp
@@ -9,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.agent.health import HAPROXY_STATE_HEADER
+from ackctl.agent.host import open_host
 from ackctl.agent.settings import AgentSettings
 from ackctl.core.configuration import FENCED_ROLE, Bootstrap, WriteMode
 from ackctl.core.messages import Configure, Report, Subscribe
@@ -124,12 +126,47 @@ async def test_host_shutdown_reports_no_success_and_the_next_agent_restarts_the_
     write = await agent.start_waiting_write()
     await agent.stop_agent()
 
-    assert await run_agent_command(agent, tmp_path, "--stop-instances") == (0, "")
+    exit_code, error_output = await run_agent_command(agent, tmp_path, "--stop-instances")
 
+    assert exit_code == 0, error_output
     assert await write != "OK"
     assert not any(instance.has_process() for instance in agent.host.instances.values())
     await agent.start_agent()
     assert (await agent.wait_for_state(PRIMARY, InstanceState.RUNNING)).exposure is None
+
+
+async def test_host_shutdown_closes_the_gate_before_it_signals_the_process(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    await agent.stop_agent()
+    gate_states = []
+    async with open_host(agent.settings) as host:
+        engine = host.instances[PRIMARY].engine
+        stop_engine = engine.stop
+
+        async def record_gate_and_stop():
+            gate_states.append(agent.call_admin(PRIMARY, "read_status")["is_gate_open"])
+            await stop_engine()
+
+        monkeypatch.setattr(engine, "stop", record_gate_and_stop)
+        assert agent.call_admin(PRIMARY, "read_status")["is_gate_open"]
+
+        await host.stop_instances()
+
+    assert gate_states == [False]
+
+
+async def test_host_shutdown_stops_a_process_that_does_not_answer(agent, tmp_path):
+    await agent.create_cluster(REPLICA)
+    write = await agent.start_waiting_write()
+    await agent.stop_agent()
+    agent.signal_process(PRIMARY, signal.SIGSTOP)
+
+    exit_code, error_output = await run_agent_command(agent, tmp_path, "--stop-instances")
+
+    assert exit_code == 0, error_output
+    assert "gate_not_closed" in error_output
+    assert await write != "OK"
+    assert not any(instance.has_process() for instance in agent.host.instances.values())
 
 
 @pytest.mark.parametrize(

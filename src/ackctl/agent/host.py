@@ -13,7 +13,7 @@ import aiohttp
 
 from ackctl.agent.engines.factory import create_engine
 from ackctl.agent.engines.interface import Engine, InstanceContext
-from ackctl.agent.instance import HostServices, Instance
+from ackctl.agent.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.ports import find_free_port
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile, StoredState
@@ -29,6 +29,7 @@ INSTANCE_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
 ANSWER_DELAY = 0.05
 """A configuration that takes longer to apply is first reported as accepted only."""
 FLUSH_RETRY_DELAY = 1.0
+SHUTDOWN_GATE_TIMEOUT = 2.0
 
 EngineFactory = Callable[[InstanceContext], Engine]
 
@@ -68,7 +69,7 @@ class Host:
 
     async def stop_instances(self) -> None:
         """Stop every process through its gate. One failure does not keep the others from stopping."""
-        stops = (instance.stop_process() for instance in self.instances.values())
+        stops = (_close_gate_and_stop(instance) for instance in self.instances.values())
         for result in await asyncio.gather(*stops, return_exceptions=True):
             if result is not None:
                 raise result
@@ -143,6 +144,23 @@ class Host:
     def _push_observation(self, observation: Observation) -> None:
         for listener in self.listeners:
             listener(observation)
+
+
+async def _close_gate_and_stop(instance: Instance) -> None:
+    """An engine that does not answer is stopped with its gate open, which `Engine.stop` makes safe too."""
+    try:
+        if instance.has_process():
+            async with asyncio.timeout(SHUTDOWN_GATE_TIMEOUT):
+                await instance.engine.connect()
+                await instance.engine.set_gate(is_open=False)
+            instance.log.info("gate_closed", detail="the host stops its instances")
+    except OPERATION_ERRORS as error:
+        instance.log.warning(
+            "gate_not_closed", error=str(error) or f"no answer in {SHUTDOWN_GATE_TIMEOUT:g}s"
+        )
+    finally:
+        await instance.stop_process()
+    instance.log.info("instance_stopped")
 
 
 @asynccontextmanager

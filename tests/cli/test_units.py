@@ -1,0 +1,61 @@
+"""The properties of the systemd units on which a safe shutdown depends, without systemd as PID 1."""
+
+import configparser
+import shlex
+import subprocess
+
+import pytest
+
+from tests.support.programs import CHECKOUT
+
+
+def read_unit(path):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read_string((CHECKOUT / "deploy" / path).read_text())
+    return unit
+
+
+def test_agent_exits_before_its_instances_stop_and_never_signals_them():
+    agent = read_unit("systemd/ackctl-agent.service")
+    assert "ackctl-instances.service" in agent["Unit"]["Requires"].split()
+    assert "ackctl-instances.service" in agent["Unit"]["After"].split()
+    assert agent["Service"]["KillMode"] == "process"
+    assert agent["Service"]["OOMPolicy"] == "continue"
+
+
+def test_former_service_of_an_adopted_server_stops_last_and_sends_no_sigterm():
+    drop_in = read_unit("adoption/former-service.conf")
+    assert "ackctl-instances.service" in drop_in["Unit"]["Before"].split()
+    assert drop_in["Service"]["KillSignal"] == "SIGKILL"
+    assert drop_in["Service"]["ExecStop"] == ""
+
+
+@pytest.mark.parametrize("daemon", ["agent", "controller"])
+def test_daemon_restarts_after_every_exit(daemon):
+    unit = read_unit(f"systemd/ackctl-{daemon}.service")
+    assert unit["Service"]["Restart"] == "always"
+    assert unit["Unit"]["StartLimitIntervalSec"] == "0"
+    assert "RestartPreventExitStatus" not in unit["Service"]
+
+
+@pytest.mark.parametrize(
+    ("service_result", "expected_arguments"),
+    [
+        ("success", ""),
+        ("exit-code", "kill --signal=SIGKILL ackctl-agent.service\n"),
+        ("timeout", "kill --signal=SIGKILL ackctl-agent.service\n"),
+    ],
+)
+def test_failed_stop_kills_the_instances(tmp_path, service_result, expected_arguments):
+    systemctl_mock = tmp_path / "systemctl"
+    systemctl_mock.write_text('#!/bin/sh\necho "$@"\n')
+    systemctl_mock.chmod(0o700)
+    command = read_unit("systemd/ackctl-instances.service")["Service"]["ExecStopPost"]
+
+    output = subprocess.check_output(
+        shlex.split(command.lstrip("-+").replace("$$", "$")),
+        env={"PATH": str(tmp_path), "SERVICE_RESULT": service_result},
+        text=True,
+    )
+
+    assert output == expected_arguments
