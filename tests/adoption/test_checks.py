@@ -43,6 +43,10 @@ SAFE_FACTS = ServerFacts(
         ({"variables": VARIABLES | {"version": "8.0.40"}}, [("blocker", "version")]),
         ({"variables": VARIABLES | {"rpl_semi_sync_master_enabled": "ON"}}, [("blocker", "plugin")]),
         ({"variables": VARIABLES | {"ssl_cert": "/etc/tls/db.pem"}}, [("blocker", "tls")]),
+        ({"variables": VARIABLES | {"ssl_cipher": "ECDHE-RSA-AES256-GCM-SHA384"}}, [("blocker", "tls")]),
+        ({"variables": VARIABLES | {"ssl_cipher": "ECDHE-ECDSA-AES256-GCM-SHA384"}}, []),
+        ({"variables": VARIABLES | {"performance_schema": "OFF"}}, [("blocker", "performance_schema")]),
+        ({"variables": VARIABLES | {"socket": "/run/mysqld/s.sock"}}, [("warning", "runtime_directory")]),
     ],
 )
 def test_server_findings(changes, expected_findings):

@@ -1,6 +1,7 @@
 """`ackctl adopt --server` on MySQL servers that the tests set up by hand."""
 
 import json
+import shutil
 import signal
 import subprocess
 import tomllib
@@ -330,6 +331,85 @@ def test_unsupported_setups_block_the_adoption(fleet, start_servers):
     }
     assert not fleet.get_statuses()
     assert "expected one server without a source" in run_adopt(fleet, servers[1:]).stderr
+
+
+def test_setups_that_would_refuse_clients_or_stop_an_applier_block_the_adoption(
+    fleet, start_servers, tmp_path
+):
+    create_authority(tmp_path / "tls")
+    tls = issue_certificate(tmp_path / "tls", "database", hosts=["localhost"])
+    primary, checked_replica, certified_replica = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=1)
+    for replica in servers[1:]:
+        replica.follow_source(primary)
+    primary.execute("SET sql_log_bin = OFF; ALTER USER app REQUIRE X509")
+    checked_replica.execute(
+        "SET sql_log_bin = OFF; CREATE USER applier; GRANT REPLICATION_APPLIER ON *.* TO applier; "
+        "STOP REPLICA; CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier, REQUIRE_ROW_FORMAT = 1; "
+        "START REPLICA"
+    )
+    shutil.copy(tls.certificate_file, certified_replica.data_directory / "server-cert.pem")
+    result = run_adopt(fleet, servers, "--json")
+    assert result.returncode == 1
+    assert {finding[1:] for finding in read_findings(result) if finding[0] == "blocker"} == {
+        ("tls", "host-1"),
+        ("applier_account", "host-2"),
+        ("host", "host-3"),
+    }
+    assert "MySQL did not generate" in result.stdout
+
+
+def test_replica_whose_channel_permits_only_rsa_ciphers_is_moved(fleet, start_servers):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.execute(
+        "CHANGE REPLICATION SOURCE TO SOURCE_SSL = 1, SOURCE_TLS_VERSION = 'TLSv1.2', "
+        "SOURCE_SSL_CIPHER = 'ECDHE-RSA-AES256-GCM-SHA384'"
+    )
+    replica.follow_source(primary)
+    with run_write_load([primary.address]) as load:
+        adopt_servers(fleet, servers)
+        load.wait_for_writes()
+    assert not load.errors
+
+
+def test_adoption_resumes_after_a_restart_of_a_replica_that_was_taken_over(fleet, start_servers):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    agent_directory = fleet.launcher.get_data_directory(fleet.layout.get_node("host-1"))
+    (blocking_directory := agent_directory / "instances/payments-1/state.json.tmp").mkdir(parents=True)
+    with run_write_load([server.address for server in servers]) as load:
+        assert "take_over failed on host-1" in run_adopt(fleet, servers).stderr
+        blocking_directory.rmdir()
+        replica.kill()
+        replica.wait_until_running()
+        adopt_servers(fleet, servers)
+        load.wait_for_writes()
+    wait_until(lambda: read_row_ids(replica.address) >= set(load.acknowledged_ids), "replication", TIMEOUT)
+
+
+def test_each_start_from_one_disk_snapshot_has_a_new_uuid(fleet, start_servers, tmp_path):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    adopt_servers(fleet, servers)
+    # This start is the agent's, which stores a UUID. The later ones are those of the former service.
+    replica.kill()
+    replica.wait_until_running()
+    wait_until(lambda: not replica.read_variable("offline_mode"), "the replica to serve", TIMEOUT)
+    server_uuids = {replica.read_variable("server_uuid")}
+    kill_processes([fleet.find_process("host-2")])
+    replica.kill()
+    snapshot_directory = shutil.move(replica.data_directory, tmp_path / "snapshot")
+    for _ in range(2):
+        shutil.copytree(snapshot_directory, replica.data_directory)
+        replica.start()
+        replica.wait_until_running()
+        server_uuids.add(replica.read_variable("server_uuid"))
+        replica.kill()
+        shutil.rmtree(replica.data_directory)
+    assert len(server_uuids) == 3
 
 
 def test_own_certificate_is_kept(fleet, start_servers, tmp_path):

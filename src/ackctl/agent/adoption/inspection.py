@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import psutil
+from cryptography import x509
 
 from ackctl.agent.engines.interface import EngineError
 from ackctl.agent.engines.mysql.adopted import find_server_process
@@ -17,6 +18,7 @@ from ackctl.agent.engines.mysql.sessions import Row, Session
 from ackctl.agent.engines.mysql.status import find_log_number_error
 from ackctl.agent.settings import AgentSettings
 from ackctl.core.foreign.messages import Account, AccountFacts, Channel, DumpThread, ServerFacts
+from ackctl.core.foreign.options import GENERATED_CERTIFICATE_NAME
 from ackctl.core.gtid import GtidSet
 from ackctl.core.mysql_options import normalize_option_name
 from ackctl.transport.addresses import format_address
@@ -45,13 +47,16 @@ _FACT_QUERIES = f"""
         WHERE table_schema NOT IN ('mysql', 'performance_schema', 'information_schema')
         AND engine != 'InnoDB' LIMIT 10;
     SELECT CURRENT_USER() AS name;
+    SELECT privilege_checks_user AS name FROM performance_schema.replication_applier_configuration
+        WHERE privilege_checks_user IS NOT NULL;
     SHOW REPLICA STATUS;
     SELECT @@global.gtid_owned AS gtid_set;
     SELECT @@global.gtid_executed AS gtid_set
 """
 _X_SESSION_QUERY = "SHOW GLOBAL STATUS LIKE 'Mysqlx_sessions'"
 _PRIVILEGE_QUERIES = """
-    SELECT user AS user, host AS host FROM mysql.user
+    SELECT user AS user, host AS host, ssl_type IN ('X509', 'SPECIFIED') AS requires_certificate
+        FROM mysql.user
         WHERE account_locked = 'N' AND LEFT(user, 7) != 'ackctl_' ORDER BY user, host;
     SELECT grantee AS grantee, privilege_type AS privilege FROM information_schema.user_privileges
         UNION SELECT grantee, 'GRANT OPTION' FROM information_schema.user_privileges
@@ -94,6 +99,7 @@ async def inspect_server(session: Session, settings: AgentSettings) -> ServerFac
         plugins,
         tables,
         (login,),
+        applier_accounts,
         channels,
         (owned,),
         (executed,),
@@ -127,6 +133,7 @@ async def inspect_server(session: Session, settings: AgentSettings) -> ServerFac
         uncloned_tables=tuple(row["name"] for row in tables),
         x_session_count=sum(int(row["Value"]) for row in await session.execute(_X_SESSION_QUERY)),
         host_problems=tuple(_find_host_problems(process, variables, command_line, option_files, settings)),
+        applier_accounts=tuple(row["name"] for row in applier_accounts),
     )
 
 
@@ -175,8 +182,18 @@ async def _read_accounts(session: Session) -> tuple[AccountFacts, ...]:
             grantees |= new_grantees
         return frozenset(privilege for grantee in grantees for privilege in privileges[grantee])
 
-    accounts = [Account(row["user"], row["host"]) for row in users]
-    return tuple(AccountFacts(account, collect_privileges(account)) for account in accounts)
+    accounts = {Account(row["user"], row["host"]): bool(row["requires_certificate"]) for row in users}
+    return tuple(
+        AccountFacts(account, collect_privileges(account), requires_certificate)
+        for account, requires_certificate in accounts.items()
+    )
+
+
+def _is_generated_certificate(path: Path) -> bool:
+    try:
+        return "_Auto_Generated_" in x509.load_pem_x509_certificate(path.read_bytes()).issuer.rfc4514_string()
+    except (OSError, ValueError):
+        return False
 
 
 def _find_host_problems(
@@ -195,6 +212,12 @@ def _find_host_problems(
             yield f"the agent cannot write the option file {path}; make it writable for uid={os.geteuid()}"
     if problem := find_log_number_error(variables["log_bin_index"]):
         yield problem
+    certificate_path = Path(variables["datadir"], GENERATED_CERTIFICATE_NAME)
+    if variables["ssl_cert"] == certificate_path.name and not _is_generated_certificate(certificate_path):
+        yield (
+            f"MySQL did not generate {certificate_path}; "
+            "to keep it, set ssl_ca, ssl_cert and ssl_key to absolute paths"
+        )
     if "defaults_group_suffix" in command_line:
         yield "--defaults-group-suffix shares the option file with other servers; give this one its own file"
     if variables["log_error"] == "stderr" or "log_sink_internal" not in variables["log_error_services"]:

@@ -9,7 +9,12 @@ import msgspec
 from ackctl.agent.adoption.inspection import find_process
 from ackctl.agent.engines.interface import EngineError, InstanceContext
 from ackctl.agent.engines.mysql import files
-from ackctl.agent.engines.mysql.adopted import ADOPTED_FILE_NAME, AdoptedServer, load_adopted_server
+from ackctl.agent.engines.mysql.adopted import (
+    ADOPTED_FILE_NAME,
+    AdoptedServer,
+    load_adopted_server,
+    remove_server_uuid,
+)
 from ackctl.core.foreign.messages import ServerPlan
 from ackctl.transport.files import sync_directory, write_private_file
 
@@ -65,5 +70,5 @@ def fence_option_files(context: InstanceContext, server: AdoptedServer) -> None:
                 file.truncate()
             file.flush()
             os.fsync(file.fileno())
-    files.renew_server_uuid(context)
+    remove_server_uuid(context.data_directory)
     _store_server(context, msgspec.structs.replace(server, is_managed=True))

@@ -39,6 +39,7 @@ _REQUIRED_VALUES = {
     "replica_exec_mode": "STRICT",
     "innodb_force_recovery": "0",
     "offline_mode": "OFF",
+    "performance_schema": "ON",
 }
 """A variable that the server does not have passes the check."""
 _FIXED_NAMES = frozenset(
@@ -53,7 +54,12 @@ _PATH_NAMES = frozenset(
 def check_server(host: str, facts: ServerFacts, admin_accounts: Collection[str]) -> Iterator[Finding]:
     for problem in facts.host_problems:
         yield Finding("blocker", "host", host, problem)
-    for check in (_check_settings(facts), _check_startup(facts), _check_accounts(facts, admin_accounts)):
+    for check in (
+        _check_settings(facts),
+        _check_startup(facts),
+        _check_tls(facts),
+        _check_accounts(facts, admin_accounts),
+    ):
         for severity, code, message in check:
             yield Finding(severity, code, host, message)
 
@@ -102,8 +108,31 @@ def _check_startup(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:
     if facts.variables["relay_log_recovery"] == "ON":
         message = "relay_log_recovery=ON: a restart discards acknowledged transactions that are not applied"
         yield "corrected", "relay_log_recovery", message
-    if has_own_certificate(facts) and not facts.variables["ssl_ca"]:
-        yield "blocker", "tls", "ssl_cert is set without ssl_ca, against which replicas verify it; set ssl_ca"
+    for name in ("socket", "pid_file"):
+        if (path := facts.variables.get(name, "")).startswith(("/run/", "/var/run/")):
+            message = (
+                f"the server cannot restart without the directory of {name}={path}; keep that directory "
+                "with RuntimeDirectoryPreserve=yes in its service and an entry in tmpfiles.d"
+            )
+            yield "warning", "runtime_directory", message
+
+
+def _check_tls(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:
+    if has_own_certificate(facts):
+        if not facts.variables["ssl_ca"]:
+            message = "ssl_cert is set without ssl_ca, against which replicas verify it; set ssl_ca"
+            yield "blocker", "tls", message
+        return
+    # The cluster's certificate has an ECDSA key, and comes without an authority for client certificates.
+    if (ciphers := facts.variables.get("ssl_cipher")) and "ECDSA" not in ciphers:
+        message = f"ssl_cipher={ciphers} has no ECDSA cipher, which the cluster's certificate needs; add one"
+        yield "blocker", "tls", message
+    if accounts := [str(entry.account) for entry in facts.accounts if entry.requires_certificate]:
+        message = (
+            f"the client certificates of {', '.join(accounts)} would be refused once the generated "
+            "certificate is replaced; set ssl_ca, ssl_cert and ssl_key to your own files"
+        )
+        yield "blocker", "tls", message
 
 
 def _check_accounts(
@@ -151,6 +180,11 @@ def check_replica(host: str, facts: ServerFacts, primary: ServerFacts) -> Iterat
         problems["channel"] = f"its source is {channel.source_uuid}; replicate directly from the primary"
     elif not channel.has_auto_position or channel.delay_seconds:
         problems["channel"] = "a replica needs SOURCE_AUTO_POSITION=1 and SOURCE_DELAY=0"
+    if facts.applier_accounts:
+        problems["applier_account"] = (
+            f"PRIVILEGE_CHECKS_USER={', '.join(facts.applier_accounts)} can stop the applier at the first "
+            "row of ackctl.markers; set it to NULL"
+        )
     if errant_set := facts.held_set - primary.held_set:
         problems["errant_gtids"] = (
             f"it holds {errant_set}, which the primary lacks; reconcile the data and commit those GTIDs as "

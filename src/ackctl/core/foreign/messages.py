@@ -23,6 +23,7 @@ class AccountFacts(Struct, frozen=True):
     account: Account
     privileges: frozenset[str]
     """At every level, also through roles."""
+    requires_certificate: bool = False
 
 
 class Channel(Struct, frozen=True, kw_only=True):
@@ -66,6 +67,8 @@ class ServerFacts(Struct, frozen=True, kw_only=True):
     x_session_count: int
     host_problems: tuple[str, ...]
     """Why the agent could not manage the process or its files."""
+    applier_accounts: tuple[str, ...] = ()
+    """The PRIVILEGE_CHECKS_USER of each channel that has one."""
 
 
 class InspectionRequest(Struct, frozen=True):

@@ -6,7 +6,8 @@ import re
 from ackctl.core.foreign.messages import ServerFacts
 from ackctl.core.mysql_options import TLS_OPTION_NAMES, validate_mysql_options
 
-_GENERATED_CERTIFICATE_PATTERN = re.compile(r"|server-cert\.pem|/.*/run/cluster\.pem")
+GENERATED_CERTIFICATE_NAME = "server-cert.pem"
+_GENERATED_CERTIFICATE_PATTERN = re.compile(rf"|{re.escape(GENERATED_CERTIFICATE_NAME)}|/.*/run/cluster\.pem")
 """None, the one that MySQL generates, or the cluster's after an interrupted adoption."""
 _LOCAL_PATTERN = re.compile(
     r"basedir|bind_address|report_.*|admin_(address|port)|mysqlx_(port|socket|bind_address)|.*_log_file"

@@ -125,19 +125,22 @@ class AdoptionPlan:
 
     def _iterate_steps(self, ack_count: int) -> Iterator[AdoptionStep]:
         primary, replicas = self._primary_host, self._replica_hosts
-        barrier = AdoptionStep(
-            StepKind.PASS_BARRIER, primary, (f"commit a marker with ack_count={ack_count}",)
-        )
+        barriers = [
+            AdoptionStep(StepKind.PASS_BARRIER, primary, (f"commit a marker with ack_count={ack_count}",))
+        ]
+        if self._instances.keys() - self.servers.keys():
+            # A replica that was taken over and has restarted stays fenced until the adoption is complete.
+            barriers = []
         # Replicas go first, because they must have the marker table before the primary writes to it.
         for host in (*replicas, primary):
             yield AdoptionStep(StepKind.PREPARE, host, tuple(self._describe_preparation(host)))
         for host in self._sort_by_acking(replicas):
             yield AdoptionStep(StepKind.MOVE_REPLICA, host, tuple(self._describe_move(host)))
-            yield barrier
+            yield from barriers
         for host in (primary, *replicas):
             changes = [f"lock {account}" for account in sorted(self.servers[host].locked_accounts)]
             yield AdoptionStep(StepKind.LOCK_ACCOUNTS, host, (*changes, "disconnect unlisted replicas"))
-        yield barrier
+        yield from barriers
         for host in (*replicas, primary):
             changes = [f"append the fenced options to {path}" for path in self.servers[host].option_files]
             yield AdoptionStep(

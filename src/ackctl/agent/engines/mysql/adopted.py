@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from ackctl.agent.engines.interface import EngineError
 from ackctl.core.foreign.messages import Account
+from ackctl.transport.files import sync_directory
 
 ADOPTED_FILE_NAME = "adopted.json"
 
@@ -37,6 +38,15 @@ def load_adopted_server(runtime_directory: Path) -> AdoptedServer | None:
         return None
     except (OSError, msgspec.DecodeError) as error:
         raise EngineError(f"cannot read {path}: {error}") from error
+
+
+def remove_server_uuid(data_directory: Path) -> None:
+    """Make the next start generate a UUID. A stored next UUID would be used again after a disk restore."""
+    try:
+        (data_directory / "auto.cnf").unlink(missing_ok=True)
+        sync_directory(data_directory)
+    except OSError as error:
+        raise EngineError(f"cannot remove auto.cnf from data_directory={data_directory}: {error}") from error
 
 
 def find_server_process(data_directory: Path) -> psutil.Process | None:

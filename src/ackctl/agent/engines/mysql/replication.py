@@ -105,11 +105,16 @@ def _get_login_values(context: InstanceContext) -> tuple[object, ...]:
 
 
 async def change_account(session: Session, context: InstanceContext) -> None:
-    """Give the stopped receiver of an adopted server the instance's own account. The relay log stays."""
+    """Give the stopped receiver of an adopted server the instance's own account. The relay log stays.
+
+    Its earlier TLS and bind options are reset, because the test of the new login does not use them.
+    """
     await _require_working_applier(session, was_running=True)
     await session.execute(
         f"CHANGE REPLICATION SOURCE TO {_LOGIN_OPTIONS}, SOURCE_SSL_VERIFY_SERVER_CERT = 0, "
-        "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = ''",
+        "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = '', SOURCE_SSL_CAPATH = '', SOURCE_SSL_CRL = '', "
+        "SOURCE_SSL_CRLPATH = '', SOURCE_SSL_CIPHER = '', SOURCE_TLS_VERSION = '', "
+        "SOURCE_TLS_CIPHERSUITES = NULL, SOURCE_BIND = ''",
         *_get_login_values(context),
     )
 
