@@ -41,14 +41,15 @@ def test_03_no_promotion_while_ack_count_rises_and_the_holder_is_cut_off(start_s
         check_promotion_waits_for(scenario, (holder,))
 
 
-def test_10_commit_on_an_isolated_primary_never_succeeds(start_scenario):
+def test_10_commit_on_an_isolated_primary_never_succeeds(start_scenario, engine):
     with start_scenario(commit_timeout="120s") as scenario:
         with scenario.inject(faults.Partition(scenario.primary)):
             write = scenario.start_write(scenario.primary)
             assert_throughout(0.5, lambda: not write.done())
             wait_for_promotion(scenario)
             scenario.wait_for_writes()
-        assert write.result(180) != SUCCESS
+        # Any other error would mean that the write was refused and never waited.
+        assert ("UNKNOWN" if engine == "sim" else "during query") in write.result(180)
         scenario.wait_until_ready()
 
 
