@@ -3,9 +3,16 @@
 import pytest
 
 from ackctl.agent.engines.interface import EngineError
-from tests.support.engine_cluster import UNLIMITED_RATE, is_blocked
+from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.core.spec import MysqlSettings
+from tests.support.engine_cluster import UNLIMITED_RATE, get_result, is_blocked
 
 LOW_RATE = 1024**2
+
+
+async def read_buffer_pool_size(instance):
+    async with instance.open_root_session() as session:
+        return await session.read_value("SELECT @@innodb_buffer_pool_size")
 
 
 async def test_16_and_17_clone_outlives_its_agent_follows_the_rate_and_ends_the_process(cluster):
@@ -79,3 +86,31 @@ async def test_replica_without_the_initial_data_cannot_attach(cluster):
     await empty.engine.set_source(primary.address, acking=True)
     status = await empty.wait_for_status(lambda status: status.source_address is None)
     assert status.replication_error and not status.held_set
+
+
+@pytest.mark.mysql
+async def test_recipient_reports_completion_without_a_session_and_restarts_with_the_configured_buffers(
+    mysql_cluster,
+):
+    (donor,) = await mysql_cluster.start_copies(1)
+    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"innodb_buffer_pool_size": "128M"})
+    recipient = await mysql_cluster.start_recipient(settings=settings)
+    assert await read_buffer_pool_size(recipient) == 64 * 1024**2
+    await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
+    await get_result(recipient.engine.wait_for_exit())
+    assert (await recipient.engine.read_clone_status()).is_complete
+
+    await recipient.restart_process()
+
+    assert await read_buffer_pool_size(recipient) == 128 * 1024**2
+    assert (await recipient.engine.read_status()).applied_set == (
+        await donor.engine.read_status()
+    ).applied_set
+
+
+@pytest.mark.mysql
+async def test_mysqld_path_can_be_a_symbolic_link(mysql_cluster, tmp_path):
+    link_path = tmp_path / "mysqld"
+    link_path.symlink_to(mysql_cluster.create_instance().context.mysqld_path)
+    recipient = await mysql_cluster.start_recipient(mysqld_path=str(link_path))
+    assert await recipient.engine.read_clone_status() is None

@@ -7,8 +7,6 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 
-import structlog
-
 from ackctl.agent.engines.interface import (
     CloneStatus,
     Engine,
@@ -18,7 +16,7 @@ from ackctl.agent.engines.interface import (
     ProcessState,
 )
 from ackctl.agent.engines.mysql import allow_list, clone, export, files, replication
-from ackctl.agent.engines.mysql.adopted import load_adopted_server
+from ackctl.agent.engines.mysql.adopted import load_adopted_server, remove_server_uuid
 from ackctl.agent.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
 from ackctl.agent.engines.mysql.markers import MarkerWriter
 from ackctl.agent.engines.mysql.process import ServerProcess
@@ -35,6 +33,12 @@ _COMMIT_STATES = (
     "Waiting for semi-sync ACK from slave",
     "waiting for handler commit",
 )
+_INTERNAL_USERS = ("system user", "unauthenticated user", "event_scheduler", "mysql.session")
+_PRIVILEGED_USERS_QUERY = (
+    "SELECT user FROM mysql.user GROUP BY user HAVING MIN(account_locked = 'N' AND (super_priv = 'Y' "
+    "OR (user, host) IN (SELECT user, host FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN')))"
+)
+"""The user names of which every account may pass the gate without a role."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -90,6 +94,8 @@ class MysqlEngine(Engine):
         self._adopted_server = load_adopted_server(context.runtime_directory)
         self._process = ServerProcess(context, self._adopted_server)
         self._current_connection: _Connection | None = None
+        self._is_empty_recipient = False
+        """True from the initialization for a clone until the next start, which only receives that clone."""
 
     @property
     def _connection(self) -> _Connection:
@@ -123,15 +129,17 @@ class MysqlEngine(Engine):
             if child.wait() != 0:
                 raise EngineError(f"mysqld --initialize-insecure failed: {self._process.read_errors()}")
             marker_path.unlink()
+            self._is_empty_recipient = not is_first_copy
         except OSError as error:
             raise EngineError(f"cannot initialize data_directory={directory}: {error}") from error
 
     async def start(self) -> None:
         if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
             return
+        is_empty_recipient, self._is_empty_recipient = self._is_empty_recipient, False
         try:
             files.renew_server_uuid(self.context)
-            files.write_option_files(self.context)
+            files.write_option_files(self.context, is_empty_recipient=is_empty_recipient)
             self._process.spawn()
         except OSError as error:
             raise EngineError(f"cannot start mysqld: {error}") from error
@@ -178,12 +186,7 @@ class MysqlEngine(Engine):
     def _prepare_external_restart(self) -> None:
         """The former service of an adopted server can start it too, with the same UUID and error log."""
         self._process.ignore_earlier_runs()
-        try:
-            files.renew_server_uuid(self.context)
-        except OSError as error:
-            # Deleting needs no free space, and mysqld then generates a UUID.
-            (self.context.data_directory / "auto.cnf").unlink(missing_ok=True)
-            structlog.get_logger().warning("server_uuid_not_stored", error=str(error))
+        remove_server_uuid(self.context.data_directory)
 
     async def disconnect(self) -> None:
         connection, self._current_connection = self._current_connection, None
@@ -206,12 +209,13 @@ class MysqlEngine(Engine):
             if bool(await session.read_value("SELECT @@global.offline_mode")) == is_open:
                 await session.execute("SET GLOBAL offline_mode = %s", int(not is_open))
             if not is_open:
-                # offline_mode spares the sessions of accounts with CONNECTION_ADMIN.
+                # offline_mode spares a session that had CONNECTION_ADMIN at its login, also after a REVOKE.
                 await session.kill_threads(
                     await session.list_threads(
-                        "state IN %s AND command != 'Killed' AND user NOT IN %s",
+                        "command != 'Killed' AND user NOT IN %s "
+                        f"AND (state IN %s OR user NOT IN ({_PRIVILEGED_USERS_QUERY}))",
+                        (ADMIN_USER, MARKER_USER, *_INTERNAL_USERS),
                         _COMMIT_STATES,
-                        (ADMIN_USER, MARKER_USER, "system user"),
                     )
                 )
 
@@ -292,6 +296,8 @@ class MysqlEngine(Engine):
 
     async def read_clone_status(self) -> CloneStatus | None:
         connection = self._connection
+        if status := connection.clone_recipient.get_completed_status():
+            return status
         async with connection.status.acquire() as session:
             return await connection.clone_recipient.read_status(session)
 

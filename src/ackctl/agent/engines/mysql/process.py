@@ -40,7 +40,9 @@ class ServerProcess:
         if self._adopted_server and shutil.which(self._adopted_server.program):
             return self._adopted_server.program
         if program := shutil.which(self._context.mysqld_path):
-            return os.path.abspath(program)
+            # mysqld finds its plugins relative to argv[0]. A link to a launcher must keep its name.
+            target = Path(program).resolve()
+            return str(target) if target.name.startswith("mysqld") else os.path.abspath(program)
         raise EngineError(f"mysqld_path={self._context.mysqld_path!r} is not an executable file")
 
     def spawn(self, *arguments: str) -> "subprocess.Popen[bytes]":
