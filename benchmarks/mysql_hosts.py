@@ -16,6 +16,7 @@ from pathlib import Path
 import asyncmy
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
@@ -23,6 +24,7 @@ from ackctl.core.spec import ClusterSpec, HostSpec, MysqlSettings
 from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator, Outcome, summarize_latency
+from ackctl.lab.load.latency import compute_p99_series
 from ackctl.lab.load.sessions import open_session
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
@@ -30,13 +32,14 @@ from benchmarks.fleet.measurement import MIB, print_figure
 from benchmarks.product import PRELOAD_BATCH_ROW_COUNT, PRELOAD_ROW_SIZE
 
 CLUSTER = "benchmark"
+GROW_REQUEST = api.ResizeRequest(clusters=(CLUSTER,), replicas=4, ack_count=2)
 SERVER_OPTIONS = {"innodb_buffer_pool_size": "4G", "innodb_redo_log_capacity": "1G"}
 OPERATION_TIMEOUT = 240.0
 READ_BACK_TIMEOUT = 30.0
 POLL_INTERVAL = 0.1
 SETTLE_DURATION = 4.0
 SATURATION_DURATION = 10.0
-BASELINE_DURATION = 20.0
+SERIES_INTERVAL = 5.0
 
 Interval = tuple[float, float]
 
@@ -95,7 +98,7 @@ class Benchmark:
             ack_floor=1,
             max_clone_rate=self.options.clone_rate * MIB,
             removal_retention=0,
-            mysql=MysqlSettings(SERVER_OPTIONS),
+            mysql=MysqlSettings(SERVER_OPTIONS | dict(self.options.server_option)),
         )
         self._client.call(api.APPLY, api.ApplyRequest(hosts=hosts, clusters={CLUSTER: spec}))
         self.wait_until_ready()
@@ -121,7 +124,13 @@ class Benchmark:
     @contextlib.contextmanager
     def run_load(self, rate: float) -> Iterator[LoadGenerator]:
         self.wait_until_ready()
-        load = ClusterLoad(CLUSTER, rate, engine="mysql", mysql_account=self._account)
+        load = ClusterLoad(
+            CLUSTER,
+            rate,
+            engine="mysql",
+            mysql_account=self._account,
+            connection_count=self.options.connections,
+        )
         with LoadGenerator([load], self.list_instances, self._output_directory) as generator:
             generator.start()
             time.sleep(SETTLE_DURATION)
@@ -158,10 +167,15 @@ class Benchmark:
             self.read_back_rows(generator.stop()[CLUSTER])
         return rate
 
+    def estimate_growth(self) -> float:
+        plan = self._client.call(api.RESIZE, replace(GROW_REQUEST, dry_run=True)).plan
+        assert plan is not None
+        return plan.estimated_seconds
+
     def grow_cluster(self) -> tuple[Interval, float]:
         """Return the interval of the resize, and T: the bytes of one clone over `max_clone_rate`."""
         start, clone_size = time.monotonic(), 0
-        self._client.call(api.RESIZE, api.ResizeRequest(clusters=(CLUSTER,), replicas=4, ack_count=2))
+        self._client.call(api.RESIZE, GROW_REQUEST)
         states: dict[str, str] = {}
         while (status := self.get_status()).completed_generation < status.generation:
             if (elapsed := time.monotonic() - start) > OPERATION_TIMEOUT:
@@ -177,9 +191,11 @@ class Benchmark:
     def measure_round(self, rate: float) -> None:
         """Run a control without a resize, and then a resize, each after a baseline of its own."""
         with self.run_load(rate) as generator:
-            control_baseline = measure_interval(BASELINE_DURATION)
+            time.sleep(self.options.warm_up_duration)
+            control_baseline = measure_interval(self.options.baseline_duration)
             control = measure_interval(self.options.control_duration)
-            grow_baseline = measure_interval(BASELINE_DURATION)
+            grow_baseline = measure_interval(self.options.baseline_duration)
+            estimate = self.estimate_growth()
             grow, clone_duration = self.grow_cluster()
             time.sleep(SETTLE_DURATION)
             history = generator.stop()[CLUSTER]
@@ -187,6 +203,7 @@ class Benchmark:
         print_comparison("grow", history, grow_baseline, grow)
         duration = grow[1] - grow[0]
         print_figure("time", f"{duration:.1f} s, T {clone_duration:.1f} s, {duration / clone_duration:.2f} T")
+        print_figure("plan", f"estimated {estimate:.1f} s, {estimate / duration - 1:+.0%}")
         self.read_back_rows(history)
         self.apply_initial_spec()
 
@@ -221,6 +238,11 @@ def print_comparison(name: str, history: History, baseline: Interval, interval: 
     print_figure(f"{name} baseline", reference.describe())
     ratios = f"{summary.p99 / reference.p99:.2f}, worst 5 s {summary.worst_window_p99 / reference.p99:.2f}"
     print_figure(name, f"{summary.describe()}, p99 ratio {ratios}")
+    for label, (start, end) in ((f"{name} baseline", baseline), (name, interval)):
+        p99_values = compute_p99_series(history, start, end, SERIES_INTERVAL)
+        series = " ".join(f"{p99 * 1000:.1f}" for p99 in p99_values[: int((end - start) / SERIES_INTERVAL)])
+        start_time = time.time() - time.monotonic() + start
+        print_figure(f"  {label}, p99 of each {SERIES_INTERVAL:g} s from Unix time {start_time:.0f}", series)
 
 
 def parse_options() -> argparse.Namespace:
@@ -230,11 +252,17 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("agents", nargs=5, metavar="HOST:PORT", help="the addresses of the five agents")
     parser.add_argument("--config", type=Path, required=True, help="client settings")
     parser.add_argument("--preload", type=int, default=1000, help="MiB of rows to insert first")
+    parser.add_argument(
+        "--server-option", nargs=2, action="append", default=[], metavar=("NAME", "VALUE"), help="for mysqld"
+    )
     parser.add_argument("--clone-rate", type=int, default=50, help="max_clone_rate in MiB/s")
     parser.add_argument("--offered-rate", type=float, default=24_000, help="writes/s of the saturation run")
     parser.add_argument("--rate", type=float, help="writes/s to use instead of half the saturation rate")
+    parser.add_argument("--connections", type=int, default=64, help="of every run, the saturation run too")
     parser.add_argument("--rounds", type=int, default=3, help="number of pairs of a control and a resize")
-    parser.add_argument("--control-duration", type=float, default=30, help="seconds of each control")
+    parser.add_argument("--warm-up-duration", type=float, default=10, help="seconds before each round")
+    parser.add_argument("--baseline-duration", type=float, default=30, help="seconds of each baseline")
+    parser.add_argument("--control-duration", type=float, default=50, help="seconds of each control")
     parser.add_argument("--switchovers", type=int, default=0, help="number of switchovers to order")
     parser.add_argument("--failovers", type=int, default=0, help="number of primaries that you will kill")
     return parser.parse_args()

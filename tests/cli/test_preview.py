@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.preview.agents import ModeledAgents
+from ackctl.controller.preview.durations import RECOVERY_RATE
 from ackctl.core import commands
-from ackctl.core.observation import CloneProgress
+from ackctl.core.observation import CloneProgress, CloneTiming
 from ackctl.core.planner import advance_record
 from ackctl.core.spec import ClusterSpec, SimSettings
 from tests.support.controller_records import create_resources
@@ -89,6 +90,38 @@ def test_running_clone_counts_its_remaining_bytes_at_its_measured_rate():
     progress = CloneProgress(attempt=1, copied_bytes=19 * 10**11, total_bytes=2 * 10**12, rate=1e8)
     fleet.observations["pay"]["pay-4"] = replace(fleet.observations["pay"]["pay-4"], clone=progress)
     assert fleet.preview_resize("pay", replicas=3).estimated_seconds == pytest.approx(1000, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("commit_rate", "measured_rates", "expected_seconds"),
+    [
+        (0, {}, CLONE_SECONDS + 900),
+        (3000, {}, CLONE_SECONDS + 900 + 600),
+        (3000, {"apply_rate": 12_000}, CLONE_SECONDS + 900 + 200),
+        (3000, {"apply_rate": 20}, CLONE_SECONDS + 900 + 600),
+        (0, {"max_rate": 10**9, "copy_rate": 10**8}, 2 * CLONE_SECONDS + 900),
+        (0, {"max_rate": 10**8, "copy_rate": 10**8}, CLONE_SECONDS + 900),
+    ],
+)
+def test_estimate_uses_the_timing_of_earlier_clones(commit_rate, measured_rates, expected_seconds):
+    fleet = ModeledFleet("pay")
+    observations = fleet.observations["pay"]
+    timing = CloneTiming(setup_seconds=300, restart_seconds=600, **measured_rates)
+    observations["pay-1"] = replace(observations["pay-1"], apply_rate=commit_rate)
+    observations["pay-2"] = replace(observations["pay-2"], clone_timing=timing)
+    (plan,) = fleet.preview_resize("pay", replicas=3, ack_count=2).clusters
+    assert plan.estimated_seconds == pytest.approx(expected_seconds, abs=2)
+    assert get_kinds(plan)[-2:] == ["raise_ack_count", "complete_resize"]
+
+
+@pytest.mark.parametrize(("apply_rate", "recovery_seconds"), [(0, 100), (5000, 0)])
+def test_recovery_is_added_unless_the_timed_clone_had_one(apply_rate, recovery_seconds):
+    fleet = ModeledFleet("pay")
+    observations, recovery_size = fleet.observations["pay"], 100 * RECOVERY_RATE
+    timing = CloneTiming(setup_seconds=0, restart_seconds=50, apply_rate=apply_rate)
+    observations["pay-2"] = replace(observations["pay-2"], clone_timing=timing, recovery_size=recovery_size)
+    expected_seconds = CLONE_SECONDS + recovery_size / SPEC.max_clone_rate + 50 + recovery_seconds
+    assert fleet.preview_resize("pay", replicas=3).estimated_seconds == pytest.approx(expected_seconds, abs=2)
 
 
 def test_growth_uses_the_slot_that_a_shrink_in_the_same_plan_releases():

@@ -250,6 +250,7 @@ class IncarnationMonitor:
             applied_set=status.applied_set,
             purged_set=status.purged_set,
             data_size=status.data_size,
+            recovery_size=status.recovery_size,
             error=self._error or self._gate.error or status.replication_error,
             is_log_failed=status.is_log_failed,
             apply_rate=round(self._apply_meter.rate, 1),

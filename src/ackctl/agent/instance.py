@@ -14,6 +14,7 @@ import aiohttp
 import structlog
 from msgspec.structs import replace
 
+from ackctl.agent.clone_timer import CloneTimer
 from ackctl.agent.engines.interface import Engine, EngineError, InstanceContext, ProcessState
 from ackctl.agent.latency import AckWaitHistory
 from ackctl.agent.settings import AgentSettings
@@ -57,6 +58,7 @@ class Instance:
         self.engine = host.create_engine(create_instance_context(self.state_file, self.host.settings))
         self.watches = WatchList()
         self.ack_waits = AckWaitHistory()
+        self.clone_timer: CloneTimer | None = None
         self.observation: Observation | None = None
         """None until the agent has examined the instance."""
         self.is_observed = asyncio.Event()
@@ -155,14 +157,23 @@ class Instance:
             notices=stored.notices,
             exposure=stored.exposure,
             released_at=stored.released_at,
+            clone_timing=stored.clone_timing,
             **fields,
         )
+        self._advance_clone_timer(self.observation)
         self.is_observed.set()
         previous, age = self._pushed_observation, time.monotonic() - self._pushed_at
         if self.observation != previous and (
             is_urgent or previous is None or age >= _get_report_interval(previous, self.observation)
         ):
             self.push_observation()
+
+    def _advance_clone_timer(self, observation: Observation) -> None:
+        if self.clone_timer and (
+            timing := self.clone_timer.add_observation(observation, self.is_serving_reads, time.monotonic())
+        ):
+            self.clone_timer = None
+            self.state_file.update(clone_timing=timing)
 
     def push_observation(self) -> None:
         if self.observation is not None:
@@ -212,6 +223,7 @@ def _get_report_interval(previous: Observation, current: Observation) -> float:
     current = replace(
         current,
         data_size=previous.data_size,
+        recovery_size=previous.recovery_size,
         lag_seconds=previous.lag_seconds,
         apply_rate=previous.apply_rate,
         commit_latency=previous.commit_latency,

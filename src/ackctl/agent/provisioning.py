@@ -5,6 +5,7 @@ import time
 
 from msgspec.structs import replace
 
+from ackctl.agent.clone_timer import CloneTimer
 from ackctl.agent.engines.interface import CloneStatus, EngineError
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.state_file import ProvisioningAttempt
@@ -90,6 +91,7 @@ class CloneAttempt:
         instance = self._instance
         attempt = instance.state_file.current.attempt
         if attempt is None or attempt.number != self._order.attempt or not attempt.is_initialized:
+            instance.clone_timer = CloneTimer(self._order.max_rate, time.monotonic())
             instance.publish_observation(
                 InstanceState.PROVISIONING, clone=CloneProgress(attempt=self._order.attempt)
             )
@@ -119,10 +121,10 @@ class CloneAttempt:
             else:
                 if status.error:
                     raise EngineError(f"the clone from {self._order.donor.instance} failed: {status.error}")
+                self._publish_progress(status)
                 if status.is_complete:
                     await self._complete_clone()
                     return
-                self._publish_progress(status)
                 timeout = CLONE_POLL_INTERVAL
             if self._get_stall_duration() >= self._order.stall_timeout:
                 raise EngineError(f"{stall_cause} for clone_stall_timeout={self._order.stall_timeout:g}s")

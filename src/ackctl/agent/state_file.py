@@ -10,7 +10,7 @@ from msgspec import Struct
 from ackctl.agent.shielding import shield_operation
 from ackctl.core.configuration import Configuration, Version
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.core.observation import Exposure, Notice
+from ackctl.core.observation import CloneTiming, Exposure, Notice
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 
@@ -37,6 +37,7 @@ class StoredState(Struct, frozen=True, kw_only=True):
     port: int = 0
     attempt: ProvisioningAttempt | None = None
     has_had_data: bool = False
+    clone_timing: CloneTiming | None = None
     incarnation: str | None = None
     """None from the start of a process until its first answer."""
     guarantee: AckGuarantee | None = None

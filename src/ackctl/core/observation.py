@@ -34,6 +34,20 @@ class CloneProgress(Struct, frozen=True, kw_only=True):
     """Set when this attempt has failed or stalled. The agent does not retry it."""
 
 
+class CloneTiming(Struct, frozen=True, kw_only=True):
+    """How long the clone that made an instance took. Only time estimates use it."""
+
+    setup_seconds: float
+    """From the order to the first copied byte."""
+    restart_seconds: float
+    """From the end of the copy to the connection to the primary."""
+    max_rate: int = 0
+    copy_rate: float = 0.0
+    """Bytes per second under the cap `max_rate`, or 0 if the copy was too short to tell."""
+    apply_rate: float = 0.0
+    """Transactions per second during the catch-up, or 0 if that was too short to tell."""
+
+
 class Exposure(Struct, frozen=True):
     """The primary may have reported success without `ack_count` acks."""
 
@@ -72,11 +86,14 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     purged_set: GtidSet = EMPTY_GTID_SET
     """Applied, but not available from this instance's log."""
     data_size: int = 0
+    recovery_size: int = 0
+    """Bytes of log since the last checkpoint, which a clone of this instance copies and replays too."""
     error: str | None = None
     """Why the last attempt to provision, start or configure the instance failed."""
     is_log_failed: bool = False
     """The engine cannot write its log."""
     clone: CloneProgress | None = None
+    clone_timing: CloneTiming | None = None
     notices: tuple[Notice, ...] = ()
     """The most recent ones, oldest first."""
     exposure: Exposure | None = None

@@ -33,16 +33,13 @@ class ValidationError(ValueError):
 
 
 class EngineCapabilities(Struct, frozen=True):
-    provisioning_seconds: float
-    """The typical duration of creating an instance, without the copy of its data. Only estimates use it."""
     max_ack_count: int = MAX_REPLICA_COUNT
     max_ack_count_reason: str = ""
 
 
 ENGINE_CAPABILITIES: dict[EngineName, EngineCapabilities] = {
-    "sim": EngineCapabilities(provisioning_seconds=0.3),
+    "sim": EngineCapabilities(),
     "mysql": EngineCapabilities(
-        provisioning_seconds=7.0,
         max_ack_count=2,
         max_ack_count_reason="above it, MySQL can report success with too few acks (Bug #109829)",
     ),

@@ -55,6 +55,7 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     applied_set: GtidSet
     purged_set: GtidSet
     data_size: int
+    recovery_size: int = 0
     is_gate_open: bool
     is_read_only: bool
     is_log_failed: bool

@@ -4,12 +4,11 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from ackctl.controller.preview.durations import CloneDurations
 from ackctl.core.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.observation import InstanceState, Observation
 from ackctl.core.record import ClusterRecord, InstanceRecord
-from ackctl.core.spec import SimSettings
-from ackctl.core.validation import ENGINE_CAPABILITIES
 
 _STATES_BY_LIFECYCLE = {Lifecycle.STOPPED: InstanceState.STOPPED, Lifecycle.DELETED: InstanceState.DELETED}
 
@@ -24,12 +23,14 @@ class ModeledAgents:
         }
         self._completion_times: dict[tuple[str, int], float] = {}
         """By instance and clone attempt."""
-        settings = record.spec.engine_settings
-        initial_size = settings.data_size if isinstance(settings, SimSettings) else 0
-        self._data_size = max((item.data_size for item in observations.values()), default=0) or initial_size
+        self._catch_up_times: dict[str, float] = {}
+        primary = observations.get(record.primary.instance) if record.primary else None
+        commit_rate = primary.apply_rate if primary else 0.0
+        self._durations = CloneDurations(record.spec, observations.values(), commit_rate)
 
     def get_next_completion(self, now: float) -> float | None:
-        return min((time for time in self._completion_times.values() if time > now), default=None)
+        times = (*self._completion_times.values(), *self._catch_up_times.values())
+        return min((time for time in times if time > now), default=None)
 
     def create_observations(self, record: ClusterRecord, now: float) -> dict[str, Observation]:
         history = record.durability.checkpoint
@@ -75,7 +76,7 @@ class ModeledAgents:
             incarnation=incarnation,
             peer_address=instance.peer_address or instance.name,
             held_set=held_set,
-            applied_set=held_set,
+            applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,
         )
 
     def _is_provisioned(self, record: ClusterRecord, instance: InstanceRecord, now: float) -> bool:
@@ -84,22 +85,17 @@ class ModeledAgents:
         order = instance.clone_order
         key = instance.name, order.attempt if order else 0
         if key not in self._completion_times:
-            duration = ENGINE_CAPABILITIES[record.spec.engine].provisioning_seconds
-            self._completion_times[key] = (
-                now + duration + (self._estimate_copy(record, instance, order) if order else 0)
-            )
+            completion_time = now + self._estimate_provisioning(instance.name, order)
+            self._completion_times[key] = completion_time
+            self._catch_up_times[instance.name] = completion_time + self._durations.catch_up_seconds
         return now >= self._completion_times[key]
 
-    def _estimate_copy(self, record: ClusterRecord, instance: InstanceRecord, order: CloneOrder) -> float:
-        """Return seconds, at the measured rate for a running clone and otherwise at the cap."""
-        rate: float = record.spec.max_clone_rate
-        if isinstance(settings := record.spec.engine_settings, SimSettings):
-            rate = min(rate, settings.link_bandwidth)
-        progress = observed.clone if (observed := self._observed.get(instance.name)) else None
-        if progress is None or progress.attempt != order.attempt or not progress.total_bytes:
-            return self._data_size / rate
-        return max(0, progress.total_bytes - progress.copied_bytes) / (
-            min(rate, progress.rate) if progress.rate else rate
+    def _estimate_provisioning(self, name: str, order: CloneOrder | None) -> float:
+        if order is None:
+            return self._durations.setup_seconds
+        progress = observed.clone if (observed := self._observed.get(name)) else None
+        return self._durations.estimate_clone(
+            progress if progress and progress.attempt == order.attempt else None
         )
 
 

@@ -97,7 +97,7 @@ class StatusReader:
 
     def __init__(self, context: InstanceContext) -> None:
         self._context = context
-        self._data_size = 0
+        self._data_size = self._recovery_size = 0
         self._data_size_expiry = 0.0
         self._last_no_times = 0
         self._fallback_count = 0
@@ -105,6 +105,8 @@ class StatusReader:
     async def read_status(self, session: Session) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
             self._data_size = await asyncio.to_thread(_measure_tablespaces, self._context.data_directory)
+            rows = await session.execute("SHOW GLOBAL STATUS LIKE 'Innodb_redo_log_logical_size'")
+            self._recovery_size = int(rows[0]["Value"])
             self._data_size_expiry = time.monotonic() + DATA_SIZE_INTERVAL
         counter_rows, accounts, threads, channels, (owned,), (variables,) = await session.execute_batch(
             _STATUS_QUERIES
@@ -127,6 +129,7 @@ class StatusReader:
             applied_set=applied_set,
             purged_set=GtidSet.parse(variables["gtid_purged"]),
             data_size=self._data_size,
+            recovery_size=self._recovery_size,
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
             is_log_failed=self._is_disk_full() or log_number_error is not None,

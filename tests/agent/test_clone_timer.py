@@ -1,0 +1,70 @@
+"""The timing of a clone, on which time estimates rest."""
+
+import json
+
+from ackctl.agent.clone_timer import CloneTimer
+from ackctl.core.gtid import GtidSet
+from ackctl.core.observation import CloneProgress, CloneTiming, InstanceState, Observation
+from tests.support.agent_harness import REPLICA
+
+UUID = "00000000-0000-0000-0000-000000000001"
+
+
+def observe_copy(copied_bytes):
+    progress = CloneProgress(attempt=1, copied_bytes=copied_bytes)
+    return Observation(cluster="pay", instance="pay-2", state=InstanceState.PROVISIONING, clone=progress)
+
+
+def observe_replica(applied_count, is_source_connected=True):
+    return Observation(
+        cluster="pay",
+        instance="pay-2",
+        state=InstanceState.RUNNING,
+        applied_set=GtidSet.from_intervals([(UUID, 1, applied_count)]),
+        is_source_connected=is_source_connected,
+    )
+
+
+def test_timing_separates_the_phases_and_is_final_when_the_replica_serves():
+    timer = CloneTimer(max_rate=100, now=100)
+    observations = {
+        101: observe_copy(0),
+        104: observe_copy(1),
+        124: observe_copy(1000),
+        127: observe_replica(500, is_source_connected=False),
+        130: observe_replica(500),
+        135: observe_replica(900),
+    }
+    for now, observation in observations.items():
+        assert timer.add_observation(observation, False, now) is None
+    assert timer.add_observation(observe_replica(2500), True, 140) == CloneTiming(
+        setup_seconds=4, restart_seconds=6, max_rate=100, copy_rate=50, apply_rate=200
+    )
+
+
+def test_short_phases_give_no_rate():
+    timer = CloneTimer(max_rate=100, now=0)
+    timer.add_observation(observe_copy(1), False, 1)
+    timer.add_observation(observe_copy(90), False, 2)
+    assert timer.add_observation(observe_replica(1), True, 4) == CloneTiming(
+        setup_seconds=1, restart_seconds=2, max_rate=100
+    )
+
+
+async def test_timing_survives_an_agent_restart_and_an_older_state_file_opens_without_it(agent):
+    await agent.create_cluster(REPLICA)
+    timing = (await agent.wait_until(REPLICA, lambda seen: seen.clone_timing)).clone_timing
+    # A confirmed configuration has flushed the state file.
+    await agent.confirm_configuration(REPLICA)
+    await agent.restart_agent()
+    before = agent.observations[REPLICA]
+    assert before.clone_timing == timing
+
+    await agent.close()
+    path = agent.get_directory(REPLICA) / "state.json"
+    state = json.loads(path.read_text())
+    del state["clone_timing"]
+    path.write_text(json.dumps(state))
+    await agent.start_agent()
+    after = await agent.wait_for_state(REPLICA, InstanceState.RUNNING)
+    assert after.clone_timing is None and before.applied_set <= after.applied_set
