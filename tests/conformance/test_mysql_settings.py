@@ -10,6 +10,7 @@ from dataclasses import replace
 import pytest
 
 from ackctl.agent.engines.interface import EngineError
+from ackctl.agent.engines.mysql.allow_list import IS_DUMP_THREAD
 from ackctl.core.mysql_options import FENCING_OPTIONS, SMALL_FOOTPRINT_OPTIONS
 from ackctl.core.spec import MysqlSettings
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
@@ -78,6 +79,31 @@ async def test_commit_of_an_x_protocol_session_is_not_released(mysql_cluster, mo
             # This is what the driver prevents: the closed gate has not disconnected the client.
             await primary.execute_as_root("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
             assert await get_result(write) == X_STATEMENT_EXECUTE_OK
+
+
+@pytest.mark.parametrize(
+    ("privilege", "withdrawal"),
+    [
+        ("SUPER", "REVOKE SUPER ON *.* FROM app"),
+        ("CONNECTION_ADMIN", "REVOKE CONNECTION_ADMIN ON *.* FROM app"),
+        ("CONNECTION_ADMIN", "ALTER USER app ACCOUNT LOCK"),
+        ("CONNECTION_ADMIN", "DROP USER app"),
+    ],
+)
+async def test_gate_ends_a_session_whose_account_has_lost_its_privilege(mysql_cluster, privilege, withdrawal):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(f"GRANT {privilege} ON *.* TO app")
+    async with primary.open_app_session() as session, primary.open_root_session() as root_session:
+        await primary.engine.set_gate(is_open=False)
+        await session.execute("DO 1")
+        await primary.engine.set_gate(is_open=True)
+        await root_session.execute(withdrawal)
+        dump_threads = await root_session.list_threads(IS_DUMP_THREAD)
+        await primary.engine.set_gate(is_open=False)
+        with pytest.raises(EngineError, match=r"gone away|Lost connection"):
+            await session.execute("DO 1")
+        assert await root_session.list_threads(IS_DUMP_THREAD) == dump_threads
 
 
 async def test_restoring_the_wait_point_reports_no_success_without_acks(mysql_cluster):
