@@ -55,6 +55,46 @@ another (restoring K). Each operation yields its decisions, the first step wins,
 status text and the next deadline. Several steps share one compare-and-swap, which is safe because no
 observation can confirm a version that is not stored yet.
 
+## A failover during a raise of K and the floor
+
+Problem: the raise is stored, no barrier has confirmed it, and the primary is lost. If the primary had applied it, a
+successor at the old K falls below the floor. If not, a successor at the new K raises K ahead of its replicas. The
+controller cannot learn which. A switchover is not affected, because its final barrier confirms K.
+
+| Option | Result |
+|---|---|
+| Start at the old K | Breaks promise 2 in the first case. It is the mutant `rule_12_fall_below_a_reached_floor`. |
+| Start at the new K (the previous behavior) | Breaks promise 4 in the second case. It is the mutant `rule_12_commit_before_catch_up`. |
+| Start at either K behind a closed gate | No client write is affected, but the engine's K still falls or rises early, and barriers commit at it. |
+| Start read-only without any K; set K once K replicas have applied everything | Chosen. It holds in both cases. The cost is that writes wait for those replicas to apply, not only to receive. |
+
+It needs no new field: the promotion keeps `min_ack_count`, so a second failover sees the same unconfirmed raise.
+Three other paths made a primary writable and had to respect it: an aborted failover, a switchover request that
+times out, and an adoption after a restore. The model had missed the bug because it checked K in the record, which
+does not change at that promotion. It now also checks the K that engines apply.
+
+## Ackers that fail repeatedly
+
+Problem: if an agent could attach a replica but not enable its acks, the replica joined `ack_set`, failed after 3 s,
+was detached, became healthy and joined again. `replace_after` restarted each time. The tests found two relatives:
+
+- Two such replicas displaced each other every 3 s, because one that had just joined counted toward the quorum that
+  permits stopping the other. That quorum must now be connected.
+- If the replica stayed connected in its old role, it counted as a working acker for ever. An unconfirmed
+  configuration with an error is now a failure.
+
+| Option | Result |
+|---|---|
+| Leave it in `ack_set` and let the agent retry | No new state, but it enlarges the failover quorum and blocks every removal proof. |
+| Back off without a limit | Never replaces the replica. |
+| Retry after 0, 10, 60 and 300 s, then treat it as unhealthy | Chosen. `replace_after` and the rebuild hold then apply as for any other fault. |
+
+## Clones that reopen a gate
+
+The planner marks a queued clone as urgent while the working ackers and the running clones together are fewer than
+K. Deriving that on each pass, instead of storing it when the instance is added, promotes a clone that was already
+queued when the gate closed, and demotes the cluster's other clones once enough have started.
+
 ## What testing found
 
 - Any live replica counted as a witness of a lost primary. A fenced one, such as a new clone, is never
@@ -66,6 +106,6 @@ observation can confirm a version that is not stored yet.
 - Campaign seed 94 (1 of 300 runs): K was raised in the record just as the primary was cut off, and the
   successor started at that K while two replicas were 0.19 s behind. A promotion now starts at the last K that
   a barrier confirmed. Starting at `min_ack_count` alone would lower a K that had reached a raised floor, so the
-  floor still binds; in that case the successor can still start ahead of its replicas. All 300 seeds then passed.
+  floor still binds, as described above. All 300 seeds then passed.
 - An ordered failover fenced the primary and the replicas together, which left the old primary errant by its
   last commits. The primary is now fenced first.

@@ -152,6 +152,23 @@ async def test_switchover_moves_the_primary_role(agent):
     assert agent.observations[PRIMARY].exposure is None
 
 
+async def test_read_only_successor_serves_replicas_and_sets_ack_count_only_when_writable(agent):
+    await agent.create_cluster(REPLICA)
+    await agent.confirm_role(PRIMARY, FENCED_ROLE)
+    held_set = (await agent.confirm_role(REPLICA, FENCED_ROLE)).held_set
+    await agent.confirm_role(REPLICA, PrimaryRole(1, 60.0, WriteMode.READ_ONLY, frozenset({PRIMARY})))
+    await agent.confirm_role(PRIMARY, ReplicaRole(agent.get_peer(REPLICA), acking=True))
+    await agent.wait_until(PRIMARY, lambda seen: seen.is_source_connected and held_set <= seen.applied_set)
+    assert agent.call_admin(REPLICA, "read_status")["ack_count"] is None
+    assert await agent.write_key(REPLICA) == "READONLY"
+
+    await agent.change_role(REPLICA, write_mode=WriteMode.WRITABLE)
+
+    assert (await agent.wait_until(REPLICA, lambda seen: seen.is_gate_open)).exposure is None
+    assert agent.call_admin(REPLICA, "read_status")["ack_count"] == 1
+    assert await agent.write_key(REPLICA) == "OK"
+
+
 async def test_promotion_waits_for_the_applier(agent):
     await agent.create_cluster(REPLICA)
     agent.set_faults(REPLICA, stall_applier=True)

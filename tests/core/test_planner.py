@@ -3,63 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.controller.preview.agents import ModeledAgents
-from ackctl.controller.resources import RecordingResources
 from ackctl.core import commands, steps
 from ackctl.core.configuration import Version
 from ackctl.core.gtid import GtidSet
 from ackctl.core.guard import UnsafeStepError, check_transition
 from ackctl.core.planner import advance_record
-from ackctl.core.reasons import Blocked, Converged
-from ackctl.core.spec import ClusterSpec, SimSettings
-from tests.support.controller_records import create_resources
-
-ROUND_TRIP_SECONDS = 0.02
-
-
-class PlannedCluster:
-    def __init__(self, hosts="a1 b1 c1 a2 b2 c2 a3 b3 c3", **settings):
-        spec = ClusterSpec(
-            **{"engine": "sim", "replicas": 2, "ack_count": 1, "ack_floor": 1} | settings,
-            removal_retention=0,
-            max_clone_rate=1000,
-            sim=SimSettings(data_size=1000),
-        )
-        self.record = commands.create_record("db", spec, "secret")
-        self.resources = create_resources(hosts)
-        self.agents = ModeledAgents(self.record, {})
-        self.unreachable = set()
-        self.now = 0.0
-        self.run_for(10)
-        assert isinstance(self.outcome.reason, Converged)
-
-    def get_observations(self):
-        observations = self.agents.create_observations(self.record, self.now)
-        if self.record.primary and self.record.primary.instance in self.unreachable:
-            observations = {
-                name: replace(item, is_source_connected=False) for name, item in observations.items()
-            }
-        return {name: item for name, item in observations.items() if name not in self.unreachable}
-
-    def run_for(self, duration):
-        """Return the reported steps of `duration` seconds."""
-        taken, deadline = [], self.now + duration
-        while self.now < deadline:
-            resources = RecordingResources(self.resources, self.now)
-            progress = advance_record(self.record, self.get_observations(), self.now, resources)
-            self.record, self.outcome = progress.record, progress.outcome
-            self.resources.put_record(self.record)
-            taken += [step for step in progress.steps if step.is_reported]
-            self.now += ROUND_TRIP_SECONDS
-        return taken
-
-    def declare(self, **settings):
-        self.record = commands.declare_spec(self.record, replace(self.record.spec, **settings))
-
-
-def get_kinds(taken):
-    return " ".join(step.kind for step in taken)
-
+from ackctl.core.reasons import Blocked
+from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, get_kinds
 
 GROW = "add_instance start_clone finish_provisioning mark_caught_up start_acking"
 SHRINK = "begin_removal stop_instance delete_instance"
@@ -163,6 +113,22 @@ def test_promotion_drops_an_unconfirmed_raise_down_to_the_floor(ack_floor, expec
             break
     assert cluster.record.primary.instance != "db-1"
     assert cluster.record.primary_role.ack_count == expected_ack_count
+
+
+@pytest.mark.parametrize("is_promotion", [True, False])
+def test_guard_refuses_writes_at_an_unconfirmed_floor_before_the_catch_up(is_promotion):
+    cluster = PlannedCluster(replicas=3)
+    cluster.declare(ack_count=2, ack_floor=2)
+    cluster.record = steps.RaiseAckCount(2).apply(cluster.record, cluster.now)
+    cluster.unreachable = {"db-1"}
+    while cluster.record.primary.instance == "db-1" and cluster.now < 11:
+        fenced_record, observations = cluster.record, cluster.get_observations()
+        cluster.run_for(ROUND_TRIP_SECONDS / 2)
+    writable_record = steps.EnableWrites(2).apply(cluster.record, cluster.now)
+    previous_record = fenced_record if is_promotion else cluster.record
+    with pytest.raises(UnsafeStepError, match="rule 12"):
+        check_transition(previous_record, writable_record, observations, cluster.now)
+    assert "enable_writes" in get_kinds(cluster.run_for(1))
 
 
 def test_version_above_the_record_blocks_the_cluster():

@@ -1,5 +1,7 @@
 """Planner bugs that the random search found, as schedules that do not depend on a seed."""
 
+import pytest
+
 from ackctl.core.configuration import FENCED_ROLE
 from ackctl.core.reasons import FailoverUnsafe
 from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
@@ -81,3 +83,89 @@ def test_failover_leaves_out_a_broken_acker_that_is_ahead_of_a_quorum():
     faults.destroy_host(world, "db-1")
     assert liveness.check_completion(Execution(world)) == "ready"
     assert world.record.primary.instance == "db-3"
+
+
+def interrupt_raise_of_floor(is_raise_applied):
+    """Fail over from db-1 to db-2 during a raise to ack_floor=2, while db-3 and db-4 lack a write."""
+    world = liveness.create_ready_world(3, 1, 1)
+    commands.resize_cluster(world, 3, 2, 2)
+    run_until(world, lambda: world.record.ack_count == 2)
+    for name in ("db-3", "db-4"):
+        faults.add_condition(world, name, state.APPLIER_STALLED)
+    database.submit_write(world, "db-1")
+    database.receive_transactions(world, "db-2")
+    if is_raise_applied:
+        controller.send_configuration(world, "db-1")
+        agent.supervise_instance(world, "db-1")
+    faults.partition_host(world, "db-1")
+    run_until(world, lambda: world.record.primary.instance == "db-2")
+    return world
+
+
+def run_rounds(world):
+    for _ in range(30):
+        Execution(world).run_actions(list_system_actions(world))
+
+
+@pytest.mark.parametrize("is_raise_applied", [False, True])
+def test_successor_of_an_interrupted_raise_commits_at_the_floor_once_its_replicas_catch_up(is_raise_applied):
+    world = interrupt_raise_of_floor(is_raise_applied)
+    run_rounds(world)
+    assert not database.submit_write(world, "db-2")
+    assert world.controllers[0].outcome.reason.code == "awaiting_floor"
+
+    faults.heal_node(world, "db-3")
+    faults.heal_node(world, "db-4")
+    run_until(world, lambda: world.nodes["db-2"].is_gate_open)
+    assert world.nodes["db-2"].role.ack_count == 2
+
+
+def order_switchover_that_times_out(world):
+    commands.request_switchover(world, None)
+    faults.skip_time(world, 31.0)
+
+
+def order_failover_that_is_aborted(world):
+    commands.order_failover(world, False)
+    run_rounds(world)
+    faults.skip_time(world, 6.0)
+
+
+def restore_and_adopt(world):
+    faults.heal_node(world, "db-1")
+    restore.restore_store(world, world.record)
+    assert restore.adopt_cluster(world)
+
+
+@pytest.mark.parametrize(
+    "run_event",
+    [
+        order_switchover_that_times_out,
+        restore_and_adopt,
+        lambda world: faults.kill_process(world, "db-2"),
+        order_failover_that_is_aborted,
+    ],
+    ids=["switchover", "adoption", "restart", "failover"],
+)
+def test_later_event_does_not_enable_writes_at_an_unconfirmed_floor(run_event):
+    world = interrupt_raise_of_floor(is_raise_applied=False)
+    world.has_capacity = False
+    run_rounds(world)
+    run_event(world)
+    run_rounds(world)
+    assert not any(database.submit_write(world, name) for name in ("db-2", "db-3", "db-4"))
+    assert liveness.check_completion(Execution(world)) == "ready"
+
+
+def test_lowering_the_floor_again_enables_writes():
+    world = interrupt_raise_of_floor(is_raise_applied=False)
+    commands.resize_cluster(world, 3, 1, 1)
+    run_until(world, lambda: world.nodes["db-2"].is_gate_open)
+
+
+def test_replica_whose_acks_never_start_is_replaced():
+    world = liveness.create_ready_world(2, 1, 1)
+    faults.add_permanent_condition(world, "db-3", state.ACKS_FAIL)
+    faults.kill_process(world, "db-3")
+    assert liveness.check_completion(Execution(world)) == "ready"
+    assert "db-3" not in world.record.instances

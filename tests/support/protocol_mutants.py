@@ -9,9 +9,10 @@ from unittest import mock
 from msgspec.structs import replace
 
 from ackctl.core import edits, planner, steps
-from ackctl.core.configuration import FENCED_ROLE
+from ackctl.core.configuration import FENCED_ROLE, WriteMode
 from ackctl.core.gtid import EMPTY_GTID_SET
 from ackctl.core.planner import acks, failover, removal, replication, switchover
+from ackctl.core.steps import promotion
 from ackctl.core.view import ClusterView
 from ackctl.lab.model import agent, safety
 
@@ -154,3 +155,13 @@ def raise_ack_count_before_catch_up(original, view, primary):
     ):
         yield steps.RaiseAckCount(record.spec.ack_count)
     yield from original(view, primary)
+
+
+@register_mutant(promotion, "_assign_primary_role")
+def rule_12_commit_before_catch_up(original, record, name, now):
+    return edits.configure_primary(original(record, name, now), now, write_mode=WriteMode.WRITABLE)
+
+
+@register_mutant(promotion, "_assign_primary_role")
+def rule_12_fall_below_a_reached_floor(original, record, name, now):
+    return original(replace(record, ack_count=record.durability.min_ack_count), name, now)

@@ -36,7 +36,6 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
         values["source"] = (status.source_address, source_address)
     if isinstance(role, PrimaryRole):
         is_read_only = role.write_mode is WriteMode.READ_ONLY
-        values["ack_count"] = (status.ack_count, role.ack_count)
         values["read_only"] = (status.is_read_only, is_read_only)
         values["retains_logs"] = (status.retains_logs, role.retains_logs)
         allowed_replicas = role.allowed_replicas
@@ -44,6 +43,8 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
             values["gate_open"] = (status.is_gate_open, False)
         if is_read_only:
             values["waiting_commits"] = (status.has_waiting_commits, False)
+        else:
+            values["ack_count"] = (status.ack_count, role.ack_count)
     else:
         # With semi-sync enabled, a replica's applier would wait for acks.
         values["ack_count"] = (status.ack_count, None)
@@ -131,7 +132,7 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
     if role.write_mode is WriteMode.READ_ONLY:
         status = await _make_read_only(instance, status)
     await _apply_allow_list(instance, role.allowed_replicas, status)
-    if status.ack_count != role.ack_count:
+    if status.ack_count != role.ack_count and role.write_mode is not WriteMode.READ_ONLY:
         guarantee = instance.state_file.current.guarantee
         if guarantee and role.ack_count < guarantee.ack_count:
             await instance.state_file.save(guarantee=AckGuarantee(role.ack_count, guarantee.fallback_count))

@@ -1,6 +1,7 @@
 """Placement and clone admission over what all clusters share."""
 
 import bisect
+import math
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -20,9 +21,9 @@ from ackctl.core.limits import FleetLimits
 from ackctl.core.record import ClusterRecord, InstanceRecord, Placement
 
 MASS_FAILURE_WINDOW = 60.0
+"""Hosts that become unreachable within this many seconds of each other belong to one outage."""
 RECOVERY_GRACE_PERIOD = 120.0
 """Seconds that the hosts of a mass failure get, once one of them returns, to attach their replicas again."""
-"""Hosts that become unreachable within this many seconds of each other belong to one outage."""
 
 
 class FleetResources:
@@ -35,7 +36,7 @@ class FleetResources:
         self._recovery_deadlines: dict[str, float] = {}
         self.ledger = ClaimLedger()
         self.queue: list[QueuedClone] = []
-        """Sorted: repairs first, then by age."""
+        """Sorted: clones that writes wait for, other repairs, planned clones; each by age."""
         self._queued_clones: dict[str, tuple[QueuedClone, ...]] = {}
 
     def copy_resources(self) -> "FleetResources":
@@ -91,12 +92,24 @@ class FleetResources:
                 yield clone.cluster
 
     def create_queue_entry(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, now: float
+        self,
+        record: ClusterRecord,
+        recipient: InstanceRecord,
+        donor: InstanceRecord,
+        now: float,
+        is_urgent: bool = False,
     ) -> QueuedClone:
         """A cluster keeps its position for as long as it has any queued clone."""
         queued_at = min((clone.queued_at for clone in self._queued_clones.get(record.name, ())), default=now)
         pools = get_clone_pools(recipient.placement, donor.placement)
-        return QueuedClone(not recipient.is_repair, queued_at, record.name, recipient.name, pools)
+        return QueuedClone(
+            is_deferrable=not is_urgent,
+            is_planned=not (is_urgent or recipient.is_repair),
+            queued_at=queued_at,
+            cluster=record.name,
+            instance=recipient.name,
+            pools=pools,
+        )
 
     def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
         members = [instance for instance in record.instances.values() if instance.holds_slot]
@@ -150,12 +163,11 @@ class FleetResources:
         return failed_at + self.limits.mass_failure_grace
 
     def get_clone_queue_position(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
     ) -> int:
-        clone = self.create_queue_entry(record, recipient, donor, now=float("inf"))
+        clone = self.create_queue_entry(record, recipient, donor, math.inf, is_urgent)
         reserved_counts = self._count_uncommitted_claims(record)
-        if clone.is_planned:
-            reserved_counts.update(self._count_repair_reservations(record.name))
+        reserved_counts.update(self._count_reservations(clone))
         if all(reserved_counts[pool] < self._count_free(pool) for pool in clone.pools):
             return 0
         return self.get_position(clone)
@@ -169,16 +181,16 @@ class FleetResources:
         counts.subtract(map(get_pool, self.ledger.get_claims(record.name)))
         return counts
 
-    def _count_repair_reservations(self, excluded_cluster: str) -> Counter[str]:
-        """Queued repairs reserve their hosts, and the wider budgets once those hosts are free.
+    def _count_reservations(self, candidate: QueuedClone) -> Counter[str]:
+        """Clones that outrank `candidate` reserve their hosts, and the wider budgets once those are free.
 
         Reserving the wider budgets earlier would let one busy host idle the whole fleet.
         """
         counts: Counter[str] = Counter()
         for clone in self.queue:
-            if clone.is_planned:
+            if clone.priority >= candidate.priority:
                 break
-            if clone.cluster != excluded_cluster:
+            if clone.cluster != candidate.cluster:
                 host_pools = [pool for pool in clone.pools if pool.startswith(HOST_CLONE_POOL)]
                 are_hosts_free = all(counts[pool] < self._count_free(pool) for pool in host_pools)
                 counts.update(clone.pools if are_hosts_free else host_pools)
@@ -213,11 +225,11 @@ class RecordingResources:
         return placement
 
     def get_clone_queue_position(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
     ) -> int:
-        position = self._resources.get_clone_queue_position(record, recipient, donor)
+        position = self._resources.get_clone_queue_position(record, recipient, donor, is_urgent)
         if position:
-            entry = self._resources.create_queue_entry(record, recipient, donor, self._now)
+            entry = self._resources.create_queue_entry(record, recipient, donor, self._now, is_urgent)
             self._refused_clones.setdefault(recipient.name, entry)
         return position
 

@@ -285,9 +285,9 @@ class _Adoption:
                 )
                 ackers.add(Member(name, str(entry.configuration.incarnation)))
         allowed_replicas = frozenset(acker.instance for acker in ackers)
-        role = replace(
-            role, allowed_replicas=allowed_replicas, write_mode=WriteMode.WRITABLE, retains_logs=True
-        )
+        # The planner makes a read-only primary writable, by rule 12.
+        write_mode = WriteMode.WRITABLE if role.write_mode is WriteMode.GATED else role.write_mode
+        role = replace(role, allowed_replicas=allowed_replicas, write_mode=write_mode, retains_logs=True)
         instance = self.instances[primary]
         self.instances[primary] = replace(instance, configuration=replace(instance.configuration, role=role))
         return frozenset(ackers)

@@ -55,7 +55,7 @@ class WriteMode(StrEnum):
     GATED = "gated"
     """The gate is closed and heartbeats are stopped. Barriers are written."""
     READ_ONLY = "read_only"
-    """Nothing is written and no commit waits. The allowed replicas stay attached."""
+    """Nothing is written, no commit waits, and `ack_count` is not applied. The allowed replicas attach."""
 
 
 class PrimaryRole(Struct, frozen=True, tag=True):

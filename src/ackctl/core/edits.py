@@ -16,6 +16,10 @@ def update_instance(record: ClusterRecord, name: str, **changes: Any) -> Cluster
     return replace(record, instances={**record.instances, name: replace(record.instances[name], **changes)})
 
 
+def clear_ack_failures(record: ClusterRecord, name: str) -> ClusterRecord:
+    return update_instance(record, name, ack_failure_count=0, ack_failed_at=None)
+
+
 def update_durability(record: ClusterRecord, **changes: Any) -> ClusterRecord:
     return replace(record, durability=replace(record.durability, **changes))
 

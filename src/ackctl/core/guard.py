@@ -29,6 +29,7 @@ def check_transition(
     view = ClusterView(before, observations, now)
     _check_versions(before, after)
     _check_ack_count(before, after)
+    _check_write_start(view, after)
     if after.primary != before.primary:
         _check_promotion(view, after)
     else:
@@ -68,6 +69,28 @@ def _check_ack_count(before: ClusterRecord, after: ClusterRecord) -> None:
         _require(
             role.ack_count == after.ack_count, "rule 7: the primary's ack_count differs from the record's"
         )
+
+
+def _can_commit(record: ClusterRecord) -> bool:
+    return (role := record.primary_role) is not None and role.write_mode is not WriteMode.READ_ONLY
+
+
+def _check_write_start(view: ClusterView, after: ClusterRecord) -> None:
+    """Rule 12: a primary starts to commit at a confirmed K, or with K replicas caught up."""
+    before = view.record
+    is_same_primary = after.primary == before.primary
+    is_uninterrupted = (
+        is_same_primary and _can_commit(before) and not (before.failover and not after.failover)
+    )
+    if is_uninterrupted or not _can_commit(after) or after.ack_count <= before.durability.min_ack_count:
+        return
+    _require(
+        is_same_primary
+        and before.primary_role
+        and not _can_commit(before)
+        and view.count_synchronized_replicas() >= after.ack_count,
+        f"rule 12: the primary starts at ack_count={after.ack_count} before its replicas have caught up",
+    )
 
 
 def _check_durability(view: ClusterView, after: ClusterRecord) -> None:
@@ -141,6 +164,10 @@ def _check_promotion(view: ClusterView, after: ClusterRecord) -> None:
         after.primary_role and not after.primary_role.allowed_replicas and not after.durability.ack_set,
         "rule 8: a promotion starts with an empty allow list and ack_set",
     )
+    _require(
+        after.durability.min_ack_count <= before.durability.min_ack_count,
+        "rule 6: a promotion raises min_ack_count without a barrier",
+    )
     if before.failover:
         _require(candidate.configuration.role == FENCED_ROLE, "rule 9: the candidate is not fenced")
         if not accepts_data_loss:
@@ -149,7 +176,7 @@ def _check_promotion(view: ClusterView, after: ClusterRecord) -> None:
         old_primary = view.get_evidence(view.primary)
         is_read_only = before.primary_role and before.primary_role.write_mode is WriteMode.READ_ONLY
         _require(
-            is_read_only and old_primary and old_primary.held_set <= held_set,
+            before.switchover and is_read_only and old_primary and old_primary.held_set <= held_set,
             "rule 11: the old primary must be read-only and hold nothing that the target lacks",
         )
 

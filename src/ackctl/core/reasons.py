@@ -124,6 +124,17 @@ class InstanceUnhealthy(Reason, frozen=True):
     problem: str
 
 
+class AckRetryDelayed(Reason, frozen=True):
+    message_template = (
+        "{instance} has failed as an acker {failure_count} times, and retries after {delay:g} s"
+    )
+    action_template = "read the error of {instance} in the status, and the agent's log on host {host}"
+    instance: str
+    host: str
+    failure_count: int
+    delay: float
+
+
 class GateClosed(Reason, frozen=True):
     message_template = "the write gate is closed: {required_count} acks required, {available_count} available"
     action_template = "check the replicas and their network; writes resume when enough replicas ack"
@@ -158,6 +169,17 @@ class AwaitingApply(Reason, frozen=True):
     message_template = "{instance} must apply {transaction_count} more transactions before its promotion"
     instance: str
     transaction_count: int
+
+
+class AwaitingFloor(Reason, frozen=True):
+    message_template = (
+        "writes are refused until {required_count} replicas have caught up with {instance}, because a "
+        "failover interrupted the raise to ack_count={required_count}; {caught_up_count} have caught up"
+    )
+    action_template = "check the replicas, or lower ack_count and ack_floor"
+    instance: str
+    required_count: int
+    caught_up_count: int
 
 
 class CandidateCannotApply(Reason, frozen=True):

@@ -59,6 +59,9 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     required_barrier: Version | None = None
     """The lowest barrier version that counts as evidence for this instance's next step."""
     unhealthy_since: float | None = None
+    ack_failure_count: int = 0
+    """How often the configured incarnation has failed as an acker since it last confirmed that it acks."""
+    ack_failed_at: float | None = None
     replacement_cause: ReplacementCause | None = None
     replacement_host: str | None = None
     is_leaving: bool = False

@@ -23,6 +23,9 @@ class Resources(Protocol):
         """Return the time before which a mass failure that includes `host` must cause no rebuild."""
 
     def get_clone_queue_position(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
     ) -> int:
-        """Return 0 if the budgets admit this clone beside those in `record`, else a position from 1."""
+        """Return 0 if the budgets admit this clone beside those in `record`, else a position from 1.
+
+        `is_urgent` means that the cluster refuses writes for lack of this copy.
+        """

@@ -42,6 +42,7 @@ def _is_degraded(view: ClusterView) -> bool:
     return any(
         replica.is_defective
         or replica.replacement_cause is ReplacementCause.LOST
+        or replica.ack_failure_count
         or view.get_live_observation(replica) is None
         or (view.get_problem(replica) is not None and (view.is_acker(replica) or not is_resizing))
         for replica in view.replicas

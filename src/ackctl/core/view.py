@@ -1,5 +1,6 @@
 """A record joined with observations. It defines what counts as evidence (rule 2) and as healthy."""
 
+import functools
 from collections.abc import Mapping
 
 from ackctl.core.configuration import Peer, ReplicaRole
@@ -9,6 +10,12 @@ from ackctl.core.record import ClusterRecord, InstanceRecord, ReplacementCause
 
 FAILURE_GRACE_PERIOD = 3.0
 """Seconds for which a replica may be disconnected or unreachable before it counts as failed."""
+ACK_RETRY_DELAYS = (0.0, 10.0, 60.0, 300.0)
+"""Seconds from each consecutive failure of an acker to its next attempt. After one more it is unhealthy."""
+
+
+def _is_configuration_failing(observation: Observation) -> bool:
+    return observation.error is not None and observation.confirmed_version != observation.accepted_version
 
 
 def get_peer(instance: InstanceRecord) -> Peer:
@@ -99,6 +106,10 @@ class ClusterView:
             return "it cannot write its log"
         if instance is self.primary or instance.is_leaving:
             return None
+        if _is_configuration_failing(observation):
+            return f"its agent cannot apply its configuration{detail}"
+        if instance.ack_failure_count > len(ACK_RETRY_DELAYS):
+            return f"it has failed as an acker {instance.ack_failure_count} times; restart it to retry"
         if observation.is_applier_failed:
             return f"its applier makes no progress{detail}"
         return None if observation.is_source_connected else f"it is not connected to the primary{detail}"
@@ -122,15 +133,21 @@ class ClusterView:
             return True
         else:
             is_live = self.get_live_observation(instance) is not None
-            can_ack = is_live and observation.is_source_connected and not observation.is_log_failed
+            is_faulty = observation.is_log_failed or _is_configuration_failing(observation)
+            can_ack = is_live and observation.is_source_connected and not is_faulty
         return not can_ack and self.is_past_grace_period(instance)
 
-    def get_working_ackers(self) -> list[InstanceRecord]:
-        return [
-            replica
-            for replica in self.replicas
-            if self.is_acker(replica) and not self.has_acker_failed(replica)
-        ]
+    @functools.cached_property
+    def working_acker_count(self) -> int:
+        return sum(self.is_acker(replica) and not self.has_acker_failed(replica) for replica in self.replicas)
+
+    def has_ack_quorum(self) -> bool:
+        return self.working_acker_count >= self.record.ack_count
+
+    def count_available_ackers(self) -> int:
+        """Count the working ackers that are connected. The primary's count can include a silent one."""
+        primary = self.primary_observation
+        return min(primary.connected_acker_count, self.working_acker_count) if primary else 0
 
     def is_ack_eligible(self, instance: InstanceRecord) -> bool:
         if not self.record.spec.cross_zone_acks or self.primary is None:
@@ -155,6 +172,17 @@ class ClusterView:
             for replica in self.replicas
             if self.is_acker(replica) and self.is_ack_eligible(replica) and self.is_ready(replica)
         ]
+
+    def count_synchronized_replicas(self) -> int:
+        """Count the attached replicas that may ack and have applied all that a read-only primary holds."""
+        if (primary_evidence := self.get_evidence(self.primary)) is None:
+            return 0
+        return sum(
+            self.is_ack_eligible(replica)
+            and self.has_applied(replica, primary_evidence.held_set)
+            and self.get_problem(replica) is None
+            for replica in self.get_attachable_replicas()
+        )
 
     def get_attachable_replicas(self) -> list[InstanceRecord]:
         return [

@@ -8,13 +8,14 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from ackctl.core.configuration import Bootstrap, PrimaryRole
+from ackctl.core.configuration import Bootstrap, PrimaryRole, WriteMode
 from ackctl.core.guard import UnsafeStepError, check_transition
 from ackctl.core.observation import InstanceState, Observation
 from ackctl.core.planner import acks, cloning, failover, removal, replication, sizing, switchover, tracking
 from ackctl.core.planner.decisions import Decisions, Timer
 from ackctl.core.reasons import (
     AdoptionRequired,
+    AwaitingBarrier,
     AwaitingConfirmation,
     Blocked,
     CatchingUp,
@@ -139,10 +140,11 @@ def _plan_with_primary(
     resources: Resources,
 ) -> Decisions:
     record = view.record
-    # The primary keeps a silent replica connected, so its count alone can be too high.
-    available_count = min(observation.connected_acker_count, len(view.get_working_ackers()))
-    gate_wait = Wait(GateClosed(record.ack_count, available_count))
-    if not observation.is_gate_open and record.established_ack_count:
+    gate_wait = Wait(GateClosed(record.ack_count, view.count_available_ackers()))
+    is_read_only = role.write_mode is WriteMode.READ_ONLY
+    if is_read_only:
+        yield from acks.plan_write_enablement(view, primary)
+    elif not observation.is_gate_open and record.established_ack_count:
         yield gate_wait
     yield from replication.plan_purged_replicas(view, observation)
     yield from acks.plan_ackers(view)
@@ -155,7 +157,7 @@ def _plan_with_primary(
     yield from cloning.plan_clones(view, primary, observation, resources)
     yield from replication.plan_catch_up(view, observation)
     yield from acks.plan_ack_count(view, primary)
-    if record.switchover:
+    if record.switchover and not is_read_only:
         yield from switchover.plan_switchover_preparation(view, record.switchover)
     if record.is_paused:
         yield Wait(Paused(record.name))
@@ -167,7 +169,8 @@ def _plan_with_primary(
         yield Wait(AwaitingConfirmation(unconfirmed))
     if lagging := tuple(replica.name for replica in view.replicas if not view.is_ready(replica)):
         yield Wait(CatchingUp(lagging))
-    yield from acks.plan_barrier_wait(view)
+    if not view.has_barrier_passed():
+        yield Wait(AwaitingBarrier(record.ack_count))
     if not observation.is_gate_open:
         yield gate_wait
 

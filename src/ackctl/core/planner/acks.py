@@ -1,10 +1,13 @@
-"""Rules 4 to 7: who acks, and how many acks a commit needs."""
+"""Rules 4 to 7 and 12: who acks, and how many acks a commit needs."""
 
+from ackctl.core.configuration import ReplicaRole
 from ackctl.core.planner.decisions import Decisions, Timer, check_lag
-from ackctl.core.reasons import AwaitingBarrier, Blocked, TooFewCrossZoneReplicas, Wait
+from ackctl.core.reasons import AckRetryDelayed, AwaitingFloor, Blocked, TooFewCrossZoneReplicas, Wait
 from ackctl.core.record import InstanceRecord, ReplacementCause
 from ackctl.core.steps import (
+    ClearAckFailures,
     DegradeAckCount,
+    EnableWrites,
     LowerAckCount,
     PassBarrier,
     RaiseAckCount,
@@ -12,7 +15,7 @@ from ackctl.core.steps import (
     StartAcking,
     StopAcking,
 )
-from ackctl.core.view import FAILURE_GRACE_PERIOD, ClusterView
+from ackctl.core.view import ACK_RETRY_DELAYS, FAILURE_GRACE_PERIOD, ClusterView
 
 
 def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
@@ -27,7 +30,6 @@ def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
 
 def plan_ackers(view: ClusterView) -> Decisions:
     record = view.record
-    working_ackers = view.get_working_ackers()
     joining_replicas = [
         replica
         for replica in view.get_attachable_replicas()
@@ -41,26 +43,46 @@ def plan_ackers(view: ClusterView) -> Decisions:
     is_rejoining = view.now < rejoin_deadline
     if is_rejoining:
         yield Timer(rejoin_deadline)
-    yield from _plan_degradation(view, len(working_ackers) + (len(joining_replicas) if is_rejoining else 0))
+    yield from _plan_degradation(
+        view, view.working_acker_count + (len(joining_replicas) if is_rejoining else 0)
+    )
 
     # Without a quorum no barrier commits, so a replica cannot catch up first; nor can it delay any write.
-    is_urgent = is_rejoining or len(working_ackers) < record.ack_count
+    is_urgent = is_rejoining or not view.has_ack_quorum()
     for replica in joining_replicas:
         is_current = replica.is_caught_up and view.get_problem(replica) is None
         if replica.member and view.get_evidence(replica) and (is_urgent or is_current):
-            yield StartAcking(replica.member)
+            yield (None if is_urgent else _delay_ack_retry(view, replica)) or StartAcking(replica.member)
 
     has_eligible_quorum = len(view.get_ready_ackers()) >= record.ack_count
     for replica in view.replicas:
         if not view.is_acker(replica):
             continue
-        if view.has_acker_failed(replica) and len(working_ackers) >= record.ack_count:
-            yield StopAcking(replica.name, view.get_problem(replica) or "it has failed")
+        if replica.ack_failure_count and _has_confirmed_acks(view, replica):
+            yield ClearAckFailures(replica.name)
+        # An acker that has yet to connect does not count, or two failed ones would displace each other.
+        if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
+            yield StopAcking(replica.name, view.get_problem(replica) or "it has failed", has_failed=True)
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
         elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
             # Each removal needs every acker to apply a barrier, also the one that frees a host for this one.
             yield StopAcking(replica.name, "its applier makes no progress")
+
+
+def _delay_ack_retry(view: ClusterView, replica: InstanceRecord) -> Wait | None:
+    if replica.ack_failed_at is None:
+        return None
+    failure_count = replica.ack_failure_count
+    delay = ACK_RETRY_DELAYS[failure_count - 1]
+    reason = AckRetryDelayed(replica.name, replica.placement.host, failure_count, delay)
+    retry_at = replica.ack_failed_at + delay
+    return Wait(reason, retry_at) if delay and view.now < retry_at else None
+
+
+def _has_confirmed_acks(view: ClusterView, replica: InstanceRecord) -> bool:
+    role, evidence = replica.configuration.role, view.get_evidence(replica)
+    return isinstance(role, ReplicaRole) and role.acking and bool(evidence and evidence.is_source_connected)
 
 
 def _is_stalled_and_lost(view: ClusterView, replica: InstanceRecord) -> bool:
@@ -93,13 +115,16 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
         return
     eligible_count = sum(view.is_ack_eligible(replica) for replica in replicas)
     # A switchover changes which zones may ack, but it needs a quorum under the current primary.
-    is_switchover_pending = primary.replacement_cause and len(view.get_working_ackers()) >= record.ack_count
+    is_switchover_pending = primary.replacement_cause and view.has_ack_quorum()
     if eligible_count < spec.ack_count and not is_switchover_pending:
         yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
     elif record.ack_count < spec.ack_count <= eligible_count and all(map(view.is_ready, replicas)):
         yield check_lag(view, replicas, len(replicas), spec.max_replica_lag) or RaiseAckCount(spec.ack_count)
 
 
-def plan_barrier_wait(view: ClusterView) -> Decisions:
-    if not view.has_barrier_passed():
-        yield Wait(AwaitingBarrier(view.record.ack_count))
+def plan_write_enablement(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    """Rule 12, for a primary that is read-only outside a switchover."""
+    record, caught_up_count = view.record, view.count_synchronized_replicas()
+    if record.ack_count == record.durability.min_ack_count or caught_up_count >= record.ack_count:
+        yield EnableWrites(record.ack_count)
+    yield Wait(AwaitingFloor(primary.name, record.ack_count, caught_up_count))

@@ -60,11 +60,25 @@ def _plan_clone_start(
             return Wait(WaitingForDonor(recipient.name), retry_at)
     positions = []
     if not view.is_past_grace_period(recipient):
+        is_urgent = _is_needed_for_writes(view, recipient)
         for donor in _rank_donors(view, primary, observation, recipient):
-            if (position := resources.get_clone_queue_position(view.record, recipient, donor)) == 0:
+            if (
+                position := resources.get_clone_queue_position(view.record, recipient, donor, is_urgent)
+            ) == 0:
                 return StartClone(recipient.name, _build_order(view, primary, recipient, donor))
             positions.append(position)
     return Wait(CloneQueued(recipient.name, min(positions)) if positions else WaitingForDonor(recipient.name))
+
+
+def _is_needed_for_writes(view: ClusterView, recipient: InstanceRecord) -> bool:
+    """Return whether a cluster in service lacks K ackers, also after its running clones have finished."""
+    pending_count = sum(
+        view.is_ack_eligible(replica) and not view.is_past_grace_period(replica)
+        for replica in view.replicas
+        if replica.clone_order
+    )
+    is_short = view.working_acker_count + pending_count < view.record.ack_count
+    return is_short and view.record.established_ack_count > 0 and view.is_ack_eligible(recipient)
 
 
 def _rank_donors(

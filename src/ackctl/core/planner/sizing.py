@@ -26,7 +26,6 @@ def get_desired_size(view: ClusterView) -> int:
 
 
 def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
-    has_quorum = len(view.get_working_ackers()) >= view.record.ack_count
     retained = view.get_retained_instances()
     is_short = len(retained) < get_desired_size(view)
     # A started clone is kept, so a replica that fails and returns repeatedly costs at most one.
@@ -36,21 +35,19 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
         has_returned = instance is view.primary or view.is_ready(instance)
         if instance.is_leaving:
             is_usable = not instance.is_defective and view.get_live_observation(instance)
-            if is_usable and (not has_quorum or (is_short and cause is None)):
+            if is_usable and (not view.has_ack_quorum() or (is_short and cause is None)):
                 yield CancelRemoval(instance.name)
         elif cause is None and is_draining:
             yield ScheduleReplacement(instance.name, ReplacementCause.DRAINED)
         elif cause is None and instance is not view.primary:
-            yield from _plan_loss(view, instance, resources, has_quorum)
+            yield from _plan_loss(view, instance, resources)
         elif (cause is ReplacementCause.DRAINED and not is_draining) or (
             cause is ReplacementCause.LOST and has_returned and can_cancel
         ):
             yield CancelReplacement(instance.name)
 
 
-def _plan_loss(
-    view: ClusterView, instance: InstanceRecord, resources: Resources, has_quorum: bool
-) -> Decisions:
+def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources) -> Decisions:
     if not instance.has_data and len(instance.failed_donors) >= MAX_CLONE_ATTEMPTS:
         yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED)
     if instance.unhealthy_since is None:
@@ -60,7 +57,7 @@ def _plan_loss(
         # Without an error, the finished copy is in its first recovery, which can be long.
         is_urgent = observation.error is not None
     else:
-        is_urgent = not has_quorum and view.get_live_observation(instance) is None
+        is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
     if is_urgent:
         deadline = instance.unhealthy_since + min(timeout, URGENT_REPLACEMENT_TIMEOUT)
     else:

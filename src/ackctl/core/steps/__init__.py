@@ -2,6 +2,7 @@
 
 from ackctl.core.steps.base import Step
 from ackctl.core.steps.durability import (
+    ClearAckFailures,
     DegradeAckCount,
     LowerAckCount,
     MarkExposed,
@@ -30,6 +31,7 @@ from ackctl.core.steps.membership import (
 from ackctl.core.steps.promotion import (
     AbortFailover,
     AbortSwitchover,
+    EnableWrites,
     FenceInstance,
     GateWrites,
     MakePrimaryReadOnly,
@@ -61,12 +63,14 @@ __all__ = [
     "BeginRemoval",
     "CancelRemoval",
     "CancelReplacement",
+    "ClearAckFailures",
     "CompleteResize",
     "ConfigurePrimary",
     "ConfigureReplica",
     "DegradeAckCount",
     "DeleteInstance",
     "DiscardInstance",
+    "EnableWrites",
     "FailClone",
     "FenceInstance",
     "FinishProvisioning",

@@ -34,12 +34,28 @@ class StopAcking(Step, frozen=True):
 
     instance: str
     cause: str
+    has_failed: bool = False
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if self.has_failed:
+            count = record.instances[self.instance].ack_failure_count + 1
+            record = edits.update_instance(record, self.instance, ack_failure_count=count, ack_failed_at=now)
         return edits.detach_instance(record, self.instance, now)
 
     def describe(self) -> str:
         return f"{self.instance} stops acking: {self.cause}"
+
+
+class ClearAckFailures(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return edits.clear_ack_failures(record, self.instance)
+
+    def describe(self) -> str:
+        return f"{self.instance} has confirmed that it acks"
 
 
 class RaiseAckCount(Step, frozen=True):

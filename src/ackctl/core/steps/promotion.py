@@ -10,15 +10,23 @@ from ackctl.core.steps.base import Step
 
 
 def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
+    """End a failover or switchover. A raise of K that no barrier has confirmed is taken again later.
+
+    That raise may have been in effect, so K stays at a floor that it has reached. It may also not have been,
+    so the primary is then read-only until `EnableWrites` (rule 12).
+    """
+    confirmed_ack_count = record.durability.min_ack_count
+    ack_count = max(confirmed_ack_count, min(record.ack_count, record.spec.ack_floor))
     role = PrimaryRole(
-        ack_count=record.ack_count,
+        ack_count=ack_count,
         commit_timeout=record.spec.commit_timeout,
+        write_mode=WriteMode.READ_ONLY if ack_count > confirmed_ack_count else WriteMode.WRITABLE,
         allowed_replicas=frozenset(member.instance for member in record.durability.active_members),
         retains_logs=True,
         passed_barrier=record.durability.passed_barrier,
     )
     record = edits.configure_instance(record, name, role=role)
-    return replace(record, barrier_requested_at=now, failover=None, switchover=None)
+    return replace(record, ack_count=ack_count, barrier_requested_at=now, failover=None, switchover=None)
 
 
 class StartFailover(Step, frozen=True):
@@ -70,13 +78,13 @@ class Promote(Step, frozen=True):
             record = edits.fence_instance(record, record.primary.instance)
         for name in record.instances:
             record = edits.update_instance(record, name, is_caught_up=False, required_barrier=None)
+            record = edits.clear_ack_failures(record, name)
         record = edits.update_instance(record, self.member.instance, is_leaving=False, unhealthy_since=None)
-        # A raise that no barrier has confirmed is taken again once the replicas have caught up with the
-        # new primary. It may have been in effect, so K stays at the floor if it has reached it.
-        ack_count = max(record.durability.min_ack_count, min(record.ack_count, record.spec.ack_floor))
-        record = replace(edits.issue_version(record), ack_count=ack_count)
+        record = edits.issue_version(record)
         durability = Durability(
-            min_ack_count=record.ack_count, checkpoint=self.held_set, passed_barrier=record.version
+            min_ack_count=record.durability.min_ack_count,
+            checkpoint=self.held_set,
+            passed_barrier=record.version,
         )
         record = replace(record, primary=self.member, promoted_at=now, durability=durability)
         return _assign_primary_role(record, self.member.instance, now)
@@ -111,6 +119,18 @@ class PromoteWithDataLoss(Promote, frozen=True):
             f"it lacks {self.lost_set or 'no known GTID'}, and transactions after {self.held_set} "
             f"that only {', '.join(self.missing_instances)} received are at risk"
         )
+
+
+class EnableWrites(Step, frozen=True):
+    """The end of rule 12."""
+
+    ack_count: int
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return edits.configure_primary(record, now, write_mode=WriteMode.WRITABLE)
+
+    def describe(self) -> str:
+        return f"make the primary writable at ack_count={self.ack_count}"
 
 
 class StartSwitchover(Step, frozen=True):

@@ -35,7 +35,7 @@ class RegisterIncarnation(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         name = self.member.instance
-        record = edits.detach_instance(record, name, now)
+        record = edits.clear_ack_failures(edits.detach_instance(record, name, now), name)
         record = edits.update_instance(record, name, has_data=True, peer_address=self.peer_address)
         return edits.configure_instance(record, name, incarnation=self.member.incarnation, provisioning=None)
 

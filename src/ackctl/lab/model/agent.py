@@ -15,6 +15,7 @@ from ackctl.core.configuration import (
 from ackctl.core.observation import CloneProgress, InstanceState, Observation
 from ackctl.lab.model import database, safety
 from ackctl.lab.model.state import (
+    ACKS_FAIL,
     AGENT_DOWN,
     APPLIER_STALLED,
     LOG_FAILED,
@@ -115,22 +116,33 @@ def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
 def _apply_configuration(world: World, node: Node, configuration: Configuration) -> bool:
     if configuration.incarnation not in (None, node.incarnation):
         # A configuration for another incarnation leaves this one fenced and is never confirmed.
-        if node.role == FENCED_ROLE and node.confirmed_version is None:
-            return False
-        _apply_replica_role(world, node, FENCED_ROLE)
-        node.confirmed_version = None
-        return True
+        return _fence_without_confirmation(world, node)
     role = configuration.role
+    if _is_configuration_failing(node, configuration):
+        return _fence_without_confirmation(world, node)
     if isinstance(role, ReplicaRole):
         _apply_replica_role(world, node, role)
     elif isinstance(node.role, ReplicaRole) and node.held != node.applied:
         # A promotion stops the receiver and waits for the applier.
-        is_changed = node.role != FENCED_ROLE or node.confirmed_version is not None
-        node.role, node.confirmed_version = FENCED_ROLE, None
-        return is_changed
+        return _fence_without_confirmation(world, node)
     else:
+        safety.record_effective_ack_count(world, node, configuration.version, role)
         apply_primary_role(world, node, role)
     node.confirmed_version = configuration.version
+    return True
+
+
+def _is_configuration_failing(node: Node, configuration: Configuration) -> bool:
+    role = configuration.role
+    is_pending = node.confirmed_version != configuration.version
+    return ACKS_FAIL in node.conditions and is_pending and isinstance(role, ReplicaRole) and role.acking
+
+
+def _fence_without_confirmation(world: World, node: Node) -> bool:
+    if node.role == FENCED_ROLE and node.confirmed_version is None:
+        return False
+    _apply_replica_role(world, node, FENCED_ROLE)
+    node.confirmed_version = None
     return True
 
 
@@ -243,6 +255,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         held_set=convert_to_gtid_set(origins, node.held),
         applied_set=convert_to_gtid_set(origins, node.applied),
         purged_set=convert_to_gtid_set(origins, node.purged),
+        error="acks cannot be enabled" if _is_configuration_failing(node, configuration) else None,
         is_log_failed=LOG_FAILED in node.conditions,
         exposure=node.exposure,
         is_source_connected=database.get_connected_source(world, node) is not None,

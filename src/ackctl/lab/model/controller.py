@@ -59,7 +59,7 @@ class ModelResources:
         return None
 
     def get_clone_queue_position(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
     ) -> int:
         return 0 if self._world.has_capacity else 1
 

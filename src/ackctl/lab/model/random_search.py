@@ -13,7 +13,13 @@ from ackctl.lab.model.state import Action
 REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 """For 1 to 8 replicas. A few faults reach the limits of a small cluster's quorum more often."""
 ROUND_DURATION = 0.002
-PERMANENT_CONDITIONS = (state.PAUSED, state.APPLIER_STALLED, state.LOG_FAILED, state.START_FAILS)
+PERMANENT_CONDITIONS = (
+    state.PAUSED,
+    state.APPLIER_STALLED,
+    state.LOG_FAILED,
+    state.START_FAILS,
+    state.ACKS_FAIL,
+)
 
 
 def _has_protocol_step(before: ClusterRecord, after: ClusterRecord) -> bool:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from ackctl.core.configuration import Lifecycle, WriteMode
+from ackctl.core.configuration import Lifecycle, PrimaryRole, Version, WriteMode
 from ackctl.core.observation import Observation
 from ackctl.core.record import ClusterRecord, InstanceRecord
 from ackctl.lab.model.state import Node, ViolationError, World, Write, combine_writes, get_gtid
@@ -58,6 +58,28 @@ def check_gate_closure(world: World, primary: Node) -> None:
         raise ViolationError("promise 4", f"{primary.name} refuses writes although no fault has occurred")
 
 
+def record_effective_ack_count(world: World, primary: Node, version: Version, role: PrimaryRole) -> None:
+    """Promise 4, before an engine applies `role`: a primary starts above the last K only with K replicas."""
+    previous_version, previous_ack_count = world.effective_ack_count or (version, role.ack_count)
+    if role.write_mode is WriteMode.READ_ONLY or version < previous_version:
+        return
+    world.effective_ack_count = version, role.ack_count
+    is_committing = (
+        isinstance(primary.role, PrimaryRole) and primary.role.write_mode is not WriteMode.READ_ONLY
+    )
+    if is_committing or role.ack_count <= previous_ack_count:
+        return
+    caught_up_count = sum(
+        not primary.held & ~node.ever_applied for node in world.nodes.values() if node is not primary
+    )
+    if caught_up_count < role.ack_count:
+        raise ViolationError(
+            "promise 4",
+            f"K rises from {previous_ack_count} to {role.ack_count} as {primary.name} starts to commit, "
+            f"with {caught_up_count} replicas caught up",
+        )
+
+
 def check_stored_record(world: World, previous_record: ClusterRecord) -> None:
     record = world.record
     if record.primary != previous_record.primary:
@@ -102,7 +124,7 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     is_forced = previous_record.failover is not None and previous_record.failover.accepts_data_loss
     world.has_accepted_data_loss |= is_forced
     role = previous_record.primary_role
-    is_handover = role is not None and role.write_mode is WriteMode.READ_ONLY
+    is_handover = previous_record.switchover and role and role.write_mode is WriteMode.READ_ONLY
     world.failure_count += previous_record.primary is not None and not is_handover
     for transaction, ack_count in world.acknowledged_writes:
         if transaction & held or is_forced:

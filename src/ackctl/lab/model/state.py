@@ -29,6 +29,8 @@ PAUSED: Final = "paused"
 APPLIER_STALLED: Final = "applier_stalled"
 LOG_FAILED: Final = "log_failed"
 START_FAILS: Final = "start_fails"
+ACKS_FAIL: Final = "acks_fail"
+"""The agent stops the receiver to enable acks, and cannot start it again."""
 CONDITIONS: Final = (
     AGENT_DOWN,
     AGENT_UNREACHABLE,
@@ -39,6 +41,7 @@ CONDITIONS: Final = (
     APPLIER_STALLED,
     LOG_FAILED,
     START_FAILS,
+    ACKS_FAIL,
 )
 
 START_TIME: Final = 1000.0
@@ -133,6 +136,8 @@ class World(Struct):
     """Maps each incarnation to all that it has held."""
     caught_up_incarnations: frozenset[str] = frozenset()
     lowest_ack_count: int = 0
+    effective_ack_count: tuple[Version, int] | None = None
+    """The newest version that a primary has applied other than read-only, and its K."""
     failure_count: int = 0
     """The number of incarnations that have crashed, diverged, or been abandoned or deposed by a failover."""
     has_faults: bool = False
