@@ -94,6 +94,16 @@ def test_two_failed_ackers_do_not_displace_each_other():
     assert cluster.get_status() == ("degraded", "gate_closed")
 
 
+def test_replica_whose_agent_cannot_store_a_configuration_stops_acking_and_is_reported():
+    cluster = PlannedCluster()
+    stale_observation = replace(cluster.get_observations()["db-3"], error="No space left on device")
+    get_observations = cluster.get_observations
+    cluster.get_observations = lambda: get_observations() | {"db-3": stale_observation}
+    cluster.record = steps.UpdateEngineSettings("db-3").apply(cluster.record, cluster.now)
+    assert get_kinds(cluster.run_for(60, PASS_INTERVAL)) == "stop_acking"
+    assert "cannot apply its configuration (No space left on device)" in cluster.outcome.reason.describe()
+
+
 def test_record_without_failure_fields_opens():
     record = PlannedCluster().record
     encoded = msgspec.json.encode(record)

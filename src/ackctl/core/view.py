@@ -14,8 +14,9 @@ ACK_RETRY_DELAYS = (0.0, 10.0, 60.0, 300.0)
 """Seconds from each consecutive failure of an acker to its next attempt. After one more it is unhealthy."""
 
 
-def _is_configuration_failing(observation: Observation) -> bool:
-    return observation.error is not None and observation.confirmed_version != observation.accepted_version
+def _is_configuration_failing(instance: InstanceRecord, observation: Observation) -> bool:
+    """The agent cannot store the recorded configuration, or cannot apply it."""
+    return observation.error is not None and observation.confirmed_version != instance.configuration.version
 
 
 def get_peer(instance: InstanceRecord) -> Peer:
@@ -106,7 +107,7 @@ class ClusterView:
             return "it cannot write its log"
         if instance is self.primary or instance.is_leaving:
             return None
-        if _is_configuration_failing(observation):
+        if _is_configuration_failing(instance, observation):
             return f"its agent cannot apply its configuration{detail}"
         if instance.ack_failure_count > len(ACK_RETRY_DELAYS):
             return f"it has failed as an acker {instance.ack_failure_count} times; restart it to retry"
@@ -133,7 +134,7 @@ class ClusterView:
             return True
         else:
             is_live = self.get_live_observation(instance) is not None
-            is_faulty = observation.is_log_failed or _is_configuration_failing(observation)
+            is_faulty = observation.is_log_failed or _is_configuration_failing(instance, observation)
             can_ack = is_live and observation.is_source_connected and not is_faulty
         return not can_ack and self.is_past_grace_period(instance)
 
