@@ -1,6 +1,8 @@
 """Resize every cluster of a fleet at once, under write load, while controllers and the etcd leader fail."""
 
 import argparse
+import contextlib
+import os
 import sys
 import time
 from pathlib import Path
@@ -12,6 +14,7 @@ from ackctl.lab.faults import Kill, Pause
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.waiting import wait_until
+from benchmarks.fleet.cpu_affinity import reserve_cores
 from benchmarks.fleet.measurement import (
     MIB,
     UsageMeter,
@@ -122,9 +125,12 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
     fleet_file = format_fleet_file(changes, options.clone_budget, is_resized=False)
     fleet_options = FleetOptions(controller_count=3, host_count=options.hosts, store="etcd")
     traffic = Traffic(rate=options.other_rate, cluster_rates={HOT_CLUSTER: options.hot_rate})
-    with run_experiment(
-        directory, fleet_file, fleet_options, traffic, print_line=lambda _: None
-    ) as experiment:
+    with contextlib.ExitStack() as stack:
+        experiment = stack.enter_context(
+            run_experiment(directory, fleet_file, fleet_options, traffic, print_line=lambda _: None)
+        )
+        if options.reserved_cores:
+            stack.enter_context(reserve_cores(experiment, HOT_CLUSTER, options.reserved_cores))
         fleet = experiment.fleet
         instance_count = len(fleet.list_instances())
         print_figure("fleet", f"{len(changes)} clusters, {instance_count} instances, {options.hosts} hosts")
@@ -179,6 +185,12 @@ def main() -> int:
         "--other-rate", type=float, default=2000, help="writes/s on the others in all, by Zipf's law"
     )
     parser.add_argument("--baseline-duration", type=float, default=20, help="seconds")
+    parser.add_argument(
+        "--reserved-cores",
+        type=int,
+        default=len(os.sched_getaffinity(0)) // 4,
+        help="cores for the hot cluster's instances and the load generator alone",
+    )
     parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
     options = parser.parse_args()
     with open_fleet_directory(options.dir) as directory:
