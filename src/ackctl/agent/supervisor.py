@@ -99,11 +99,9 @@ class Supervisor:
         if time.monotonic() - started_at >= STABLE_UPTIME:
             self._restart_backoff.reset()
         if not instance.has_process():
-            has_answered = instance.state_file.current.incarnation is not None
-            log_directory = instance.engine.context.runtime_directory
-            self._exit_error = (
-                None if has_answered else f"the process exited during startup; see its log in {log_directory}"
-            )
+            self._exit_error = None
+            if instance.state_file.current.incarnation is None:
+                self._exit_error = f"the process exited during startup: {instance.engine.read_last_error()}"
             if instance.engine.has_data_files():
                 instance.publish_observation(InstanceState.DOWN, error=self._exit_error)
 

@@ -134,6 +134,10 @@ class Engine(ABC):
     def get_process_state(self) -> ProcessState:
         """Work also for a process that an earlier agent started."""
 
+    def read_last_error(self) -> str:
+        """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""
+        return f"see its log in {self.context.runtime_directory}"
+
     @abstractmethod
     async def wait_for_exit(self) -> None: ...
 

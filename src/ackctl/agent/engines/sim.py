@@ -71,7 +71,7 @@ class SimEngine(Engine):
         except OSError as error:
             raise EngineError(f"{context.instance}: cannot write the option file: {error}") from error
 
-    def _read_last_error(self) -> str:
+    def read_last_error(self) -> str:
         with (
             contextlib.suppress(OSError, IndexError),
             (self._runtime_directory / ERROR_LOG_FILE).open("rb") as file,
@@ -98,7 +98,7 @@ class SimEngine(Engine):
         )
         await self.wait_for_exit()
         if not self.has_data_files():
-            raise EngineError(f"{self.context.instance}: cannot initialize: {self._read_last_error()}")
+            raise EngineError(f"{self.context.instance}: cannot initialize: {self.read_last_error()}")
 
     async def start(self) -> None:
         if not sim_process.is_process_running(self._runtime_directory):
@@ -124,7 +124,7 @@ class SimEngine(Engine):
             await session.call_method("read_status")
         except OSError as error:
             is_running = sim_process.is_process_running(self._runtime_directory)
-            cause = error if is_running else f"the process is not running: {self._read_last_error()}"
+            cause = error if is_running else f"the process is not running: {self.read_last_error()}"
             raise EngineError(
                 f"{context.instance}: cannot connect to port {context.port}: {cause}"
             ) from error

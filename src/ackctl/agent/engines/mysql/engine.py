@@ -147,6 +147,9 @@ class MysqlEngine(Engine):
     def get_process_state(self) -> ProcessState:
         return self._process.get_state()
 
+    def read_last_error(self) -> str:
+        return self._process.read_errors()
+
     async def wait_for_exit(self) -> None:
         await self._process.wait_for_exit()
 
