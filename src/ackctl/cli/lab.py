@@ -34,8 +34,17 @@ def lab_group() -> None:
 
 def exit_on_signals() -> None:
     """Unwind the stack, so that the fleet's detached processes are stopped."""
+    is_exiting = False
+
+    def exit_once(signal_number: int, frame: object) -> None:
+        # make forwards a signal that its process group received, and a second exit would abort the cleanup.
+        nonlocal is_exiting
+        if not is_exiting:
+            is_exiting = True
+            sys.exit(128 + signal_number)
+
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, lambda number, frame: sys.exit(128 + number))
+        signal.signal(signal_number, exit_once)
 
 
 def report_outcome(*, is_ok: bool, directory: Path, is_temporary: bool) -> None:
