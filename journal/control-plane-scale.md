@@ -22,7 +22,8 @@ and so kept the queue long. Three changes, measured only together:
 
 Afterward one controller, started on the livelocked store, had every cluster ready in 24 s, and two do 141 to
 209 resizes/s. Four did 209 to 281 before and 216 to 234 after. Raising `max_replica_lag` would only have moved
-the threshold. No automated test reproduces the livelock; the tests cover the order of passes.
+the threshold. `tests/controller/test_overload.py` reproduces the livelock with the real scheduler and planner on
+a simulated clock: of 40 changes of K, none finishes in first-come order, and all do with the new order alone.
 
 ## What did not help
 

@@ -22,10 +22,32 @@ go unnoticed.
   were being stored. The likely cause is the lagging watch that 43cdf78 fixed. Run 2 did not show it.
 - Run 2 changed both the code and etcd's `--pre-vote`, so the effect of either alone is not measured.
 
+## Why the job took 1.4 times its bound
+
+The first guess was a queue that left budget unused. The event logs refute it: summing each clone's time from
+`start_clone` to its finish, failure or discard gives 24 running clones in every 10 s window but the first and
+the last two. The table is in clone-seconds; the bound allows 10 for each clone.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Bound | 5,750 | 6,160 |
+| Excess of clones over 15 s that overlapped the partition | 1,117 (20 clones) | 857 (20) |
+| The same for the power loss | 294 (18) | 273 (20) |
+| Excess of all others (simulator median 10.8 and 10.7 s; MySQL 25 and 22 s) | 740 | 964 |
+| Budget unused | 324 | 185 |
+
+The benchmark scales a clone from 3 hours to 10 s, but not the partition or `clone_stall_timeout`, which both last
+six clones. Two ways to free those claims earlier were considered, and neither was built:
+
+- Fail a clone when its recipient or donor has been unreachable for 3 s. An agent restart would then discard hours
+  of copying.
+- Lend its claim to another clone. Both would run after the heal, above the budget.
+
+Repairs were ordered by age alone. In run 1 one cluster's gate was closed for 21 s while the rebuild that it
+needed had not started. Such clones now go first (planner.md).
+
 ## Open
 
 - Placement prefers a reachable zone at once, and nothing restores the spread afterward. A planned replacement for
   each cluster whose zones differ by more than one member would.
-- Repairs are ordered by age. One that would reopen a closed write gate should go first: in run 1, one cluster's gate
-  was closed for 21 s, until the failed zone returned, while the rebuild that it needed had not started.
 - While a lost replica's replacement is queued, the status still says that it "is replaced after replace_after".
