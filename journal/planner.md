@@ -89,6 +89,9 @@ was detached, became healthy and joined again. `replace_after` restarted each ti
 | Back off without a limit | Never replaces the replica. |
 | Retry after 0, 10, 60 and 300 s, then treat it as unhealthy | Chosen. `replace_after` and the rebuild hold then apply as for any other fault. |
 
+The first version skipped the delay during the 3 s after a promotion. Model seed 3099283 (1 of 120,000) stored a
+promotion time from a fast clock, which prolonged that period, and the loop returned. Only a missing quorum now skips it.
+
 ## Clones that reopen a gate
 
 The planner marks a queued clone as urgent while the working ackers and the running clones together are fewer than

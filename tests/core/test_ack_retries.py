@@ -84,6 +84,13 @@ def test_stopped_writes_end_the_delay():
     assert steps.StartAcking(cluster.record.instances["db-3"].member) in cluster.run_for(4)
 
 
+def test_promotion_time_from_a_fast_clock_does_not_end_the_delay():
+    cluster = ClusterWithFailingAcks()
+    cluster.record = replace(cluster.record, promoted_at=cluster.now + 3600)
+    cluster.failing_replicas = ("db-3",)
+    assert len(cluster.record_attempt_times(60)) == 2
+
+
 def test_two_failed_ackers_do_not_displace_each_other():
     cluster = ClusterWithFailingAcks()
     cluster.failing_replicas = ("db-3",)

@@ -51,8 +51,13 @@ def plan_ackers(view: ClusterView) -> Decisions:
     is_urgent = is_rejoining or not view.has_ack_quorum()
     for replica in joining_replicas:
         is_current = replica.is_caught_up and view.get_problem(replica) is None
-        if replica.member and view.get_evidence(replica) and (is_urgent or is_current):
-            yield (None if is_urgent else _delay_ack_retry(view, replica)) or StartAcking(replica.member)
+        if replica.member is None or view.get_evidence(replica) is None:
+            continue
+        # Clock skew can prolong the period for rejoining, so it exempts no failed acker from its delay.
+        if is_urgent and not (replica.ack_failure_count and view.has_ack_quorum()):
+            yield StartAcking(replica.member)
+        elif is_current:
+            yield _delay_ack_retry(view, replica) or StartAcking(replica.member)
 
     has_eligible_quorum = len(view.get_ready_ackers()) >= record.ack_count
     for replica in view.replicas:
