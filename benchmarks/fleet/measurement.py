@@ -54,14 +54,15 @@ class UsageMeter:
         }
         self._started_at = time.monotonic()
         self._initial_times = {kind: self._read_cpu_time(kind) for kind in PROCESS_KINDS}
-        self._initial_machine_time = self._read_machine_time()
+        self._initial_machine_times = self._read_machine_times()
 
     def describe_usage(self) -> str:
         duration = time.monotonic() - self._started_at
         cores = {
             kind: (self._read_cpu_time(kind) - self._initial_times[kind]) / duration for kind in PROCESS_KINDS
         }
-        cores["machine"] = (self._read_machine_time() - self._initial_machine_time) / duration
+        for name, seconds in self._read_machine_times().items():
+            cores[name] = (seconds - self._initial_machine_times[name]) / duration
         memory = sum(process.memory_info().rss for process in self._processes["controller"])
         usage = ", ".join(f"{kind} {core_count:.2f}" for kind, core_count in cores.items())
         return f"cores: {usage}; controllers {memory / MIB:.0f} MiB"
@@ -70,9 +71,9 @@ class UsageMeter:
         return sum(sum(process.cpu_times()[:2]) for process in self._processes[kind])
 
     @staticmethod
-    def _read_machine_time() -> float:
+    def _read_machine_times() -> dict[str, float]:
         times = psutil.cpu_times()
-        return sum(times) - times.idle - times.iowait - times.steal
+        return {"machine": sum(times) - times.idle - times.iowait - times.steal, "steal": times.steal}
 
 
 def wait_until_ready(client: Client, timeout: float) -> None:

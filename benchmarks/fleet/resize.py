@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import os
 import sys
 import time
 from pathlib import Path
@@ -129,8 +128,9 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         experiment = stack.enter_context(
             run_experiment(directory, fleet_file, fleet_options, traffic, print_line=lambda _: None)
         )
-        if options.reserved_cores:
-            stack.enter_context(reserve_cores(experiment, HOT_CLUSTER, options.reserved_cores))
+        if not options.share_cores:
+            _, (replicas, _) = CHANGES[changes[HOT_CLUSTER]]
+            stack.enter_context(reserve_cores(experiment, HOT_CLUSTER, max_instance_count=replicas + 1))
         fleet = experiment.fleet
         instance_count = len(fleet.list_instances())
         print_figure("fleet", f"{len(changes)} clusters, {instance_count} instances, {options.hosts} hosts")
@@ -186,10 +186,7 @@ def main() -> int:
     )
     parser.add_argument("--baseline-duration", type=float, default=20, help="seconds")
     parser.add_argument(
-        "--reserved-cores",
-        type=int,
-        default=len(os.sched_getaffinity(0)) // 4,
-        help="cores for the hot cluster's instances and the load generator alone",
+        "--share-cores", action="store_true", help="reserve no cores for the hot cluster and the load"
     )
     parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
     options = parser.parse_args()
