@@ -1,15 +1,15 @@
 """Measure the control plane's throughput on a large fleet, for several numbers of controllers.
 
-Controllers, agents and etcd are real processes, and the database instances are in memory. Each round raises
-K in every cluster and lowers it again. A change of K needs a request, several store transactions and a
-barrier, but no clone, so the control plane is its bottleneck. Every cluster is checked after each change.
+Controllers, agents and etcd are real processes, and the database instances are in memory. A round is one
+`apply` that raises K in half of the clusters and lowers it in the others. A change of K needs several commits
+and a barrier, but no clone, so the control plane is its bottleneck. All clusters are checked after it.
 """
 
 import argparse
 import signal
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
 from ackctl.core.fleet_file import Fleet, parse_fleet_file
+from ackctl.core.spec import ClusterSpec
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.verdict import find_logged_exceptions
@@ -32,14 +33,15 @@ from benchmarks.fleet.measurement import (
 )
 
 TIMEOUT = 600.0
-ACK_COUNTS = (2, 1)
 MAX_PRINTED_PROBLEMS = 10
 
 
 def create_declaration(cluster_count: int) -> Fleet:
-    defaults = {"engine": "sim", "replicas": 2, "ack_count": 1, "ack_floor": 1}
+    defaults = {"engine": "sim", "replicas": 2, "ack_floor": 1}
     limits = {"clones_per_host": 64, "clones_per_zone": 1024, "clones_per_fleet": 1024}
-    clusters = "".join(f"[clusters.{CLUSTER_PREFIX}{index}]\n" for index in range(cluster_count))
+    clusters = "".join(
+        f"[clusters.{CLUSTER_PREFIX}{index}]\nack_count = {1 + index % 2}\n" for index in range(cluster_count)
+    )
     return parse_fleet_file(f"{format_toml({'defaults': defaults, 'limits': limits})}\n{clusters}".encode())
 
 
@@ -52,20 +54,14 @@ def set_controller_count(fleet: LocalFleet, controller_count: int) -> None:
     wait_until_ready(fleet.client, TIMEOUT)
 
 
-def measure_round(client: Client, check_clusters: Callable[[int], object] = lambda _: None) -> str:
-    """`check_clusters` receives the K that must be in effect. Its duration is not counted."""
-    started_at = time.monotonic()
-    cluster_count = len(client.call(api.STATUS, api.Selection()).clusters)
-    status_duration = time.monotonic() - started_at
-    request_duration = total_duration = 0.0
-    for ack_count in ACK_COUNTS:
-        started_at = time.monotonic()
-        client.call(api.RESIZE, api.ResizeRequest(clusters=("*",), ack_count=ack_count))
-        request_duration = max(request_duration, time.monotonic() - started_at)
-        wait_until_ready(client, TIMEOUT)
-        total_duration += time.monotonic() - started_at
-        check_clusters(ack_count)
-    rate = len(ACK_COUNTS) * cluster_count / total_duration
+def swap_ack_counts(specs: Mapping[str, ClusterSpec]) -> dict[str, ClusterSpec]:
+    return {name: replace(spec, ack_count=2 if spec.ack_count == 1 else 1) for name, spec in specs.items()}
+
+
+def measure_round(client: Client, specs: dict[str, ClusterSpec]) -> str:
+    status_duration = measure_duration(lambda: client.call(api.STATUS, api.Selection()))
+    request_duration = measure_duration(lambda: client.call(api.APPLY, api.ApplyRequest(clusters=specs)))
+    rate = len(specs) / (request_duration + measure_duration(lambda: wait_until_ready(client, TIMEOUT)))
     return f"{rate:.0f} resizes/s, request {request_duration:.2f} s, status {status_duration:.2f} s"
 
 
@@ -88,12 +84,11 @@ def measure_deployed_fleet(config_path: Path, cluster_count: int) -> None:
     if other_names := names - declared.clusters.keys():
         sys.exit(f"the benchmark changes every cluster, and {min(other_names)} is not one of its own")
     started_at = time.monotonic()
-    if names != declared.clusters.keys():
-        client.call(api.APPLY, api.ApplyRequest(clusters=declared.clusters, limits=declared.limits))
+    client.call(api.APPLY, api.ApplyRequest(clusters=declared.clusters, limits=declared.limits))
     wait_until_ready(client, TIMEOUT)
     print_figure("ready", f"{cluster_count} clusters after {time.monotonic() - started_at:.0f} s")
     controller_count = len(client.call(api.FLEET, api.Request()).controllers)
-    print_figure(f"{controller_count} controllers", measure_round(client))
+    print_figure(f"{controller_count} controllers", measure_round(client, swap_ack_counts(declared.clusters)))
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
@@ -102,12 +97,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         controller_count=controller_counts[0], host_count=options.hosts, store="etcd"
     )
     declared = create_declaration(options.clusters)
-    problems: list[str] = []
-
-    def check_clusters(ack_count: int) -> None:
-        specs = {name: replace(spec, ack_count=ack_count) for name, spec in declared.clusters.items()}
-        problems.extend(fleet.check_clusters(specs))
-
+    specs = declared.clusters
     print_figure(
         "setup",
         f"{options.clusters} clusters of 3 IN-MEMORY instances, without data or client load; real processes "
@@ -117,18 +107,19 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
     with InMemoryFleet.launch(directory, declared, fleet_options) as fleet:
         wait_until_ready(fleet.client, TIMEOUT)
         print_figure("creation", f"{time.monotonic() - started_at:.0f} s")
+        problems = fleet.check_clusters(specs)
         for controller_count in controller_counts:
             set_controller_count(fleet, controller_count)
             for _ in range(options.rounds):
-                meter = UsageMeter(fleet)
-                figures = measure_round(fleet.client, check_clusters)
+                specs, meter = swap_ack_counts(specs), UsageMeter(fleet)
+                figures = measure_round(fleet.client, specs)
                 print_figure(f"{controller_count} controllers", f"{figures}; {meter.describe_usage()}")
+                problems += fleet.check_clusters(specs)
             meter = UsageMeter(fleet)
             time.sleep(options.idle_seconds)
             print_figure(f"{controller_count} controllers", f"idle; {meter.describe_usage()}")
         measure_restart(fleet)
-        check_clusters(ACK_COUNTS[-1])
-        problems += find_logged_exceptions(fleet)
+        problems += fleet.check_clusters(specs) + find_logged_exceptions(fleet)
     problems = list(dict.fromkeys(problems))
     for problem in problems[:MAX_PRINTED_PROBLEMS]:
         print_figure("problem", problem)

@@ -9,8 +9,11 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, ClientSettings
 from ackctl.controller.main import serve_controller
+from ackctl.controller.schema import EVENT_PREFIX
 from ackctl.controller.settings import ControllerSettings
 from ackctl.store import StoreSettings
+from ackctl.store.interface import StoreUnavailableError
+from ackctl.store.sqlite.client import SqliteStore
 from ackctl.transport.client import create_session
 from ackctl.transport.settings import SecuritySettings
 from tests.support.controller_records import SPEC
@@ -97,6 +100,31 @@ async def test_one_of_concurrent_changes_meets_the_expected_generation(controlle
     ]
     results = await asyncio.gather(*calls, return_exceptions=True)
     assert sorted(getattr(result, "code", "stored") for result in results) == ["conflict"] * 3 + ["stored"]
+
+
+@pytest.fixture
+def is_history_readable(monkeypatch):
+    is_readable, read_prefix = asyncio.Event(), SqliteStore.read_prefix
+
+    async def read_prefix_or_fail(store, prefix, **options):
+        if prefix == EVENT_PREFIX and not is_readable.is_set():
+            raise StoreUnavailableError("no answer")
+        return await read_prefix(store, prefix, **options)
+
+    monkeypatch.setattr(SqliteStore, "read_prefix", read_prefix_or_fail)
+    return is_readable
+
+
+async def test_only_the_events_request_waits_for_the_event_history(is_history_readable, controllers):
+    events_call = asyncio.create_task(controllers[1].call(api.EVENTS, cluster="pay", after=0))
+    await controllers[1].call(api.RESIZE, clusters=("pay",), replicas=3)
+    assert await controllers[0].get_replica_counts() == {"ads": 2, "pay": 3}
+    assert not events_call.done()
+    is_history_readable.set()
+    assert [event.kind for event in (await events_call).events if event.kind != "blocked"] == [
+        "apply",
+        "resize",
+    ]
 
 
 async def test_selection_by_label_and_suggestion_for_a_misspelled_name(controllers):

@@ -28,6 +28,7 @@ class InMemoryEngine(Engine):
         self._table = table
         self._state = table.read_state(context.instance) or EngineState(instance=context.instance)
         self._has_exited = asyncio.Event()
+        self._peer_names: dict[str, str] = {}
 
     def update_state(self, **changes: Any) -> None:
         state = replace(self._state, **changes)
@@ -169,8 +170,11 @@ class InMemoryEngine(Engine):
         return self._state.incarnation
 
     def _find_peer(self, address: str) -> EngineState | None:
-        peers = self._table.read_cluster(self.context.cluster)
-        return next((peer for peer in peers if peer.incarnation and peer.address == address), None)
+        if address not in self._peer_names:
+            peers = self._table.read_cluster(self.context.cluster)
+            self._peer_names = {peer.address: peer.instance for peer in peers}
+        peer = self._table.read_state(self._peer_names[address]) if address in self._peer_names else None
+        return peer if peer and peer.incarnation else None
 
     def _find_connected_replicas(self) -> list[EngineState]:
         replicas = map(self._table.read_state, self._state.allowed_replicas)

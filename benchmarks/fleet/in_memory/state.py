@@ -1,5 +1,6 @@
 """The state of every in-memory instance, in one file that all agents map. It replaces their network."""
 
+import functools
 import mmap
 import struct
 import zlib
@@ -88,6 +89,7 @@ class StateTable:
         raise OSError(f"the slot at offset={offset} has a wrong checksum after {MAX_READ_ATTEMPTS} reads")
 
 
+@functools.cache
 def _get_offset(instance: str) -> int:
     cluster_index, number = map(int, instance.removeprefix(CLUSTER_PREFIX).split("-"))
     if number > MAX_INSTANCES_PER_CLUSTER:

@@ -27,7 +27,7 @@ class ControllerSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     lease_ttl: Annotated[int, Meta(ge=2)] = 3
     """The seconds after which the clusters of a dead controller move."""
     max_event_batches: Annotated[int, Meta(ge=1)] = 50_000
-    """The size of the event log. A batch holds the events of one store transaction."""
+    """The size of the event log. A batch holds the events of one commit for one cluster or host."""
     log_level: LogLevel = "info"
 
     def __post_init__(self) -> None:

@@ -31,6 +31,7 @@ from ackctl.core.validation import ValidationError
 from ackctl.store.interface import ABSENT, Delete, Entry, Put
 
 MAX_CONCURRENT_EDITS = 512
+"""About 12 store transactions. With 3, a large request is bound by round trips and takes 3 times as long."""
 MAX_ATTEMPT_COUNT = 100
 MAX_CONFLICT_DELAY = 0.05
 EDIT_ERRORS = (CommandError, ValidationError, RequestError)
