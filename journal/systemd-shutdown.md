@@ -1,0 +1,43 @@
+# Stopping MySQL under systemd
+
+## Problem
+
+On SIGTERM, `mysqld` reports success for commits that wait for acks, and systemd sends SIGTERM by default. The
+units had only been read, and their commands run by hand.
+
+## Method
+
+Five `systemd-nspawn` containers (Debian 12, systemd 252) on one machine, installed as `docs/deployment.md` says:
+MySQL 8.4.2, two replicas, K=1. Eight closed-loop clients recorded each insert. To make commits wait, the agent
+was stopped and both replicas got SIGSTOP, so any success during the stop is one without acks. Each case ran once
+unless noted, and ended by reading every acknowledged row from all members. None was missing.
+
+A first version left the agent running, and found nothing: the agent takes 1.2 s to exit, so its `commit_timeout`
+of 1 s closed the gate first.
+
+## Results
+
+| Case | At d203f1e | Now |
+|---|---|---|
+| Stop of `ackctl-instances`, or power off | SIGKILL without closing the gate (from reading) | The gate closes first; 8 of 8 commits fail |
+| Power off with a typo in `agent.toml` | `ExecStop` fails, the final SIGTERM arrives, **8 of 8 commits succeed** | `ExecStopPost` kills the agent's cgroup; 8 of 8 fail |
+| Power off of an adopted primary | Its former unit sends SIGTERM: an exposure in 2 of 2 runs. SIGKILL arrived before a false success. | A drop-in orders that unit last and sets SIGKILL; no exposure |
+| `listen_address` resolves 2 s late | Exit code 2, never restarted | Restarted |
+
+The adopted case ran with the gate change already in place, and only the drop-in differed. The first two cases were
+repeated at c12c840 with K=2, after a rolling upgrade from d203f1e that failed none of 30,422 writes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Only SIGKILL | Safe, because it answers no client. Kept as the fallback after 2 s, and when `ExecStop` fails. |
+| Close the gate, then SIGKILL | Chosen. It also covers a SIGTERM from elsewhere that arrives after the gate has closed. |
+| Close the gate, then SIGTERM | Not built. It would save crash recovery, but the agent could no longer treat every logged shutdown as an exposure. |
+| `KillSignal=SIGKILL` with `KillMode=control-group` on the agent | Not built: every agent restart would kill the databases. |
+| Keep an adopted server's former unit enabled, so that it creates `/run/mysqld` | Works, but it would start an instance that was removed. The agent's drop-in creates the directory instead. |
+
+## Not covered
+
+Power loss, AppArmor and SELinux, cgroup v1, other systemd versions, and a distribution's own MySQL package: the
+former unit was written to resemble one.
