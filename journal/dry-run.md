@@ -31,3 +31,35 @@ thread's effect.
 
 **Budgets held outside the plan.** Clones of other clusters never end in virtual time, so a plan that needs
 their budget would stall. It doubles the budgets instead and warns that the estimate excludes that wait.
+
+## Estimates from earlier clones
+
+Under load on separate machines, the estimate for MySQL was 37 to 50% too low (32.9, 33.4 and 33.7 s against 53.4,
+66.9 and 53.9 s). The copy ran at its cap. The rest was the recipient's restart and catch-up, which depend on the
+hardware and the traffic, so no constant fits: the same restart took about 4 s when idle and 10 to 13 s under load.
+
+| Option | Result |
+|---|---|
+| A larger constant | Not built. It would fit one benchmark, and be wrong for an idle cluster. |
+| Timing in the cluster record | Not built. It would outlive removed replicas, but needs steps that only record statistics. |
+| Each agent times its own clone and reports it (chosen) | Every replica was once a clone, so a cluster has timings from its own hosts. |
+
+`CloneTiming` has the setup, the restart, the copy rate and the apply rate during catch-up. Catch-up is the restart
+times w / (a - w), for a commit rate w and an apply rate a. Without a measured a, the model assumes 2 w; I saw
+about 1.4 to 4 w.
+
+A cluster's first replicas are cloned when it is idle, so their restart has no recovery. The estimate therefore adds
+the donor's redo log since its checkpoint (`recovery_size`), at 20 MiB/s. That is the one hardware constant left.
+It rests on two restarts: 77 and 81 MiB made InnoDB's start 6.2 to 6.5 s, against 1.8 s without redo, which is
+17 MiB/s. A clone that was timed under load replaces it.
+
+| Case, MySQL on six machines | Estimate | Actual |
+|---|---|---|
+| Catch-up at 2 w and the default timings, without `recovery_size` | 35.9, 36.4 s | 56.0, 56.0 s |
+| With timings from an idle cluster and `recovery_size` | 38.4, 42.3, 47.8 s | 43.2, 43.5, 61.9 s |
+| The same at a cap of 12 MiB/s | 137.6 s | 158.1 s |
+
+The first row is a different cluster, with its primary on tmpfs and 18% more load, so the rows do not isolate the
+two inputs. [The MySQL page](../docs/mysql.md#performance) has the later runs. `python -m benchmarks mysql` gave 105%
+of the actual time in one run, at a load average of 50. A throttle that slows a clone for the first time is still
+not predicted.
