@@ -26,6 +26,7 @@ from ackctl.core.configuration import INITIAL_VERSION
 from ackctl.core.observation import Observation
 from ackctl.core.planner import Progress, advance_record
 from ackctl.core.reasons import Blocked
+from ackctl.core.record import Member
 from ackctl.store.interface import StoreError
 
 MAX_CONCURRENT_PASSES = 24
@@ -63,8 +64,8 @@ class Reconciler:
         self._committed_at = -math.inf
         self._is_expedited = False
         self._verified_version = INITIAL_VERSION
-        self.is_ready = False
-        """Whether the last pass found nothing to do."""
+        self.ready_primary: Member | None = None
+        """The primary, if the last pass found nothing to do."""
 
     def schedule_pass(self, delay: float = 0.0) -> None:
         """Run a pass after at most `delay` seconds."""
@@ -182,7 +183,7 @@ class Reconciler:
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
         self.awaits_host = resources.was_host_refused
-        self.is_ready = False
+        self.ready_primary = None
         if resources.has_requested_host and context.has_pending_host():
             # A host of unknown reachability would either get an instance or distort the zone spread.
             return self.schedule_pass(RETRY_INTERVAL)
@@ -196,7 +197,7 @@ class Reconciler:
         )
         if updated_cluster == cluster:
             self._assessment = assess_progress(record, observations, progress)
-            self.is_ready = self._assessment.state == "ready"
+            self.ready_primary = record.primary if self._assessment.state == "ready" else None
             return None
         events = _create_events(cluster, updated_cluster, progress)
         if await commit_cluster(

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import operator
 import time
 
 from ackctl.controller.agents import AgentClient
@@ -12,21 +11,14 @@ from ackctl.controller.clock import RunningClock
 from ackctl.controller.host_stream import HostStream
 from ackctl.controller.membership import Membership
 from ackctl.controller.reconciler import Reconciler, ReconcilerContext
+from ackctl.controller.report_filter import get_pass_delay
 from ackctl.controller.resources import FleetResources
 from ackctl.controller.settings import ControllerSettings
 from ackctl.core.limits import FleetLimits
 from ackctl.core.observation import Observation
 
-ROUTINE_OBSERVATION_DELAY = 1.0
-"""How long a ready cluster may ignore reports in which only positions and rates have changed."""
 RESOURCE_CHANGE_DELAY = 0.005
 """Combines the changes of one watch update into one scan of the waiting clusters."""
-
-_ROUTINE_FIELDS = {
-    *("held_set", "applied_set", "purged_set", "data_size"),
-    *("lag_seconds", "apply_rate", "commit_latency"),
-}
-_get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__) - _ROUTINE_FIELDS)
 
 
 class Supervisor:
@@ -67,12 +59,9 @@ class Supervisor:
 
     def handle_observation(self, previous: Observation | None, observation: Observation) -> None:
         if reconciler := self.reconcilers.get(observation.cluster):
-            is_routine = (
-                reconciler.is_ready
-                and previous is not None
-                and _get_significant_fields(previous) == _get_significant_fields(observation)
-            )
-            reconciler.schedule_pass(ROUTINE_OBSERVATION_DELAY if is_routine else 0)
+            delay = get_pass_delay(reconciler.ready_primary, previous, observation)
+            if delay is not None:
+                reconciler.schedule_pass(delay)
 
     def handle_subscription_change(self, cluster: str) -> None:
         if reconciler := self.reconcilers.get(cluster):

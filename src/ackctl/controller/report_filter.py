@@ -1,0 +1,34 @@
+"""Decides how soon an agent's report needs a pass. Most reports show only new transactions."""
+
+import operator
+
+from ackctl.core.observation import Observation
+from ackctl.core.record import Member
+
+FOREIGN_TRANSACTION_DELAY = 1.0
+
+_ROUTINE_FIELDS = {
+    *("held_set", "applied_set", "purged_set", "data_size"),
+    *("lag_seconds", "apply_rate", "commit_latency"),
+}
+_get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__) - _ROUTINE_FIELDS)
+
+
+def get_pass_delay(
+    ready_primary: Member | None, previous: Observation | None, observation: Observation
+) -> float | None:
+    """Return the seconds within which a pass must run, or None if the periodic pass suffices.
+
+    `ready_primary` is None unless the cluster is ready. The planner then reads positions only to find errant
+    transactions, which never have the primary's UUID.
+    """
+    if (
+        ready_primary is None
+        or previous is None
+        or _get_significant_fields(previous) != _get_significant_fields(observation)
+    ):
+        return 0.0
+    uuid = ready_primary.incarnation
+    if previous.held_set.exclude_uuid(uuid) != observation.held_set.exclude_uuid(uuid):
+        return FOREIGN_TRANSACTION_DELAY
+    return None
