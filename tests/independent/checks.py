@@ -51,8 +51,12 @@ def check_ack_floor(history: History) -> Iterator[str]:
 
 def check_quorum_outages(history: History) -> Iterator[str]:
     """A write sent without a quorum neither succeeds nor is visible on its primary until one returns."""
-    for outage in history.quorum_outages:
-        writes = {write.key: write for write in history.writes if outage.contains(write.start, write.start)}
+    for outage, instance in [(outage, None) for outage in history.quorum_outages] + history.isolations:
+        writes = {
+            write.key: write
+            for write in history.writes
+            if outage.contains(write.start, write.start) and instance in (None, write.instance)
+        }
         for write in writes.values():
             if write.outcome == "acknowledged" and write.end <= outage.end:
                 yield f"{write} succeeded during {outage}"

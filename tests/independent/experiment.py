@@ -18,9 +18,9 @@ from tests.independent.load import Load
 
 
 class Experiment:
-    def __init__(self, directory: Path, engine: str, seed: int) -> None:
+    def __init__(self, fleet: Fleet, engine: str, seed: int) -> None:
         self.engine = engine
-        self.fleet = Fleet(directory)
+        self.fleet = fleet
         self.history = History()
         self.load = Load(self.history, self.create_session, seed)
         self.killed_daemons: list[str] = []
@@ -133,7 +133,7 @@ class Experiment:
         self.fleet.resume(*running_hosts)
 
     def heal(self) -> None:
-        self.fleet.resume(*self.fleet.suspended_processes)
+        self.fleet.heal()
         while self.killed_daemons:
             self.fleet.run_local("start", self.killed_daemons.pop())
 
@@ -199,9 +199,10 @@ def run_experiment(
     settings: str = "",
     controller_count: int = 1,
     seed: int = 0,
+    fleet_type: type[Fleet] = Fleet,
 ) -> Iterator[Experiment]:
     """Yield a loaded cluster. On exit, heal every fault, check the history and stop the fleet."""
-    experiment = Experiment(directory, engine, seed)
+    experiment = Experiment(fleet_type(directory), engine, seed)
     spec = {"replicas": replicas, "ack_count": ack_count, "ack_floor": ack_floor}
     spec_text = "".join(f"{key} = {value}\n" for key, value in spec.items())
     experiment.history.declared_spec = spec
@@ -210,7 +211,7 @@ def run_experiment(
         stack.callback(experiment.fleet.stop)
         experiment.fleet.start(
             f'[clusters.{CLUSTER}]\nengine = "{engine}"\n{spec_text}{settings}\n',
-            *("--hosts", "8", "--controllers", str(controller_count)),
+            controller_count,
         )
         primary, _ = experiment.get_members()
         experiment.call_instance(primary, lambda session: session.create_table())

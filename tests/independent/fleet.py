@@ -14,6 +14,7 @@ import psutil
 
 ACKCTL = str(Path(sys.executable).with_name("ackctl"))
 CLUSTER = "ledger"
+HOST_COUNT = 8
 TIMEOUT = 120
 
 
@@ -50,12 +51,17 @@ class Fleet:
         self.seen_processes: set[psutil.Process] = set()
         self.suspended_processes: dict[str, psutil.Process] = {}
 
-    def start(self, fleet_text: str, *options: str) -> None:
+    def start(self, fleet_text: str, controller_count: int) -> None:
         self.fleet_file.write_text(fleet_text)
-        self.run_local("up", str(self.fleet_file), *options)
+        self.start_processes(controller_count)
         # A short request_timeout moves the CLI past a suspended controller.
         self.config_file.write_text(
             "request_timeout = 5\nretry_timeout = 60\n" + (self.directory / "client.toml").read_text()
+        )
+
+    def start_processes(self, controller_count: int) -> None:
+        self.run_local(
+            "up", str(self.fleet_file), f"--hosts={HOST_COUNT}", f"--controllers={controller_count}"
         )
 
     def stop(self) -> None:
@@ -118,6 +124,9 @@ class Fleet:
         for name in names:
             with contextlib.suppress(psutil.NoSuchProcess):
                 self.suspended_processes.pop(name).resume()
+
+    def heal(self) -> None:
+        self.resume(*self.suspended_processes)
 
     def kill_entries(self, entries: list[dict]) -> None:
         for entry in entries:

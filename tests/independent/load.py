@@ -28,6 +28,7 @@ class Load:
         self.acknowledged_writes: list[Write] = []
         self.login_errors: set[str] = set()
         self.addresses: dict[str, str] = {}
+        self.requested_writers: list[str] = []  # Instances that get one more writer.
         self.is_stopping = False
         self.failure: BaseException | None = None
         self.thread = threading.Thread(target=self.run_thread, daemon=True)
@@ -58,6 +59,9 @@ class Load:
             } or self.addresses
             for name in self.addresses.keys() - tasks.keys():
                 tasks[name] = [asyncio.create_task(self.run_client(name, item)) for item in operations]
+            while self.requested_writers:
+                name = self.requested_writers.pop()
+                tasks[name].append(asyncio.create_task(self.run_client(name, self.write_key)))
             await asyncio.sleep(0.05)
         finished, _ = await asyncio.wait([task for group in tasks.values() for task in group], timeout=10)
         for task in finished:

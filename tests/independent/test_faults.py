@@ -1,6 +1,5 @@
 """Faults under load. `run_experiment` runs every check of `checks.py` when its block ends."""
 
-import os
 import random
 import time
 from pathlib import Path
@@ -9,22 +8,17 @@ import pytest
 
 from tests.independent.experiment import Experiment, run_experiment
 from tests.independent.fleet import CLUSTER, wait_until
+from tests.independent.scenarios import (
+    ENGINES,
+    SLOW_CLONES,
+    get_clone_settings,
+    get_host,
+    list_names,
+    list_seeds,
+    start_operation,
+)
 
-ENGINES = ["sim", pytest.param("mysql", marks=pytest.mark.mysql)]
-SLOW_CLONES = 'max_clone_rate = "4MiB/s"\nsim.data_size = "8MiB"\n'
 MYSQL_DEFAULT_ACK_TIMEOUT = 10
-
-
-def get_clone_settings(engine: str) -> str:
-    return SLOW_CLONES if engine == "sim" else ""
-
-
-def list_names(status: dict) -> list[str]:
-    return [instance["name"] for instance in status["instances"]]
-
-
-def get_host(experiment: Experiment, name: str) -> str:
-    return next(item["host"] for item in experiment.get_status()["instances"] if item["name"] == name)
 
 
 def make_outdated(experiment: Experiment, name: str) -> None:
@@ -171,23 +165,6 @@ def test_stale_controller_does_not_undo_a_newer_spec(tmp_path):
         assert list_names(experiment.wait_until_ready()) == names
 
 
-def start_operation(experiment: Experiment, generator: random.Random, operation: str) -> None:
-    primary, replicas = experiment.get_members()
-    spec = experiment.history.declared_spec
-    max_ack_count = 2 if experiment.engine == "mysql" else 8
-    if operation == "grow":
-        experiment.resize(replicas=spec["replicas"] + 1, ack_count=min(spec["ack_count"] + 1, max_ack_count))
-    elif operation == "shrink":
-        experiment.resize(remove=generator.choice(replicas), ack_count=1, ack_floor=1)
-    elif operation == "change_ack_count":
-        ack_count = 1 if spec["ack_count"] > 1 else 2
-        experiment.resize(ack_count=ack_count, ack_floor=generator.randint(1, ack_count))
-    elif operation == "replace":
-        experiment.fleet.run_command("replace", CLUSTER, generator.choice([primary, *replicas]))
-    else:
-        experiment.fleet.run_command("switchover", CLUSTER)
-
-
 def inject_faults(experiment: Experiment, generator: random.Random, entries: dict, allows_wipe: bool) -> None:
     """Inject one fault each into an instance, an agent and a controller."""
     primary = experiment.history.statuses[-1]["primary"]
@@ -205,12 +182,6 @@ def inject_faults(experiment: Experiment, generator: random.Random, entries: dic
         else:
             experiment.kill_entries([entries[name]])
         time.sleep(generator.choice([0, 0.02, 0.3]))
-
-
-def list_seeds(engine: str, default: str) -> list:
-    marks = [pytest.mark.mysql] if engine == "mysql" else []
-    seeds = os.environ.get("INDEPENDENT_SEEDS", default).split()
-    return [pytest.param(engine, int(seed), marks=marks) for seed in seeds]
 
 
 @pytest.mark.parametrize(("engine", "seed"), list_seeds("sim", "1 2") + list_seeds("mysql", "1"))

@@ -1,0 +1,40 @@
+"""A fleet whose nodes connect through the lab's proxy. Only this module imports `ackctl`.
+
+The lab causes the faults. Its load generator, evidence files and checker are not used.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from ackctl.lab.faults import ActiveFault, FaultInjector, HalfOpen, Hold, Partition, PowerLoss, Reset
+from ackctl.lab.fleet import FleetOptions, LocalFleet
+from tests.independent.fleet import HOST_COUNT, Fleet
+
+FaultKind = Literal["partition", "hold", "half_open", "reset", "power_loss"]
+
+
+class InstrumentedFleet(Fleet):
+    injector: FaultInjector | None = None
+
+    def start_processes(self, controller_count: int) -> None:
+        options = FleetOptions(host_count=HOST_COUNT, controller_count=controller_count, injects_faults=True)
+        self.injector = FaultInjector(LocalFleet.start(self.directory, self.fleet_file.read_text(), options))
+
+    def inject(self, kind: FaultKind, *names: str, **options: object) -> ActiveFault:
+        """`kind` and `options` are those of docs/lab.md. The fault lasts until `heal`."""
+        document = {"kind": kind, "target": names, **options}
+        return self.injector.inject(
+            msgspec.convert(document, Partition | Hold | HalfOpen | Reset | PowerLoss)
+        )
+
+    def heal(self) -> None:
+        super().heal()
+        self.injector.heal_all()
+
+    def stop(self) -> None:
+        try:
+            super().stop()
+        finally:
+            if self.injector:
+                self.injector.fleet.stop()  # `local down` does not stop the proxy.
