@@ -5,6 +5,7 @@ import contextlib
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,9 +14,11 @@ from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
 from ackctl.api.mysql_account import MysqlAccount
 from ackctl.core.fleet_file import Fleet, parse_fleet_file
+from ackctl.core.spec import ClusterSpec
 from ackctl.lab.load import ClusterLoad, distribute_rate
 from ackctl.lab.local.mysql import reduce_footprint
 from ackctl.lab.open_files import raise_open_file_limit
+from ackctl.lab.waiting import wait_until
 from benchmarks.fleet import remote_load
 from benchmarks.fleet.measurement import MIB, measure_duration, print_figure, wait_until_ready
 from benchmarks.fleet.resize import CHANGES, HOT_CLUSTER, RESIZE_TIMEOUT, assign_changes, format_fleet_file
@@ -24,8 +27,8 @@ MYSQL_PREFIX = "mysql-"
 MYSQL_CHANGES = ("grow", "shrink", "replace", "raise-k")
 """`lower-k` starts at K=3, which MySQL clusters do not support."""
 MYSQL_CLONE_RATE = 10 * MIB
-HOT_CONNECTION_COUNT = 512
-"""Each connection has one write in flight, and the default pool is sized for the latency of one machine."""
+HOT_CONNECTION_COUNT = 2048
+"""Each connection has one write in flight, so this many allow a latency of 100 ms at 20,000 writes/s."""
 REPLACE_AFTER = 45.0
 STATUS_INTERVAL = 5.0
 
@@ -50,25 +53,63 @@ def build_fleet(options: argparse.Namespace, *, is_resized: bool) -> Fleet:
     return replace(fleet, clusters=specs)
 
 
-def apply_fleet(client: Client, fleet: Fleet) -> None:
+def place_hot_cluster(client: Client, spec: ClusterSpec, hot_hosts: Sequence[str]) -> None:
+    """Declare the hot cluster while every other host is cordoned, because placement has no host affinity."""
+    all_hosts = tuple(host.name for host in client.call(api.FLEET, api.Request()).hosts)
+    client.call(api.CORDON, api.HostsRequest(hosts=all_hosts))
+    client.call(api.UNCORDON, api.HostsRequest(hosts=tuple(hot_hosts)))
+    client.call(api.APPLY, api.ApplyRequest(clusters={HOT_CLUSTER: spec}))
+
+    def list_used_hosts() -> set[str]:
+        (status,) = client.call(api.STATUS, api.Selection(clusters=(HOT_CLUSTER,))).clusters
+        return {instance.host for instance in status.instances}
+
+    wait_until(
+        lambda: len(list_used_hosts()) == spec.replicas + 1,
+        f"{spec.replicas + 1} instances of {HOT_CLUSTER} on {list(hot_hosts)}",
+        RESIZE_TIMEOUT,
+    )
+    # A used host has no free slot for other clusters, and stays available for the hot cluster's rebuilds.
+    spare_hosts = set(hot_hosts) - list_used_hosts()
+    client.call(api.UNCORDON, api.HostsRequest(hosts=all_hosts))
+    if spare_hosts:
+        client.call(api.CORDON, api.HostsRequest(hosts=tuple(spare_hosts)))
+
+
+def apply_fleet(client: Client, fleet: Fleet, hot_hosts: Sequence[str]) -> None:
+    if hot_hosts:
+        place_hot_cluster(client, fleet.clusters[HOT_CLUSTER], hot_hosts)
     request = api.ApplyRequest(clusters=fleet.clusters, limits=fleet.limits)
     print_figure("apply", f"{measure_duration(lambda: client.call(api.APPLY, request)):.2f} s")
 
 
 def create_clusters(client: Client, options: argparse.Namespace) -> bool:
-    apply_fleet(client, build_fleet(options, is_resized=False))
+    """After a resize, this restores the initial sizes."""
+    apply_fleet(client, build_fleet(options, is_resized=False), options.hot_hosts)
     print_figure("creation", f"{measure_duration(lambda: wait_until_ready(client, RESIZE_TIMEOUT)):.0f} s")
     return True
 
 
+def plan_replacements(client: Client, options: argparse.Namespace) -> list[api.ReplaceRequest]:
+    changes = assign_all_changes(options)
+    return [
+        api.ReplaceRequest(
+            clusters=(status.name,),
+            instance=next(instance.name for instance in status.instances if instance.role == "replica"),
+        )
+        for status in client.call(api.STATUS, api.Selection()).clusters
+        if changes[status.name] == "replace"
+    ]
+
+
 def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
     """Print the fleet's states until `fault_duration` has passed and every cluster is ready."""
+    fleet, replace_requests = build_fleet(options, is_resized=True), plan_replacements(client, options)
     started_at = time.monotonic()
     print_figure("Unix time", f"{time.time():.1f}")
-    apply_fleet(client, build_fleet(options, is_resized=True))
-    for name, change in assign_all_changes(options).items():
-        if change == "replace":
-            client.call(api.REPLACE, api.ReplaceRequest(clusters=(name,), instance=f"{name}-2"))
+    apply_fleet(client, fleet, options.hot_hosts)
+    for request in replace_requests:
+        client.call(api.REPLACE, request)
     while (elapsed := time.monotonic() - started_at) < options.fault_duration + RESIZE_TIMEOUT:
         with contextlib.suppress(ApiError):
             statuses = client.call(api.STATUS, api.Selection()).clusters
@@ -119,6 +160,14 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--clusters", type=int, default=400, help="number of simulator clusters")
     parser.add_argument("--mysql-clusters", type=int, default=8, help="number of MySQL clusters")
     parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
+    parser.add_argument(
+        "--hot-host",
+        action="append",
+        default=[],
+        dest="hot_hosts",
+        metavar="HOST",
+        help="a host with one slot, for the hot cluster; repeat it for each of 7 hosts",
+    )
     commands = parser.add_subparsers(required=True)
     commands.add_parser("create", help="create the clusters").set_defaults(run=create_clusters)
     resize = commands.add_parser("resize", help="change every cluster and wait until all are ready")
@@ -131,7 +180,7 @@ def parse_options() -> argparse.Namespace:
     load.add_argument("--phase-file", type=Path, help="lines of `UNIX_TIME NAME`, read after the load")
     load.add_argument("--shard", type=int, default=0, help="this machine's share of the clusters, from 0")
     load.add_argument("--shard-count", type=int, default=1, help="number of load machines")
-    load.add_argument("--hot-rate", type=float, default=2000, help="writes/s on the hot cluster")
+    load.add_argument("--hot-rate", type=float, default=20_000, help="writes/s on the hot cluster")
     load.add_argument("--other-rate", type=float, default=2000, help="writes/s on other simulator clusters")
     load.add_argument("--mysql-rate", type=float, default=50, help="writes/s on each MySQL cluster")
     return parser.parse_args()
