@@ -8,7 +8,7 @@ from ackctl.core.record import Member
 FOREIGN_TRANSACTION_DELAY = 1.0
 
 _ROUTINE_FIELDS = {
-    *("held_set", "applied_set", "purged_set", "data_size"),
+    *("held_set", "applied_set", "purged_set", "data_size", "recovery_size"),
     *("lag_seconds", "apply_rate", "commit_latency"),
 }
 _get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__) - _ROUTINE_FIELDS)

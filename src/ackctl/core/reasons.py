@@ -60,6 +60,15 @@ class HostUnavailable(Reason, frozen=True):
     host: str
 
 
+class ProvisioningFailed(Reason, frozen=True):
+    message_template = "{instance} cannot be created on {host}, nor could {failure_count} before it: {error}"
+    action_template = "correct the cause on the hosts or in the cluster's settings, or cancel the resize"
+    instance: str
+    host: str
+    failure_count: int
+    error: str
+
+
 class TooFewCrossZoneReplicas(Reason, frozen=True):
     message_template = "ack_count={ack_count}, but only {replica_count} replicas are outside zone {zone}"
     action_template = "replace a replica with one in another zone, add replicas, or lower ack_count"

@@ -142,6 +142,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True):
     """The highest version given to any configuration."""
     instance_count: int = 0
     """The number of names ever issued."""
+    provisioning_failure_count: int = 0
+    """The instances that were replaced before they had data, since one last received its data."""
     instances: dict[str, InstanceRecord] = {}
     primary: Member | None = None
     promoted_at: float = 0.0

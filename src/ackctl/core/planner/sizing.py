@@ -1,7 +1,7 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.core.planner.decisions import Decisions, Timer
-from ackctl.core.reasons import Blocked, HostUnavailable, NoCapacity
+from ackctl.core.reasons import Blocked, HostUnavailable, NoCapacity, ProvisioningFailed
 from ackctl.core.record import InstanceRecord, ReplacementCause
 from ackctl.core.resources import Resources
 from ackctl.core.steps import (
@@ -15,7 +15,10 @@ from ackctl.core.view import ClusterView
 
 URGENT_REPLACEMENT_TIMEOUT = 10.0
 """Replaces `replace_after` while writes are stopped, and for an instance that cannot be created."""
+MIN_RECOVERY_TIMEOUT = 300.0
 MAX_CLONE_ATTEMPTS = 5
+MAX_PROVISIONING_FAILURES = 3
+"""After this many in sequence the cause is unlikely to be one host, so an operator must look."""
 
 VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAINED})
 
@@ -53,9 +56,16 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     if instance.unhealthy_since is None:
         return
     timeout = view.record.spec.replace_after
+    failure_count = view.record.provisioning_failure_count
     if not instance.has_data and (observation := view.observations.get(instance.name)):
-        # Without an error, the finished copy is in its first recovery, which can be long.
         is_urgent = observation.error is not None
+        if observation.error is None:
+            # The finished copy is in its first recovery. Its successor would need as long, so it gets longer.
+            timeout = max(timeout, MIN_RECOVERY_TIMEOUT) * 2 ** min(failure_count, MAX_PROVISIONING_FAILURES)
+        elif failure_count >= MAX_PROVISIONING_FAILURES:
+            host = instance.placement.host
+            yield Blocked(ProvisioningFailed(instance.name, host, failure_count, observation.error))
+            is_urgent = view.record.established_ack_count > 0 and not view.has_ack_quorum()
     else:
         is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
     if is_urgent:

@@ -84,6 +84,8 @@ class ScheduleReplacement(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if self.cause in DEFECTS:
             record = edits.detach_instance(record, self.instance, now)
+        if self.cause is ReplacementCause.PROVISIONING_FAILED:
+            record = replace(record, provisioning_failure_count=record.provisioning_failure_count + 1)
         return edits.update_instance(record, self.instance, replacement_cause=self.cause)
 
     def describe(self) -> str:

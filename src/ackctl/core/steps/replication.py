@@ -46,7 +46,7 @@ class RegisterIncarnation(Step, frozen=True):
 class FinishProvisioning(RegisterIncarnation, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = edits.update_instance(record, self.member.instance, unhealthy_since=None)
-        return super().apply(record, now)
+        return super().apply(replace(record, provisioning_failure_count=0), now)
 
     def describe(self) -> str:
         return f"{self.member.instance} has its data"
