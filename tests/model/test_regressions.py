@@ -75,6 +75,37 @@ def test_adoption_keeps_the_writes_that_a_primary_with_an_old_disk_has_lost():
     assert not world.record.instances["db-1"].is_defective
 
 
+def test_copy_that_returns_after_an_adoption_is_not_errant():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    faults.add_permanent_condition(world, "db-1", state.LOG_FAILED)
+    faults.kill_process(world, "db-1")
+    faults.restore_old_disk(world, "db-2", 1)
+    liveness.run_until_idle(Execution(world))
+    faults.kill_process(world, "db-1")
+    restore.restore_store(world, world.record)
+    assert restore.adopt_cluster(world)
+    liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+    assert not world.record.instances["db-1"].is_defective
+
+
+def test_adoption_keeps_the_writes_that_only_a_finished_clone_holds():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    liveness.run_until_idle(Execution(world))
+    commands.resize_cluster(world, 2, 1, 1)
+    run_until(world, lambda: "db-3" in world.nodes and world.nodes["db-3"].has_had_data)
+    restore.restore_store(world, world.record)
+    for name in ("db-1", "db-2"):
+        faults.restore_old_disk(world, name, 100)
+    liveness.run_until_idle(Execution(world))
+    assert restore.adopt_cluster(world)
+    faults.partition_host(world, "db-3")
+    liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+
+
 def test_failover_leaves_out_a_broken_acker_that_is_ahead_of_a_quorum():
     world = liveness.create_ready_world(2, 2, 1)
     faults.add_permanent_condition(world, "db-2", state.APPLIER_STALLED)

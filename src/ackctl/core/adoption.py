@@ -26,6 +26,7 @@ from ackctl.core.configuration import (
 from ackctl.core.gtid import EMPTY_GTID_SET
 from ackctl.core.observation import InstanceState, Observation
 from ackctl.core.record import (
+    UNKNOWN_INCARNATION,
     ClusterRecord,
     Durability,
     Failover,
@@ -36,7 +37,6 @@ from ackctl.core.record import (
 )
 from ackctl.core.spec import MAX_REPLICA_COUNT, ClusterSpec
 
-UNKNOWN_INCARNATION = "unknown"
 SKIPPED_NAME_COUNT = 1000
 """An unreachable host can hold instances that were created after the backup. Their names are not reused."""
 
@@ -231,8 +231,10 @@ class _Adoption:
             checkpoint = entry.observation.held_set.exclude_uuid(incarnation)
         else:
             # The primary's disk may be old, so any copy, also a fenced one, can hold what it has lost.
-            for copy in self.copies.values():
-                checkpoint |= copy.observation.held_set - copy.configuration.errant_set
+            # That includes a finished clone whose configuration still orders it.
+            for other, copy in self.entries.items():
+                if not self.instances[other].is_removed:
+                    checkpoint |= copy.observation.held_set - copy.configuration.errant_set
         unverified_names = admitted_names - {acker.instance for acker in ackers}
         retiring = frozenset(Member(other, UNKNOWN_INCARNATION) for other in unverified_names)
         cause = "the adopted cluster has no serving primary"

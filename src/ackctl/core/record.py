@@ -17,6 +17,7 @@ from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.spec import ClusterSpec
 
 RECORD_FORMAT_VERSION = 1
+UNKNOWN_INCARNATION = "unknown"
 
 
 class Member(NamedTuple):

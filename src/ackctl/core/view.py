@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from ackctl.core.configuration import Peer, ReplicaRole
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.core.observation import InstanceState, Observation
-from ackctl.core.record import ClusterRecord, InstanceRecord, ReplacementCause
+from ackctl.core.record import UNKNOWN_INCARNATION, ClusterRecord, InstanceRecord, Member, ReplacementCause
 
 FAILURE_GRACE_PERIOD = 3.0
 """Seconds for which a replica may be disconnected or unreachable before it counts as failed."""
@@ -84,11 +84,22 @@ class ClusterView:
         """
         if self.record.primary is None:
             return EMPTY_GTID_SET
+        if self._is_history_unknown():
+            return self.record.instances[observation.instance].configuration.errant_set
         foreign_set = observation.held_set.exclude_uuid(self.record.primary.incarnation)
         errant_set = foreign_set - self.record.durability.checkpoint if foreign_set else foreign_set
         if errant_set and self.primary_observation:
             return errant_set - self.primary_observation.held_set
         return errant_set
+
+    def _is_history_unknown(self) -> bool:
+        """An adoption found no serving primary, so the checkpoint covers only the copies that answered.
+
+        Another copy can hold acknowledged writes beyond it. Marking that copy errant would discard them.
+        """
+        if self.primary is None or self.primary_observation:
+            return False
+        return Member(self.primary.name, UNKNOWN_INCARNATION) in self.record.durability.ack_set
 
     def get_problem(self, instance: InstanceRecord) -> str | None:
         """Return why the instance is unhealthy, or None."""
