@@ -25,6 +25,8 @@ MIN_CHUNK_SIZE = 1024
 MAX_CHUNK_SIZE = 256 * 1024
 MAX_BURST_DURATION = 0.01
 """A donor that was delayed makes up for at most this duration."""
+MAX_BURST_QUEUE_DURATION = 0.003
+"""The longest that such a burst may occupy the link. Near the link's bandwidth its queue drains slowly."""
 MAX_PACING_SLEEP = 0.05
 
 logger = logging.getLogger(__name__)
@@ -98,7 +100,8 @@ class DonorSession(PeerConnection):
         return max(MIN_CHUNK_SIZE, min(MAX_CHUNK_SIZE, size))
 
     async def _wait_for_rate(self, chunk_size: int) -> None:
-        self._paced_until = max(self._paced_until, monotonic() - MAX_BURST_DURATION) + chunk_size / self._rate
+        burst_duration = min(MAX_BURST_DURATION, MAX_BURST_QUEUE_DURATION * self.link.bandwidth / self._rate)
+        self._paced_until = max(self._paced_until, monotonic() - burst_duration) + chunk_size / self._rate
         await asyncio.sleep(0)
         while (delay := self._paced_until - monotonic()) > 0:
             await asyncio.sleep(max(TIMER_RESOLUTION, min(delay, MAX_PACING_SLEEP)))
