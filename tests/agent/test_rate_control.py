@@ -64,6 +64,14 @@ def test_noise_does_not_starve_the_clone(seed):
     assert statistics.mean(shares) > 0.6
 
 
+def test_spikes_with_another_cause_do_not_lead_to_a_long_queue():
+    def get_base_latency(now):
+        return BASE_LATENCY * (0.6 if now % 4 < 3.8 else 20)
+
+    _, queue_delays = simulate_clone(lambda now: 0.6, get_base_latency, duration=120)
+    assert max(queue_delays) < 0.012
+
+
 def test_share_has_a_minimum_and_leaves_it_without_feedback():
     controller = RateController(REFERENCE_INTERVAL)
     for _ in range(20):

@@ -6,6 +6,8 @@ that is high although the rate is known to be safe has another cause, so it rais
 """
 
 import math
+import statistics
+from collections import deque
 
 REFERENCE_INTERVAL = 0.05
 MAX_FILTERED_WINDOW = 0.25
@@ -34,6 +36,9 @@ SAFE_PERIOD = 1.5
 """Seconds after a back-off during which the share is still clearly below the congested one."""
 TOLERANCE_GROWTH = 1.5
 TOLERANCE_HALF_LIFE = 15.0
+MAX_TOLERATED_MEDIAN_FACTOR = 5.0
+"""The most that tolerance allows, so that spikes do not make a long queue acceptable."""
+RECENT_WINDOW_COUNT = 60
 
 
 class RateController:
@@ -45,7 +50,10 @@ class RateController:
         self._start_share = min(1.0, START_SHARE * math.sqrt(max(1.0, reaction_time / REFERENCE_INTERVAL)))
         self.share = self._start_share
         self._safe_share: float | None = None
+        self._highest_safe_share = 0.0
+        """Survives a back-off that another clone or a spike has caused at a lower share."""
         self._uncongested_seconds = math.inf
+        self._recent_latencies: deque[float] = deque(maxlen=RECENT_WINDOW_COUNT)
         self._tolerance = 1.0
         """Multiplies the primary's threshold."""
         self._previous_latency = 0.0
@@ -55,11 +63,10 @@ class RateController:
         """Take one window of `elapsed` seconds: its mean ack wait, or None if nothing was committed."""
         previous_latency, self._previous_latency = self._previous_latency, latency or 0.0
         if latency is None:
-            self._safe_share, self._uncongested_seconds = None, math.inf
+            self._safe_share, self._highest_safe_share, self._uncongested_seconds = None, 0.0, math.inf
             self._set_share(self.share * IDLE_GROWTH_FACTOR)
             return
-        self._tolerance = max(1.0, self._tolerance * 0.5 ** (elapsed / TOLERANCE_HALF_LIFE))
-        threshold = (threshold or DEFAULT_THRESHOLD) * self._tolerance
+        threshold = self._adapt_threshold(threshold or DEFAULT_THRESHOLD, latency, elapsed)
         share_before_surge, self._share_before_surge = self._share_before_surge, 0.0
         if latency <= threshold:
             self._set_share(max(self.share, share_before_surge))
@@ -76,6 +83,13 @@ class RateController:
         """Without feedback the share does not rise beyond its initial value."""
         self._set_share(max(self.share, self._start_share))
 
+    def _adapt_threshold(self, threshold: float, latency: float, elapsed: float) -> float:
+        self._recent_latencies.append(latency)
+        max_tolerance = MAX_TOLERATED_MEDIAN_FACTOR * statistics.median(self._recent_latencies) / threshold
+        decayed_tolerance = self._tolerance * 0.5 ** (elapsed / TOLERANCE_HALF_LIFE)
+        self._tolerance = max(1.0, min(decayed_tolerance, max_tolerance))
+        return threshold * self._tolerance
+
     def _raise_share(self, elapsed: float) -> None:
         self._uncongested_seconds += elapsed
         share = self.share * (1 + STARTUP_GROWTH * math.sqrt(elapsed / REFERENCE_INTERVAL))
@@ -84,8 +98,11 @@ class RateController:
             probe_share = self._safe_share * (1 + PROBE_GROWTH * self._uncongested_seconds**3)
             share = min(probe_share, max(share, recovered_share))
             if share > self._safe_share * REFUTATION_FACTOR:
-                self._safe_share = None
                 self._tolerance *= TOLERANCE_GROWTH
+                if share < self._highest_safe_share:
+                    self._safe_share, self._uncongested_seconds = self._highest_safe_share, SAFE_PERIOD
+                else:
+                    self._safe_share, self._highest_safe_share = None, 0.0
         self._set_share(share)
 
     def _lower_share(self) -> None:
@@ -94,6 +111,7 @@ class RateController:
             self._tolerance *= TOLERANCE_GROWTH
         if self._uncongested_seconds > 0:
             self._safe_share = self.share * SAFE_SHARE_FACTOR
+            self._highest_safe_share = max(self._highest_safe_share, self._safe_share)
         self._uncongested_seconds = 0.0
         self._set_share(self.share * BACK_OFF_FACTOR)
 
