@@ -18,3 +18,26 @@ A restored record has an outdated `ack_set`, primary, instance list and spec.
   instance at the primary, so the counter skips 1,000 names when a host does not answer.
 - **An empty store plus `apply`** would create a second, empty cluster under the old name. `apply` therefore
   reads the inventory before it creates a cluster.
+
+## A lost write after an adoption without a serving primary
+
+At ea1740d, 3 of 1,000,000 random model schedules broke promise 1: seeds 70002813, 70103365 and 70913307. They
+also fail at e533923. The 354 campaign runs and `tests/independent` passed at ea1740d.
+
+**Cause.** Without a serving primary, adoption builds `checkpoint` from what the copies report. The planner took
+that checkpoint for the primary's whole history. A copy that later reported more was marked errant, although it
+was the only holder of an acknowledged write, and an outdated copy resumed without `--accept-data-loss`.
+
+| Why the checkpoint lacked the write | Fix in bc801e6 | Test in `tests/model/test_regressions.py` |
+|---|---|---|
+| The holder was down during the adoption. | No copy is newly marked errant while the adopted primary is unverified in `ack_set` and does not run in its recorded incarnation. The failover blocks instead. | `test_copy_that_returns_after_an_adoption_is_not_errant` |
+| The holder was a finished clone whose configuration still ordered the clone, so it did not count as a copy. | The checkpoint includes every instance that is not removed. | `test_adoption_keeps_the_writes_that_only_a_finished_clone_holds` |
+
+Both tests fail at ea1740d. The record format is unchanged. The cost is availability: after such an adoption,
+unacknowledged transactions cannot be told from acknowledged ones, so they can block a failover until an operator
+accepts data loss.
+
+**Why earlier searches missed it.** The exhaustive search omits store restores, and the loss needs a restore, an old
+disk and a further fault. A temporary variant of the random search used 1 to 3 replicas and replaced 30% of the
+node, condition, cluster and recovery events by a restore, 15% by an old disk and 10% by a permanent fault. It lost
+a write in 11 of 60,000 schedules at ea1740d, about 60 times the default rate.
