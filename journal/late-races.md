@@ -10,7 +10,8 @@ ended with the reconnect, one round trip before the replicas could attach.
 | The planner never replaces a live, fenced replica | Rejected: one that never confirms would stay for ever. |
 | Every host of the outage gets 120 s once one returns | Chosen. It also covers the last hosts, which alone are too few to count as a mass failure. |
 
-`tests/controller/test_mass_failure.py` covers this on a local fleet; the multi-zone run was not repeated.
+`tests/controller/test_mass_failure.py` covers this on a local fleet. A later multi-zone run showed that a controller
+in the isolated zone still has no hold (multi-zone.md).
 
 ## A finished simulator clone failed with a broken pipe
 
