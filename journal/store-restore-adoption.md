@@ -41,3 +41,24 @@ accepts data loss.
 disk and a further fault. A temporary variant of the random search used 1 to 3 replicas and replaced 30% of the
 node, condition, cluster and recovery events by a restore, 15% by an old disk and 10% by a permanent fault. It lost
 a write in 11 of 60,000 schedules at ea1740d, about 60 times the default rate.
+
+At b4788ee, which has the fix, the same million seeds and 1,010,000 new ones give no violation.
+
+One schedule of the variant (seed 120368) ends blocked with `adoption_required`, and loses nothing. Three restores
+within 10 ms push the epoch ahead of the clock, and a late configuration of an earlier adoption then outranks the
+last one. A further `adopt` makes the cluster ready.
+
+## A lost write after an adoption with a serving primary
+
+The variant lost a write in 4 of 300,000 new schedules at b4788ee: seeds 1027089, 1134817, 1138298 and 1159084. The
+2,010,000 default schedules did not reach this state.
+
+**Cause.** With a serving primary, `checkpoint` omits the primary's own GTIDs, and `ack_set` had only the replicas on
+its allow list. A replica that had left the list, because it was errant or an earlier adoption could not verify it,
+could still be the only other holder of a write. With an empty `ack_set` the failover needed only the primary's
+log, so a primary that restarted from an old disk before the first barrier passed lost the write silently.
+
+| Option | Result |
+|---|---|
+| Put the primary's own GTIDs into `checkpoint` | The four seeds pass. It misses a write that is acked after the inventory, while the primary has not yet applied its stored allow list (from reading the code; no schedule showed it). |
+| Put every replica with data into `ack_set`, as retiring | The four seeds pass. It restores what the lost record said, since rule 5 keeps such a replica in `ack_set` until a barrier passes. |
