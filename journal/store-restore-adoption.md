@@ -62,3 +62,16 @@ log, so a primary that restarted from an old disk before the first barrier passe
 |---|---|
 | Put the primary's own GTIDs into `checkpoint` | The four seeds pass. It misses a write that is acked after the inventory, while the primary has not yet applied its stored allow list (from reading the code; no schedule showed it). |
 | Put every replica with data into `ack_set`, as retiring | The four seeds pass. It restores what the lost record said, since rule 5 keeps such a replica in `ack_set` until a barrier passes. |
+
+With the second option, seeds 1,000,000 to 1,599,999 of the variant have no such loss. b4788ee has neither option.
+
+## Open: adoption forgets that every copy has lost its data
+
+Two of those 600,000 schedules (seeds 1351372 and 1419716) report a lost write, with or without the second option.
+The cluster shrinks to one replica at K=1, both instances lose their data, and the store is restored. More than K
+copies are lost, so no running instance can supply the write. The checker reports it because the write was
+acknowledged at K=2, before the shrink.
+
+The lost record's `checkpoint` would have blocked the failover. Adoption rebuilds `checkpoint` from the copies, so
+the cluster resumes without `--accept-data-loss`. In seed 1419716 the removed replica still retains the write.
+Keeping the backup's checkpoint was not tried: it can name transactions that a later accepted loss has dropped.
