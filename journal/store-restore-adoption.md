@@ -63,7 +63,7 @@ log, so a primary that restarted from an old disk before the first barrier passe
 | Put the primary's own GTIDs into `checkpoint` | The four seeds pass. It misses a write that is acked after the inventory, while the primary has not yet applied its stored allow list (from reading the code; no schedule showed it). |
 | Put every replica with data into `ack_set`, as retiring | The four seeds pass. It restores what the lost record said, since rule 5 keeps such a replica in `ack_set` until a barrier passes. |
 
-With the second option, seeds 1,000,000 to 1,599,999 of the variant have no such loss. b4788ee has neither option.
+The second option was chosen. With it, seeds 1,000,000 to 1,599,999 of the variant have no such loss.
 
 ## Open: adoption forgets that every copy has lost its data
 

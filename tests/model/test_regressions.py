@@ -106,6 +106,33 @@ def test_adoption_keeps_the_writes_that_only_a_finished_clone_holds():
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
 
 
+def test_adoption_keeps_the_writes_of_a_replica_that_left_the_allow_list():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    faults.write_errant_transaction(world, "db-2")
+    run_until(world, lambda: not world.nodes["db-1"].role.allowed_replicas)
+    restore.restore_store(world, world.record)
+    assert restore.adopt_cluster(world)
+    faults.restore_old_disk(world, "db-1", 100)
+    liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+
+
+def test_second_adoption_keeps_the_writes_of_a_paused_acker():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    faults.add_permanent_condition(world, "db-2", state.PAUSED)
+    restore.restore_store(world, world.record)
+    liveness.run_until_idle(Execution(world))
+    assert restore.adopt_cluster(world)
+    run_until(world, lambda: not world.nodes["db-1"].role.allowed_replicas)
+    restore.restore_store(world, world.record)
+    assert restore.adopt_cluster(world)
+    faults.restore_old_disk(world, "db-1", 100)
+    liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+
+
 def test_failover_leaves_out_a_broken_acker_that_is_ahead_of_a_quorum():
     world = liveness.create_ready_world(2, 2, 1)
     faults.add_permanent_condition(world, "db-2", state.APPLIER_STALLED)

@@ -1,7 +1,7 @@
 """Rebuild a cluster's record from the configurations that its agents hold, in a new epoch.
 
 The stored record is outdated, so its `ack_set` proves nothing. The adopted record claims the least that is
-certain: it is exposed, `min_ack_count` is 1, and every replica that the primary admitted is in `ack_set`.
+certain: it is exposed, `min_ack_count` is 1, and every replica that may have acked is in `ack_set`.
 The planner then deletes nothing, and fails over only with the primary's log, until a barrier passes.
 """
 
@@ -208,7 +208,12 @@ class _Adoption:
             incarnation, is_serving = str(entry.configuration.incarnation), entry.is_role_in_effect
             ack_count, passed_barrier = role.ack_count, role.passed_barrier
             if is_serving:
-                admitted_names = role.allowed_replicas
+                # A replica that has left the allow list can still hold the only other copy of a write.
+                admitted_names = role.allowed_replicas | {
+                    other
+                    for other, instance in self.instances.items()
+                    if other != name and instance.has_data and not instance.is_removed
+                }
                 ackers = self._keep_ackers(name, role, followers)
             # Rule 9 fences all but fewer than K ackers, so K attached ones exclude a later failover.
             if len(ackers) < ack_count or role.write_mode is not WriteMode.WRITABLE:
