@@ -115,6 +115,13 @@ def test_promotion_drops_an_unconfirmed_raise_down_to_the_floor(ack_floor, expec
     assert cluster.record.primary_role.ack_count == expected_ack_count
 
 
+def test_raise_needs_a_barrier_from_after_its_declaration():
+    cluster = PlannedCluster(max_replica_lag=60)
+    cluster.declare(ack_count=2)
+    assert "raise_ack_count" not in get_kinds(cluster.run_for(ROUND_TRIP_SECONDS / 2))
+    assert "raise_ack_count" in get_kinds(cluster.run_for(1))
+
+
 @pytest.mark.parametrize("is_promotion", [True, False])
 def test_guard_refuses_writes_at_an_unconfirmed_floor_before_the_catch_up(is_promotion):
     cluster = PlannedCluster(replicas=3)

@@ -35,7 +35,8 @@ def configure_primary(record: ClusterRecord, now: float, **role_changes: Any) ->
     if record.primary is None or record.primary_role is None:
         return record
     role = replace(record.primary_role, **role_changes)
-    return replace(configure_instance(record, record.primary.instance, role=role), barrier_requested_at=now)
+    record = configure_instance(record, record.primary.instance, role=role)
+    return replace(record, barrier_requested_at=now, barrier_generation=record.generation)
 
 
 def fence_instance(record: ClusterRecord, name: str) -> ClusterRecord:

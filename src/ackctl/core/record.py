@@ -155,6 +155,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True):
     durability: Durability
     barrier_requested_at: float = 0.0
     """When the primary's configuration last changed."""
+    barrier_generation: int = 0
+    """The current barrier was requested in this generation or a later one."""
     failover: Failover | None = None
     switchover: Switchover | None = None
     needs_adoption: bool = False

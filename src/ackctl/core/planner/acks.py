@@ -11,6 +11,7 @@ from ackctl.core.steps import (
     LowerAckCount,
     PassBarrier,
     RaiseAckCount,
+    RequestBarrier,
     RestoreAckCount,
     StartAcking,
     StopAcking,
@@ -124,7 +125,10 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if eligible_count < spec.ack_count and not is_switchover_pending:
         yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
     elif record.ack_count < spec.ack_count <= eligible_count and all(map(view.is_ready, replicas)):
-        yield check_lag(view, replicas, len(replicas), spec.max_replica_lag) or RaiseAckCount(spec.ack_count)
+        # A barrier from before the declaration says nothing about a replica that was cut off in between.
+        is_barrier_current = record.barrier_generation == record.generation
+        step = RaiseAckCount(spec.ack_count) if is_barrier_current else RequestBarrier()
+        yield check_lag(view, replicas, len(replicas), spec.max_replica_lag) or step
 
 
 def plan_write_enablement(view: ClusterView, primary: InstanceRecord) -> Decisions:
