@@ -39,10 +39,33 @@ On 8-core virtual machines of a busy host, baselines ranged from 5.6 to 14.8 ms,
 adding one replica was 1.00 on disk and 2.19 on tmpfs. Growing to 8 took 2.49 T and 2.20 T, with ratios of 1.32
 and 1.39. Those machines serve only for the long cases.
 
-## Open
+## The spikes at the end of each wave
 
-The worst 5 s window was 3.80 times the baseline in `grow-to-8` and 3.09 in one `resize`, both with next to no
-steal time. Single seconds with a p99 of 16 to 39 ms caused the latter. Their cause is not known.
+The worst 5 s window of `grow-to-8` was up to 3.80 times the baseline without steal time. I first blamed the
+kernel's scheduler, but pinning each process changed nothing (2.13 pinned, 2.24 not, at T = 12 s). Quarter-second
+percentiles showed half a second of high median latency whenever replicas attached: the primary read their
+segment from its start, up to 8 MiB, only to skip those records. An index of the log's positions alone gave 1.19,
+and cut the p99 ratio from 1.60 to 1.10 (one run). Windows of 3.56 and 3.98 still occurred in runs with 7 and 8 s of
+steal time, and one of 6.94 on the disk without any. They are not explained.
+
+Two other sets of runs are not in the docs because the code changed afterward. At ea1740d, the main job's ratio was
+1.13, 1.01 and 1.06 on tmpfs, and 1.41, 1.16 and 1.29 on the disk, so the disk's margin is within the noise. On the
+second machine, saturation was 35,800 (25 s of steal), 39,700 and 43,600 writes/s.
+
+## The hot cluster among 2,400 processes
+
+`/proc/PID/schedstat` showed its five instances waiting 0.5 to 0.9 s per second in run queues, with 13 cores idle.
+
+| Placement (one run each) | p99 before, during, ms | Ratio |
+|---|---|---|
+| None | 11.7, 66.0 | 5.62 |
+| A pool of 8 cores, with about 2 cores of steal | 12.7, 20.6 | 1.63, flattered: the wait in run queues stayed |
+| One core for each process | 4.9, 11.1 | 2.27: single processes paused for up to 50 ms |
+| The same at real-time priority (three runs at ea1740d) | 5.9, 9.4; 4.2, 3.8; 3.6, 4.3 | 1.61, 0.91, 1.19 |
+
+A kernel thread and unrelated processes were running on the reserved cores. The last placement has the lowest
+baseline, so it is the strictest denominator. It removes CPU contention with the rest of the fleet from the
+measurement; `--share-cores` keeps it. In the first of those three runs, one `status` took 0.53 s.
 
 ## Mistakes
 

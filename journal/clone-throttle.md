@@ -57,3 +57,23 @@ The fluid model in `tests/agent/test_rate_control.py` gave the model figures.
 The measured intervals include catch-up from the primary. With a fixed rate and headroom, the worst window was 1.1 to
 1.3 times the baseline at K = replicas, so at first catch-up was not paced. That did not hold for a long
 backlog on a narrow link, or on MySQL: see journal/catch-up.md.
+
+## Spikes raised the threshold too far
+
+With the cap equal to the link, the worst window was 2.53, 1.70 and 2.63 times the baseline. A fluid model with two
+clones and random latency spikes reproduced it: each back-off that a spike caused was later refuted, which
+multiplied the tolerance by 1.5 and erased the known capacity.
+
+| Model, two clones, 8 seeds | Link 0.9 of the cap: time, mean worst queue | Link 0.6 | Heavy spikes with headroom |
+|---|---|---|---|
+| Before | 1.55 T, 12.4 ms | 2.28 T, 17.6 ms | 1.56 T |
+| Remember the highest safe share | 1.55 T, 10.8 ms | 2.24 T, 12.4 ms | 1.54 T |
+| Limit the threshold to 5 times the recent median | 1.59 T, 11.0 ms | 2.24 T, 12.7 ms | 1.77 T |
+| Both (chosen) | 1.54 T, 7.4 ms | 2.11 T, 9.2 ms | 1.83 T |
+| Limit it to 3 times the median | 1.85 T, 9.0 ms | 2.43 T, 7.4 ms | 3.58 T |
+| Grow by 0.5% a window near the highest safe share | 1.93 T, 5.4 ms | 2.44 T, 7.5 ms | 2.19 T |
+
+Separately, the simulator's donor made up for 10 ms of delay in one burst, which drains slowly near the link's
+capacity. Limiting that to 3 ms of the link changed the worst window from 1.67 and 1.58 to 1.31 and 1.25, in
+concurrent runs with a noisy baseline. With both changes it is 2.02, 1.28 and 1.98 on a quiet machine. The law's gain
+alone was measured only in the model.

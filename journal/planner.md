@@ -112,3 +112,16 @@ queued when the gate closed, and demotes the cluster's other clones once enough 
   floor still binds, as described above. All 300 seeds then passed.
 - An ordered failover fenced the primary and the replicas together, which left the old primary errant by its
   last commits. The primary is now fenced first.
+
+## Evidence for a raise must follow its declaration
+
+A raise accepted any barrier requested within `max_replica_lag`. An independent test cut a replica off and declared
+K=2 about a second after the last barrier. K rose and writes stopped. The test had passed on slower machines, probably
+because that barrier was too old by then. A raise now needs a barrier from the current generation, at the cost of
+one round trip. A replica that is cut off between that barrier and the raise still stops writes at such a floor.
+
+## A first recovery that outlasts `replace_after`
+
+Under load, scenario 11 (`replace_after = "1s"`) discarded eleven finished MySQL clones in sequence, each during its
+first recovery. A large copy would meet the default of 10 minutes in the same way. The timeout is now at least
+300 s, and doubles with each failure, up to 8 times.
