@@ -29,3 +29,9 @@ Each keeps its assertions.
   the likely cause of one missed crash point. It now copies them before the commit.
 - The simulator's gate test closed the gate with an ack in flight. It now waits until the replica has applied
   the write.
+
+## Open: the reproduction of Bug #109829
+
+`test_02_ack_count_of_three_is_unsafe_only_on_mysql` failed in one of three full runs: MySQL kept the commit
+waiting instead of releasing it early. The test orders acks with a 2 s sleep, because no variable shows a single
+ack, so a missed ack under load is the likely cause. That is not confirmed, and the test is unchanged.
