@@ -22,7 +22,14 @@ from ackctl.agent.state_file import StateFile
 from ackctl.agent.watches import WatchList
 from ackctl.core.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.core.observation import Exposure, InstanceState, Notice, Observation
+from ackctl.core.observation import (
+    POSITION_FIELDS,
+    STATISTIC_FIELDS,
+    Exposure,
+    InstanceState,
+    Notice,
+    Observation,
+)
 from ackctl.transport.addresses import format_address
 from ackctl.transport.files import sync_directory
 
@@ -220,19 +227,10 @@ def _remove_directory(directory: Path) -> None:
 
 
 def _get_report_interval(previous: Observation, current: Observation) -> float:
-    current = replace(
-        current,
-        data_size=previous.data_size,
-        recovery_size=previous.recovery_size,
-        lag_seconds=previous.lag_seconds,
-        apply_rate=previous.apply_rate,
-        commit_latency=previous.commit_latency,
-    )
+    current = replace(current, **{field: getattr(previous, field) for field in STATISTIC_FIELDS})
     if current == previous:
         return STATISTICS_REPORT_INTERVAL
-    current = replace(
-        current, held_set=previous.held_set, applied_set=previous.applied_set, purged_set=previous.purged_set
-    )
+    current = replace(current, **{field: getattr(previous, field) for field in POSITION_FIELDS})
     if current.clone and previous.clone and current.clone.error == previous.clone.error:
         current = replace(current, clone=replace(previous.clone, attempt=current.clone.attempt))
     return PROGRESS_REPORT_INTERVAL if current == previous else 0.0

@@ -2,15 +2,12 @@
 
 import operator
 
-from ackctl.core.observation import Observation
+from ackctl.core.observation import POSITION_FIELDS, STATISTIC_FIELDS, Observation
 from ackctl.core.record import Member
 
 FOREIGN_TRANSACTION_DELAY = 1.0
 
-_ROUTINE_FIELDS = {
-    *("held_set", "applied_set", "purged_set", "data_size", "recovery_size"),
-    *("lag_seconds", "apply_rate", "commit_latency"),
-}
+_ROUTINE_FIELDS = {*POSITION_FIELDS, *STATISTIC_FIELDS}
 _get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__) - _ROUTINE_FIELDS)
 
 

@@ -118,3 +118,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The confirmed version at which the agent last released waiting commits locally."""
     commit_latency: float | None = None
     """Recent mean duration of the wait for acks, in seconds."""
+
+
+STATISTIC_FIELDS = ("data_size", "recovery_size", "lag_seconds", "apply_rate", "commit_latency")
+POSITION_FIELDS = ("held_set", "applied_set", "purged_set")
+"""These and STATISTIC_FIELDS are the fields of an `Observation` that change while a cluster only commits."""
