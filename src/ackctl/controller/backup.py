@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
@@ -14,7 +14,7 @@ from ackctl.controller.event_log import create_event_batch
 from ackctl.controller.settings import ControllerSettings
 from ackctl.core.configuration import Version
 from ackctl.store import Store, open_store
-from ackctl.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, StoreError
+from ackctl.store.interface import Delete, Put, StoreError, write_batches
 from ackctl.transport.files import create_private_file
 from ackctl.transport.settings import SettingsError, load_settings
 
@@ -106,10 +106,10 @@ async def _replace_contents(config_path: Path, puts: list[Put], created_at: floa
         message = f"the store was restored from a backup of {created_text}; run `ackctl adopt`"
         batch = create_event_batch(None, "restore", [schema.NewEvent("restore", message)])
         events.append(schema.create_put(batch.key, batch.value))
-        await _write_batches(store, [Delete(key) for key in keys], MAX_TRANSACTION_OPERATIONS)
+        await write_batches(store, [Delete(key) for key in keys])
         state = [put for put in puts if not put.key.startswith(schema.EVENT_PREFIX)]
-        await _write_batches(store, state, PUTS_PER_TRANSACTION)
-        await _write_batches(store, [*events, Put(schema.HEAD_KEY, b"")], 1)
+        await write_batches(store, state, PUTS_PER_TRANSACTION)
+        await write_batches(store, [*events, Put(schema.HEAD_KEY, b"")], 1)
 
 
 async def _wait_for_lease_expiry(store: Store, timeout: float) -> None:
@@ -119,8 +119,3 @@ async def _wait_for_lease_expiry(store: Store, timeout: float) -> None:
             addresses = ", ".join(entry.key.removeprefix(schema.CONTROLLER_PREFIX) for entry in leases)
             raise StoreError(f"the controllers at {addresses} are running; stop them before a restore")
         await asyncio.sleep(LEASE_POLL_INTERVAL)
-
-
-async def _write_batches(store: Store, writes: Sequence[Put | Delete], batch_size: int) -> None:
-    for start in range(0, len(writes), batch_size):
-        await store.compare_and_swap({}, writes[start : start + batch_size])

@@ -7,7 +7,7 @@ import time
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.membership import Membership
 from ackctl.controller.schema import EVENT_PREFIX, REQUEST_PREFIX, StoredRequest, decode_entry
-from ackctl.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
+from ackctl.store.interface import Delete, Store, StoreError, write_batches
 
 IDEMPOTENCY_KEY_RETENTION = 24 * 3600.0
 PRUNE_INTERVAL = 2.0
@@ -22,7 +22,8 @@ async def prune_periodically(cache: StoreCache, membership: Membership, max_even
             continue
         with contextlib.suppress(StoreError):
             if cache.events.is_complete:
-                await _delete_keys(cache.store, cache.events.get_excess_keys(max_event_batches))
+                excess_keys = cache.events.get_excess_keys(max_event_batches)
+                await write_batches(cache.store, [Delete(key) for key in excess_keys])
             start_key = await delete_expired_requests(cache.store, start_key)
 
 
@@ -32,13 +33,7 @@ async def delete_expired_requests(store: Store, start_key: str) -> str:
     while True:
         page = (await store.read_prefix(REQUEST_PREFIX, start_key=start_key, limit=SCAN_PAGE_SIZE)).entries
         expired_keys = [entry.key for entry in page if decode_entry(entry, StoredRequest).time <= expiry_time]
-        await _delete_keys(store, expired_keys)
+        await write_batches(store, [Delete(key) for key in expired_keys])
         start_key = page[-1].key + "\0" if len(page) == SCAN_PAGE_SIZE else ""
         if not (expired_keys and start_key):
             return start_key
-
-
-async def _delete_keys(store: Store, keys: list[str]) -> None:
-    for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
-        deletes = [Delete(key) for key in keys[start : start + MAX_TRANSACTION_OPERATIONS]]
-        await store.compare_and_swap({}, deletes)

@@ -118,6 +118,14 @@ class Store(ABC):
     async def close(self) -> None: ...
 
 
+async def write_batches(
+    store: Store, writes: Sequence[Put | Delete], batch_size: int = MAX_TRANSACTION_OPERATIONS
+) -> None:
+    """Write unconditionally, in one transaction for each `batch_size` of `writes`."""
+    for start in range(0, len(writes), batch_size):
+        await store.compare_and_swap({}, writes[start : start + batch_size])
+
+
 def validate_transaction(expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]) -> None:
     """Raise ValueError for a transaction that etcd would refuse, so that both stores behave alike."""
     keys = [write.key for write in writes]
