@@ -16,7 +16,6 @@ from pathlib import Path
 import asyncmy
 import numpy as np
 import psutil
-from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
@@ -29,7 +28,7 @@ from ackctl.lab.load.sessions import open_session
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
 from benchmarks.fleet.measurement import MIB, print_figure
-from benchmarks.product import PRELOAD_BATCH_ROW_COUNT, PRELOAD_ROW_SIZE
+from benchmarks.product import PRELOAD_BATCH_ROW_COUNT, PRELOAD_ROW_SIZE, estimate_resize
 
 CLUSTER = "benchmark"
 GROW_REQUEST = api.ResizeRequest(clusters=(CLUSTER,), replicas=4, ack_count=2)
@@ -167,11 +166,6 @@ class Benchmark:
             self.read_back_rows(generator.stop()[CLUSTER])
         return rate
 
-    def estimate_growth(self) -> float:
-        plan = self._client.call(api.RESIZE, replace(GROW_REQUEST, dry_run=True)).plan
-        assert plan is not None
-        return plan.estimated_seconds
-
     def grow_cluster(self) -> tuple[Interval, float]:
         """Return the interval of the resize, and T: the bytes of one clone over `max_clone_rate`."""
         start, clone_size = time.monotonic(), 0
@@ -195,7 +189,7 @@ class Benchmark:
             control_baseline = measure_interval(self.options.baseline_duration)
             control = measure_interval(self.options.control_duration)
             grow_baseline = measure_interval(self.options.baseline_duration)
-            estimate = self.estimate_growth()
+            estimate = estimate_resize(self._client, GROW_REQUEST)
             grow, clone_duration = self.grow_cluster()
             time.sleep(SETTLE_DURATION)
             history = generator.stop()[CLUSTER]

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.engines.mysql import connect_as_root
 from ackctl.api import types as api
+from ackctl.api.client import Client
 from ackctl.lab.checker import Report
 from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
@@ -59,10 +60,8 @@ class Product(Deployment):
         return max(instance.data_size for instance in self.fleet.get_status(CLUSTER).instances)
 
     def estimate_duration(self, replicas: int, ack_count: int) -> float:
-        request = api.ResizeRequest(clusters=(CLUSTER,), replicas=replicas, ack_count=ack_count, dry_run=True)
-        plan = self.fleet.client.call(api.RESIZE, request).plan
-        assert plan is not None
-        return plan.estimated_seconds
+        request = api.ResizeRequest(clusters=(CLUSTER,), replicas=replicas, ack_count=ack_count)
+        return estimate_resize(self.fleet.client, request)
 
     def resize_cluster(self, replicas: int, ack_count: int) -> None:
         self.experiment.resize(CLUSTER, replicas=replicas, ack_count=ack_count)
@@ -93,6 +92,12 @@ class Product(Deployment):
     def check_history(self) -> tuple[History, Report, list[str]]:
         verdict = self.experiment.finish()
         return verdict.histories[CLUSTER], verdict.report, verdict.problems
+
+
+def estimate_resize(client: Client, request: api.ResizeRequest) -> float:
+    plan = client.call(api.RESIZE, replace(request, dry_run=True)).plan
+    assert plan is not None
+    return plan.estimated_seconds
 
 
 def format_fleet_file(parameters: Parameters, data_size: int) -> str:

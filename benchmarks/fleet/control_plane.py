@@ -6,7 +6,6 @@ and a barrier, but no clone, so the control plane is its bottleneck. All cluster
 """
 
 import argparse
-import signal
 import sys
 import time
 from collections.abc import Mapping
@@ -16,6 +15,7 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
+from ackctl.cli.lab import exit_on_signals
 from ackctl.core.fleet_file import Fleet, parse_fleet_file
 from ackctl.core.spec import ClusterSpec
 from ackctl.lab.fleet import FleetOptions, LocalFleet
@@ -146,8 +146,7 @@ def main() -> int:
         parser.error(f"--clusters={options.clusters} is not between 1 and {MAX_CLUSTER_COUNT}")
     if min(*options.controllers, options.rounds) < 1 or options.idle_seconds <= 0:
         parser.error("--controllers, --rounds and --idle-seconds must be positive")
-    # The nodes are detached, so only the exit of the fleet's context stops them.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    exit_on_signals()
     if options.config:
         measure_deployed_fleet(options.config, options.clusters)
         return 0
