@@ -129,6 +129,8 @@ async def test_host_shutdown_reports_no_success_and_the_next_agent_restarts_the_
     exit_code, error_output = await run_agent_command(agent, tmp_path, "--stop-instances")
 
     assert exit_code == 0, error_output
+    events = sorted(msgspec.json.decode(line)["event"] for line in error_output.splitlines())
+    assert events == ["gate_closed"] * 2 + ["instance_stopped"] * 2
     assert await write != "OK"
     assert not any(instance.has_process() for instance in agent.host.instances.values())
     await agent.start_agent()

@@ -3,7 +3,6 @@
 import dataclasses
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +14,7 @@ from benchmarks.fleet.in_memory.check import VersionMonitor, find_cluster_proble
 from benchmarks.fleet.in_memory.engine import InMemoryEngine
 from benchmarks.fleet.in_memory.state import StateTable
 from tests.support.controller_records import SPEC
+from tests.support.programs import CHECKOUT
 
 MEMBERS = ("c0-1", "c0-2", "c0-3")
 
@@ -22,9 +22,7 @@ MEMBERS = ("c0-1", "c0-2", "c0-3")
 def test_benchmark_passes_its_check(tmp_path):
     command = [sys.executable, "-m", "benchmarks.fleet.control_plane", f"--dir={tmp_path}"]
     command += ["--clusters=6", "--hosts=3", "--controllers", "1", "2", "--rounds=1", "--idle-seconds=0.1"]
-    result = subprocess.run(
-        command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False
-    )
+    result = subprocess.run(command, cwd=CHECKOUT, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.count("resizes/s") == 2
     assert result.stdout.endswith("check: PASS (6 clusters, in-memory instances)\n")

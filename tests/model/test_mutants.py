@@ -14,7 +14,7 @@ MAX_SCHEDULE_COUNT = 30_000
 # The rarely exposed mutants start at a seed that has caught them. If it no longer does, the search goes on.
 FIRST_SEEDS = {
     "rule_1_accept_lower_version": 2136,
-    "rule_5_drop_member_without_barrier": 188,
+    "rule_5_drop_member_without_barrier": 158,
     "rule_6_raise_min_ack_count_without_barrier": 2183,
     "rule_8_admit_every_replica": 1835,
     "rule_9_read_sets_without_fencing": 256,

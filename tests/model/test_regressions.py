@@ -106,16 +106,20 @@ def test_adoption_keeps_the_writes_that_only_a_finished_clone_holds():
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
 
 
-def test_adoption_keeps_the_writes_of_a_replica_that_left_the_allow_list():
-    world = liveness.create_ready_world(1, 1, 1)
-    commit_write(world)
-    faults.write_errant_transaction(world, "db-2")
+def assert_adoption_with_an_empty_allow_list_blocks_an_old_primary(world):
     run_until(world, lambda: not world.nodes["db-1"].role.allowed_replicas)
     restore.restore_store(world, world.record)
     assert restore.adopt_cluster(world)
     faults.restore_old_disk(world, "db-1", 100)
     liveness.run_until_idle(Execution(world))
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+
+
+def test_adoption_keeps_the_writes_of_a_replica_that_left_the_allow_list():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    faults.write_errant_transaction(world, "db-2")
+    assert_adoption_with_an_empty_allow_list_blocks_an_old_primary(world)
 
 
 def test_second_adoption_keeps_the_writes_of_a_paused_acker():
@@ -125,12 +129,7 @@ def test_second_adoption_keeps_the_writes_of_a_paused_acker():
     restore.restore_store(world, world.record)
     liveness.run_until_idle(Execution(world))
     assert restore.adopt_cluster(world)
-    run_until(world, lambda: not world.nodes["db-1"].role.allowed_replicas)
-    restore.restore_store(world, world.record)
-    assert restore.adopt_cluster(world)
-    faults.restore_old_disk(world, "db-1", 100)
-    liveness.run_until_idle(Execution(world))
-    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+    assert_adoption_with_an_empty_allow_list_blocks_an_old_primary(world)
 
 
 def test_failover_leaves_out_a_broken_acker_that_is_ahead_of_a_quorum():
