@@ -30,8 +30,11 @@ Each keeps its assertions.
 - The simulator's gate test closed the gate with an ack in flight. It now waits until the replica has applied
   the write.
 
-## Open: the reproduction of Bug #109829
+## The reproduction of Bug #109829
 
 `test_02_ack_count_of_three_is_unsafe_only_on_mysql` failed in one of three full runs: MySQL kept the commit
-waiting instead of releasing it early. The test orders acks with a 2 s sleep, because no variable shows a single
-ack, so a missed ack under load is the likely cause. That is not confirmed, and the test is unchanged.
+waiting instead of releasing it early. I first suspected the 2 s sleep that orders the acks. But the test released
+the leader as soon as the subject had a GTID, which is before its log is synced. After a slow sync the subject
+misses the commit group that the bug needs. `binlog_group_commit_sync_delay = 1000000` gave the same failure (one
+run). The test now waits until a replica that does not ack has received the subject, and passes with that delay.
+Its assertions and timeouts are unchanged. The logs of the original failure were not kept.

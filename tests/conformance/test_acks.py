@@ -7,7 +7,8 @@ from tests.support.engine_cluster import get_result, is_blocked
 
 async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
     """MySQL Bug #109829. If this fails on MySQL, that release may have fixed it: review max_ack_count."""
-    primary, first, second, third = await cluster.start_members(3, ack_count=4)
+    primary, first, second, third, observer = await cluster.start_members(4, ack_count=4)
+    await observer.attach_to(primary, acking=False)
 
     async def acknowledge_log(replica):
         await replica.attach_to(primary)
@@ -23,6 +24,8 @@ async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
     await acknowledge_log(first)
     await acknowledge_log(third)
     write = await primary.start_waiting_write("subject")
+    # A write is sent after its log is synced. Until then it cannot join the commit group of `earlier`.
+    await observer.wait_until_held(primary)
     await primary.engine.set_ack_count(3)
     assert await get_result(leader)
     assert await is_blocked(write)
