@@ -51,6 +51,9 @@ steal time, and one of 6.94 on the disk without any. They are not explained.
 Two other sets of runs are not in the docs because the code changed afterward. At ea1740d, the main job's ratio was
 1.13, 1.01 and 1.06 on tmpfs, and 1.41, 1.16 and 1.29 on the disk, so the disk's margin is within the noise. On the
 second machine, saturation was 35,800 (25 s of steal), 39,700 and 43,600 writes/s.
+The first of those had a p99 of 57 ms at 20,000 writes/s. `burst` had worst windows of 1.36, 0.61 and 2.73 before
+the throttle's threshold was limited. An unrelated copy of 550 MB overlapped the control plane's last rounds and the
+start of the first fleet run at b4788ee.
 
 ## The hot cluster among 2,400 processes
 

@@ -125,3 +125,9 @@ one round trip. A replica that is cut off between that barrier and the raise sti
 Under load, scenario 11 (`replace_after = "1s"`) discarded eleven finished MySQL clones in sequence, each during its
 first recovery. A large copy would meet the default of 10 minutes in the same way. The timeout is now at least
 300 s, and doubles with each failure, up to 8 times.
+
+## Instances that cannot be created
+
+With a wrong `mysqld_path`, a new instance was replaced every 15 s, 21 times in 5 minutes, while the state stayed
+`resizing`. From the fourth failure in sequence the cluster is now `blocked`, and waits `replace_after` between
+attempts. It keeps the short delay while too few replicas ack, since another host may work.
