@@ -7,11 +7,11 @@ from typing import Literal
 
 import msgspec
 
-from ackctl.lab.faults import ActiveFault, FaultInjector, HalfOpen, Hold, Partition, PowerLoss, Reset
+from ackctl.lab.faults import ActiveFault, AnyFault, FaultInjector
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from tests.independent.fleet import HOST_COUNT, Fleet
 
-FaultKind = Literal["partition", "hold", "half_open", "reset", "power_loss"]
+FaultKind = Literal["partition", "hold", "half_open", "reset", "delay", "power_loss"]
 
 
 class InstrumentedFleet(Fleet):
@@ -24,9 +24,7 @@ class InstrumentedFleet(Fleet):
     def inject(self, kind: FaultKind, *names: str, **options: object) -> ActiveFault:
         """`kind` and `options` are those of docs/lab.md. The fault lasts until `heal`."""
         document = {"kind": kind, "target": names, **options}
-        return self.injector.inject(
-            msgspec.convert(document, Partition | Hold | HalfOpen | Reset | PowerLoss)
-        )
+        return self.injector.inject(msgspec.convert(document, AnyFault))
 
     def heal(self) -> None:
         super().heal()

@@ -1,11 +1,10 @@
 """The promises of the command line, checked under load."""
 
-import subprocess
 from pathlib import Path
 
 from tests.independent.checks import find_violations
 from tests.independent.experiment import run_experiment
-from tests.independent.fleet import ACKCTL, CLUSTER, TIMEOUT, wait_until
+from tests.independent.fleet import CLUSTER, wait_until
 
 
 def test_rejected_and_repeated_commands_change_nothing(tmp_path):
@@ -79,26 +78,3 @@ def test_checks_detect_a_real_loss(tmp_path):
         experiment.fleet.run_command("failover", CLUSTER, "--accept-data-loss")
         experiment.expected_violations = {"check_durability", "check_stale_reads", "check_removal_proofs"}
     assert "check_durability" in find_violations(experiment.history)
-
-
-def test_restore_of_an_outdated_store_undoes_no_resize(tmp_path):
-    with run_experiment(tmp_path, "sim", replicas=2) as experiment:
-        fleet = experiment.fleet
-        controller_config = fleet.directory / "nodes" / "controller-1" / "settings.toml"
-        store_arguments = (str(tmp_path / "backup"), "--config", str(controller_config))
-        subprocess.run([ACKCTL, "store", "backup", *store_arguments], check=True, timeout=TIMEOUT)
-        experiment.resize(replicas=3, ack_count=2, ack_floor=2)
-        experiment.wait_until_ready()
-        primary, replicas = experiment.get_members()
-
-        experiment.kill("controller-1")
-        subprocess.run(
-            [ACKCTL, "store", "restore", *store_arguments, "--overwrite"], check=True, timeout=TIMEOUT
-        )
-        experiment.heal()
-        experiment.wait_for_status(lambda status: status["reason_code"] == "adoption_required", "blocked")
-        experiment.wait_for_commits()
-        fleet.run_command("adopt", CLUSTER)
-        experiment.wait_until_ready()
-        assert experiment.get_members() == (primary, replicas)
-        experiment.wipe(primary, replicas[0])

@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from tests.independent.experiment import Experiment, run_experiment
-from tests.independent.fleet import wait_until
+from tests.independent.fleet import HOST_COUNT, wait_until
 from tests.independent.instrumented_fleet import InstrumentedFleet
 from tests.independent.scenarios import (
     ENGINES,
@@ -91,6 +91,34 @@ def test_ack_count_does_not_rise_for_a_partitioned_replica(tmp_path, engine):
                 experiment.wait_for_commits(2000)
             experiment.heal()
             experiment.wait_until_ready()
+
+
+def test_raised_floor_binds_after_a_failover(tmp_path):
+    """The delay usually puts the failover before the raise's barrier. The checks hold in either order."""
+    with run_instrumented_experiment(tmp_path, "sim", replicas=2) as experiment:
+        fleet, history = experiment.fleet, experiment.history
+        primary, replicas = experiment.get_members()
+        hosts = [f"host-{number}" for number in range(1, HOST_COUNT + 1)]
+        fleet.run_command("cordon", *hosts)  # No clone restores the quorum.
+        entries = fleet.find_processes(primary)
+        delay = fleet.inject("delay", "controller-1", latency=0.25)
+        experiment.resize(ack_count=2, ack_floor=2)
+        wait_until(lambda: experiment.load.acknowledged_writes[-1].ack_count == 2, "a commit at K=2")
+        history.floors.append((time.time(), 2))
+        fleet.suspend_entry(entries[primary])
+        fleet.inject("partition", replicas[0], peers=(primary, replicas[1]))
+        experiment.wipe(primary)
+        delay.heal()
+
+        with experiment.record_interval(history.quorum_outages.append):
+            status = experiment.wait_for_status(lambda status: status["primary"] in replicas, "failover")
+            assert status["ack_count"] == 2
+            write_count = len(history.writes)
+            wait_until(
+                lambda: sum(item.instance == status["primary"] for item in history.writes[write_count:]) > 60,
+                f"more than 60 writes to {status['primary']}",
+            )
+        fleet.run_command("uncordon", *hosts)
 
 
 @pytest.mark.parametrize("engine", ENGINES)
