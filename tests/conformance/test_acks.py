@@ -9,6 +9,7 @@ async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
     """MySQL Bug #109829. If this fails on MySQL, that release may have fixed it: review max_ack_count."""
     primary, first, second, third, observer = await cluster.start_members(4, ack_count=4)
     await observer.attach_to(primary, acking=False)
+    assert not (await observer.engine.read_status()).is_acking
 
     async def acknowledge_log(replica):
         await replica.attach_to(primary)
