@@ -373,7 +373,10 @@ def test_replica_whose_channel_permits_only_rsa_ciphers_is_moved(fleet, start_se
     assert not load.errors
 
 
-def test_adoption_resumes_after_a_restart_of_a_replica_that_was_taken_over(fleet, start_servers):
+@pytest.mark.parametrize("is_restart_complete", [True, False])
+def test_adoption_resumes_after_a_restart_of_a_replica_that_was_taken_over(
+    fleet, start_servers, is_restart_complete
+):
     primary, replica = servers = start_servers(1, 2)
     primary.enable_source(ack_count=1)
     replica.follow_source(primary)
@@ -383,7 +386,8 @@ def test_adoption_resumes_after_a_restart_of_a_replica_that_was_taken_over(fleet
         assert "take_over failed on host-1" in run_adopt(fleet, servers).stderr
         blocking_directory.rmdir()
         replica.kill()
-        replica.wait_until_running()
+        if is_restart_complete:
+            replica.wait_until_running()
         adopt_servers(fleet, servers)
         load.wait_for_writes()
     wait_until(lambda: read_row_ids(replica.address) >= set(load.acknowledged_ids), "replication", TIMEOUT)

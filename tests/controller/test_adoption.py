@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.core.adoption import Inventory, InventoryEntry, adopt_cluster, adopt_orphan
+from ackctl.core.adoption import adopt_cluster, adopt_orphan
 from ackctl.core.commands import CommandError
 from ackctl.core.configuration import (
     FENCED_ROLE,
@@ -15,6 +15,7 @@ from ackctl.core.configuration import (
     Version,
 )
 from ackctl.core.gtid import GtidSet
+from ackctl.core.inventory import Inventory, InventoryEntry
 from ackctl.core.observation import InstanceState, Observation
 from ackctl.core.record import Member
 from ackctl.core.spec import SimSettings
@@ -84,7 +85,7 @@ def test_former_primary_that_missed_its_fence_is_fenced():
 
 def test_primary_without_ackers_is_refused_while_a_host_may_hide_its_successor():
     entries = create_primary(1, [2, 3]) | create_entry(3, FENCED_ROLE, version=20) | {"a4": []}
-    with pytest.raises(CommandError, match="a2 do not answer"):
+    with pytest.raises(CommandError, match="on a2 the agent does not answer"):
         adopt_entries(entries)
 
 
@@ -94,6 +95,15 @@ def test_lost_primary_leaves_a_failover_that_has_no_quorum():
     assert record.primary.instance == "pay-4" and record.failover
     assert record.durability.active_members == frozenset() != record.durability.ack_set
     assert {instance.configuration.role for instance in record.instances.values()} == {FENCED_ROLE}
+
+
+def test_no_empty_cluster_is_created_while_two_lost_hosts_may_hold_it():
+    with pytest.raises(CommandError, match=r"on a3, a4 the agent does not answer.*; bring them back$"):
+        adopt_cluster(
+            replace(RECORD, primary=None),
+            Inventory(PLACEMENTS, {"a1": [], "a2": []}, lost_hosts={"a3", "a4"}),
+            now=100.0,
+        )
 
 
 def test_name_of_a_deleted_instance_is_not_reused():

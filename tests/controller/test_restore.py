@@ -86,6 +86,33 @@ def test_lost_store_is_rebuilt_from_the_fleet_file_and_the_agents(tmp_path, fail
         experiment.wait_for_writes("pay")
 
 
+def test_only_lost_host_gives_up_a_host_that_may_hide_a_successor(start_fleet, tmp_path):
+    fleet = start_fleet(FLEET_FILE, host_count=5)
+    fleet.wait_until_ready()
+    status = fleet.get_status("pay")
+    replicas = [instance for instance in status.instances if instance.name != status.primary]
+    hosts = sorted(replica.host for replica in replicas)
+    fleet.run_command("cordon", *hosts)
+    back_up_store(get_config_path(fleet), tmp_path / "backup")
+    kill_controllers(fleet)
+    fleet.kill_nodes([fleet.layout.get_node(host) for host in hosts])
+    restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
+    fleet.start_process("controller-1")
+    fleet.wait_for_status("pay", lambda status: status.reason_code == "adoption_required")
+
+    for lost_hosts, expected_text in (
+        ([], f"on {', '.join(hosts)} the agent does not answer"),
+        (hosts[:1], f"on {hosts[1]} the agent does not answer"),
+        (["host-99"], "no host matches 'host-99'"),
+    ):
+        options = (f"--lost-host={host}" for host in lost_hosts)
+        assert expected_text in fleet.run_command("adopt", "pay", *options, check=False).stderr
+        assert fleet.get_status("pay").reason_code == "adoption_required"
+    fleet.run_command("adopt", "pay", *(f"--lost-host={host}" for host in hosts))
+    fleet.wait_for_status("pay", lambda status: status.state == "degraded")
+    assert fleet.get_status("pay").primary == status.primary
+
+
 def test_restore_is_refused_while_a_controller_runs(start_fleet, tmp_path):
     fleet = start_fleet(FLEET_FILE, host_count=3)
     back_up_store(get_config_path(fleet), tmp_path / "backup")

@@ -132,6 +132,70 @@ def test_second_adoption_keeps_the_writes_of_a_paused_acker():
     assert_adoption_with_an_empty_allow_list_blocks_an_old_primary(world)
 
 
+def create_world_with_a_write_in_the_checkpoint():
+    world = liveness.create_ready_world(2, 1, 1)
+    commit_write(world)
+    commands.resize_cluster(world, 1, 1, 1)
+    liveness.run_until_idle(Execution(world))
+    return world
+
+
+@pytest.mark.parametrize("is_primary_serving", [False, True])
+def test_adoption_blocks_if_every_copy_lacks_the_checkpoint_of_the_backup(is_primary_serving):
+    world = create_world_with_a_write_in_the_checkpoint()
+    restore.restore_store(world, world.record)
+    if is_primary_serving:
+        assert restore.adopt_cluster(world)
+    for name in ("db-1", "db-2"):
+        faults.restore_old_disk(world, name, 100)
+    liveness.run_until_idle(Execution(world))
+    if not is_primary_serving:
+        assert restore.adopt_cluster(world)
+        liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+
+
+def test_loss_that_was_accepted_after_the_backup_does_not_block_a_later_failover():
+    world = create_world_with_a_write_in_the_checkpoint()
+    backup = world.record
+    for name in ("db-1", "db-2"):
+        faults.restore_old_disk(world, name, 100)
+    assert liveness.check_completion(Execution(world)) == "ready after accepted data loss"
+    restore.restore_store(world, backup)
+    assert restore.adopt_cluster(world)
+    liveness.run_until_idle(Execution(world))
+    faults.kill_process(world, world.record.primary.instance)
+    assert liveness.check_completion(Execution(world)) == "ready"
+
+
+def test_adoption_does_not_resume_a_deposed_primary_while_its_successor_is_fenced():
+    world = liveness.create_ready_world(2, 1, 1)
+    backup = world.record
+    faults.partition_host(world, "db-1")
+    liveness.run_until_idle(Execution(world))
+    successor = world.record.primary.instance
+    assert database.submit_write(world, successor)
+    liveness.run_until_idle(Execution(world))
+    commands.order_failover(world, False)
+    run_until(world, lambda: world.nodes["db-2"].role == world.nodes["db-3"].role == FENCED_ROLE)
+    restore.restore_store(world, backup)
+    faults.heal_node(world, "db-1")
+    assert restore.adopt_cluster(world)
+    liveness.run_until_idle(Execution(world))
+    assert world.record.primary.instance != "db-1" or world.record.failover
+    assert not any(world.record.instances[name].is_defective for name in ("db-2", "db-3"))
+
+
+def test_errant_write_is_not_hidden_by_a_primary_that_was_paused_during_an_adoption():
+    world = liveness.create_ready_world(1, 1, 1)
+    restore.restore_store(world, world.record)
+    faults.add_condition(world, "db-1", state.PAUSED)
+    faults.write_errant_transaction(world, "db-2")
+    faults.add_permanent_condition(world, "db-1", state.APPLIER_STALLED)
+    assert restore.adopt_cluster(world)
+    assert liveness.check_completion(Execution(world)).startswith("ready")
+
+
 def test_failover_leaves_out_a_broken_acker_that_is_ahead_of_a_quorum():
     world = liveness.create_ready_world(2, 2, 1)
     faults.add_permanent_condition(world, "db-2", state.APPLIER_STALLED)

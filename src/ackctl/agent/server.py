@@ -14,7 +14,7 @@ from ackctl.agent.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
 from ackctl.agent.throttle import ACK_WAITS_PATH
-from ackctl.core.adoption import InventoryEntry
+from ackctl.core.inventory import InventoryEntry
 from ackctl.transport.server import create_application, start_server
 
 

@@ -19,6 +19,7 @@ from msgspec import Meta, Struct
 from ackctl.api.mysql_account import MysqlAccount
 from ackctl.api.types import (
     ERROR_STATUSES,
+    AdoptRequest,
     AdoptServersRequest,
     Change,
     ErrorCode,
@@ -95,7 +96,7 @@ class Client:
         addresses = self._settings.controllers
         retry_deadline = min(deadline, time.monotonic() + self._settings.retry_timeout)
         timeout = self._settings.request_timeout + getattr(request, "timeout", 0.0)
-        if getattr(request, "dry_run", False) or isinstance(request, AdoptServersRequest):
+        if getattr(request, "dry_run", False) or isinstance(request, AdoptRequest | AdoptServersRequest):
             timeout += LONG_REQUEST_TIMEOUT
         failures: dict[str, str] = {}
         while True:

@@ -115,6 +115,9 @@ class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
 class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
     """Adopt clusters again from the state of their agents, after a restore of the store."""
 
+    lost_hosts: tuple[str, ...] = ()
+    """Hosts that the adoption does not wait for. Writes that only they hold are lost."""
+
 
 class AdoptServersRequest(Request, frozen=True, kw_only=True):
     """Take over a running MySQL cluster. A repeated request resumes the adoption or changes nothing."""

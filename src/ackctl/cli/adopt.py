@@ -38,14 +38,27 @@ _SEVERITY_TITLES = {
     metavar="USER@HOST",
     help="An account that may bypass the write gate, because no application uses it. Repeatable.",
 )
+@click.option(
+    "--lost-host",
+    "lost_hosts",
+    multiple=True,
+    metavar="HOST",
+    help="Continue without this host, and lose the writes that only it holds. Repeatable.",
+)
 @change_options
-def adopt_clusters(servers: tuple[str, ...], admin_accounts: tuple[str, ...], **arguments: Any) -> None:
+def adopt_clusters(
+    servers: tuple[str, ...], admin_accounts: tuple[str, ...], lost_hosts: tuple[str, ...], **arguments: Any
+) -> None:
     """Take over a running MySQL cluster, or take control again after a restore of the store."""
     if not servers:
         if admin_accounts:
             raise ValidationError("--admin-account needs --server")
-        submit_change(types.ADOPT, **arguments)
+        submit_change(types.ADOPT, lost_hosts=lost_hosts, **arguments)
         return
+    if lost_hosts:
+        raise ValidationError(
+            "--lost-host cannot be combined with --server; omit that host's --server instead"
+        )
     if len(arguments["clusters"]) != 1 or arguments["labels"] or arguments["expected_generation"] is not None:
         raise ValidationError(
             "--server needs one cluster name, and neither --label nor --expected-generation"

@@ -1,8 +1,9 @@
 """Connections to the agents."""
 
 import asyncio
+import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import TypeVar
 
 import aiohttp
@@ -11,13 +12,16 @@ import msgspec
 from ackctl.controller.errors import RequestError
 from ackctl.controller.schema import StoredHost
 from ackctl.controller.settings import ControllerSettings
-from ackctl.core.adoption import Inventory, InventoryEntry
+from ackctl.core.inventory import Inventory, InventoryEntry
 from ackctl.core.record import Placement
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
 MAX_FRAME_SIZE = 64 * 1024**2
 SOCKET_CLOSE_TIMEOUT = 0.1
+ADOPTION_INVENTORY_TIMEOUT = 5.0
+INSTANCE_START_TIMEOUT = 30.0
+INSTANCE_START_POLL_INTERVAL = 0.25
 
 ResponseT = TypeVar("ResponseT")
 
@@ -29,7 +33,6 @@ class FleetInventory:
         self._placements = {
             name: Placement(name, host.spec.zone, host.spec.address) for name, host in hosts.items()
         }
-        self._lost_hosts = {name for name, host in hosts.items() if host.is_cordoned}
         self._answering_hosts = list(entries)
         self._entries: defaultdict[str, dict[str, list[InventoryEntry]]] = defaultdict(dict)
         for host, host_entries in entries.items():
@@ -39,10 +42,19 @@ class FleetInventory:
     def has_cluster(self, cluster: str) -> bool:
         return cluster in self._entries
 
-    def get_inventory(self, cluster: str) -> Inventory:
+    def get_inventory(self, cluster: str, lost_hosts: Collection[str] = ()) -> Inventory:
         entries = self._entries.get(cluster, {})
         answers = {host: entries.get(host, []) for host in self._answering_hosts}
-        return Inventory(self._placements, answers, self._lost_hosts)
+        return Inventory(self._placements, answers, lost_hosts)
+
+    def has_starting_instance(self, clusters: Collection[str], lost_hosts: Collection[str]) -> bool:
+        return any(
+            entry.is_starting
+            for cluster in clusters
+            for host, entries in self._entries.get(cluster, {}).items()
+            if host not in lost_hosts
+            for entry in entries
+        )
 
 
 class AgentClient:
@@ -63,6 +75,17 @@ class AgentClient:
         )
         entries = {name: answer for name, answer in zip(hosts, answers, strict=True) if answer is not None}
         return FleetInventory(hosts, entries)
+
+    async def wait_for_inventory(
+        self, hosts: Mapping[str, StoredHost], clusters: Collection[str], lost_hosts: Collection[str]
+    ) -> FleetInventory:
+        """Give the instances of `clusters` time to start, because an adoption may need their GTID sets."""
+        deadline = time.monotonic() + INSTANCE_START_TIMEOUT
+        while True:
+            inventory = await self.read_inventory(hosts, ADOPTION_INVENTORY_TIMEOUT)
+            if time.monotonic() >= deadline or not inventory.has_starting_instance(clusters, lost_hosts):
+                return inventory
+            await asyncio.sleep(INSTANCE_START_POLL_INTERVAL)
 
     async def read_entries(self, address: str, timeout: float) -> list[InventoryEntry] | None:
         try:

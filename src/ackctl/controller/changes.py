@@ -20,11 +20,11 @@ from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.queries import QueryService
 from ackctl.controller.resources import FleetResources
 from ackctl.controller.schema import StoredCluster, StoredHost, StoredLimits
+from ackctl.controller.selection import require_known_hosts, select_clusters
 from ackctl.controller.transactions import Edit, Transaction
 
 STORE_TIMEOUT = 5.0
 APPLY_INVENTORY_TIMEOUT = 1.5
-ADOPTION_INVENTORY_TIMEOUT = 5.0
 
 
 class ChangeService:
@@ -67,9 +67,10 @@ class ChangeService:
         if isinstance(request, api.HostsRequest):
             return create_host_edits(self._cache, command, request)
         if isinstance(request, api.AdoptRequest):
-            inventory = await self._agents.read_inventory(
-                dict(self._resources.hosts), ADOPTION_INVENTORY_TIMEOUT
-            )
+            hosts = dict(self._resources.hosts)
+            require_known_hosts(request.lost_hosts, hosts)
+            names = select_clusters(self._cache.clusters.values, request.clusters, request.labels)
+            inventory = await self._agents.wait_for_inventory(hosts, names, request.lost_hosts)
             return create_adoption_edits(self._cache, request, inventory)
         assert isinstance(request, api.ClusterChange)
         change_record = get_record_change(self._cache, command, request)

@@ -13,7 +13,7 @@ from ackctl.controller.agents import FleetInventory
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.errors import RequestError
 from ackctl.controller.schema import NewEvent, StoredCluster, StoredHost, StoredLimits
-from ackctl.controller.selection import create_not_found_error, select_clusters
+from ackctl.controller.selection import create_not_found_error, require_known_hosts, select_clusters
 from ackctl.controller.transactions import Edit
 from ackctl.core import commands
 from ackctl.core.adoption import adopt_cluster, is_adoption_required
@@ -114,7 +114,7 @@ def create_adoption_edits(
     cache: StoreCache, request: api.AdoptRequest, inventory: FleetInventory
 ) -> list[Edit]:
     def adopt_if_required(record: ClusterRecord) -> ClusterRecord:
-        cluster_inventory = inventory.get_inventory(record.name)
+        cluster_inventory = inventory.get_inventory(record.name, request.lost_hosts)
         if not is_adoption_required(record, cluster_inventory):
             return record
         return adopt_cluster(record, cluster_inventory, time.time())
@@ -127,8 +127,7 @@ def get_record_change(cache: StoreCache, command: str, request: api.ClusterChang
         case api.ResizeRequest():
             return functools.partial(_resize_record, request)
         case api.ReplaceRequest(instance=instance, to_host=to_host):
-            if to_host is not None and to_host not in cache.hosts.values:
-                raise create_not_found_error("host", to_host, cache.hosts.values)
+            require_known_hosts([] if to_host is None else [to_host], cache.hosts.values)
             return lambda record: commands.request_replacement(record, instance, to_host)
         case api.SwitchoverRequest(target=target):
             return lambda record: commands.request_switchover(record, target, time.time())

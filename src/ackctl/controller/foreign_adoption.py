@@ -14,14 +14,14 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from ackctl.api import types as api
-from ackctl.controller.agents import AgentClient
+from ackctl.controller.agents import ADOPTION_INVENTORY_TIMEOUT, AgentClient
 from ackctl.controller.cache import StoreCache
 from ackctl.controller.errors import RequestError
 from ackctl.controller.schema import NewEvent, StoredCluster
-from ackctl.controller.selection import create_not_found_error
+from ackctl.controller.selection import require_known_hosts
 from ackctl.controller.transactions import Edit, Transaction
 from ackctl.core import commands
-from ackctl.core.adoption import Inventory, adopt_cluster
+from ackctl.core.adoption import adopt_cluster
 from ackctl.core.commands import CommandError
 from ackctl.core.configuration import Configuration, Peer, PrimaryRole, ReplicaRole, Role
 from ackctl.core.foreign import messages
@@ -30,7 +30,6 @@ from ackctl.core.foreign.plan import AdoptionPlan, find_primary_host
 from ackctl.core.foreign.report import AdoptionReport
 from ackctl.core.record import ClusterRecord
 
-INVENTORY_TIMEOUT = 5.0
 AGENT_TIMEOUT = messages.STEP_TIMEOUT + 5.0
 
 ResponseT = TypeVar("ResponseT")
@@ -48,14 +47,16 @@ class ForeignAdoption:
         self._name = request.cluster
 
     async def execute_request(self) -> api.AdoptServersResponse:
-        for host in self._request.servers:
-            if host not in self._cache.hosts.values:
-                raise create_not_found_error("host", host, self._cache.hosts.values)
+        require_known_hosts(self._request.servers, self._cache.hosts.values)
         record = self._get_record()
         if record and not record.adoption_hosts:
             return self._describe_managed_cluster(record)
-        inventory = await self._read_inventory()
-        managed_hosts = {host for host, entries in inventory.entries.items() if entries}
+        inventory = await self._agents.read_inventory(
+            dict(self._cache.hosts.values), ADOPTION_INVENTORY_TIMEOUT
+        )
+        managed_hosts = {
+            host for host, entries in inventory.get_inventory(self._name).entries.items() if entries
+        }
         if managed_hosts and record is None:
             raise CommandError(
                 f"{self._name}: the agents on {', '.join(sorted(managed_hosts))} already have this cluster; "
@@ -77,10 +78,6 @@ class ForeignAdoption:
     def _get_record(self) -> ClusterRecord | None:
         cluster = self._cache.clusters.values.get(self._name)
         return cluster.record if cluster else None
-
-    async def _read_inventory(self) -> Inventory:
-        inventory = await self._agents.read_inventory(dict(self._cache.hosts.values), INVENTORY_TIMEOUT)
-        return inventory.get_inventory(self._name)
 
     def _describe_managed_cluster(self, record: ClusterRecord) -> api.AdoptServersResponse:
         """Answer the retry of a request that has succeeded."""
@@ -211,7 +208,11 @@ class ForeignAdoption:
         return roles
 
     async def _complete_record(self) -> api.ChangeResult:
-        inventory = await self._read_inventory()
+        hosts = dict(self._cache.hosts.values)
+        # The reserved record has permitted no failover, so a host that is not listed hides no successor.
+        unlisted_hosts = hosts.keys() - self._request.servers.keys()
+        fleet_inventory = await self._agents.wait_for_inventory(hosts, [self._name], unlisted_hosts)
+        inventory = fleet_inventory.get_inventory(self._name, unlisted_hosts)
         # Without its entry, a replica would leave the allow list, and the commits that need it would fail.
         if silent_hosts := [host for host in self._request.servers if not inventory.entries.get(host)]:
             message = (

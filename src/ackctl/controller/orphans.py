@@ -17,7 +17,8 @@ from ackctl.controller.membership import Membership
 from ackctl.controller.reconciler import ReconcilerContext
 from ackctl.controller.schema import HOST_PREFIX, NewEvent
 from ackctl.controller.writer import commit_cluster
-from ackctl.core.adoption import InventoryEntry, adopt_orphan, is_orphan
+from ackctl.core.adoption import adopt_orphan, is_orphan
+from ackctl.core.inventory import InventoryEntry
 from ackctl.core.record import Placement
 from ackctl.store.interface import StoreError
 

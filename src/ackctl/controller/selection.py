@@ -16,6 +16,12 @@ def create_not_found_error(kind: str, name: str, known_names: Collection[str]) -
     return RequestError("not_found", f"no {kind} matches {name!r}{suggestion}")
 
 
+def require_known_hosts(names: Collection[str], known_names: Collection[str]) -> None:
+    for name in names:
+        if name not in known_names:
+            raise create_not_found_error("host", name, known_names)
+
+
 def select_clusters(
     clusters: Mapping[str, StoredCluster], patterns: Sequence[str], labels: Sequence[str]
 ) -> list[str]:

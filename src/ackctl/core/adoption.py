@@ -5,9 +5,8 @@ certain: it is exposed, `min_ack_count` is 1, and every replica that may have ac
 The planner then deletes nothing, and fails over only with the primary's log, until a barrier passes.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from ackctl.core import edits
@@ -16,15 +15,15 @@ from ackctl.core.configuration import (
     FENCED_ROLE,
     INITIAL_VERSION,
     CloneOrder,
-    Configuration,
     Lifecycle,
     PrimaryRole,
     ReplicaRole,
     Version,
     WriteMode,
 )
-from ackctl.core.gtid import EMPTY_GTID_SET
-from ackctl.core.observation import InstanceState, Observation
+from ackctl.core.gtid import GtidSet
+from ackctl.core.inventory import Inventory, InventoryEntry
+from ackctl.core.observation import InstanceState
 from ackctl.core.record import (
     UNKNOWN_INCARNATION,
     ClusterRecord,
@@ -39,35 +38,6 @@ from ackctl.core.spec import MAX_REPLICA_COUNT, ClusterSpec
 
 SKIPPED_NAME_COUNT = 1000
 """An unreachable host can hold instances that were created after the backup. Their names are not reused."""
-
-
-class InventoryEntry(Struct, frozen=True):
-    """What an agent holds for one instance, also a deleted one. It includes the cluster's secret."""
-
-    configuration: Configuration
-    observation: Observation
-
-    @property
-    def is_running(self) -> bool:
-        return self.observation.state is InstanceState.RUNNING
-
-    @property
-    def is_role_in_effect(self) -> bool:
-        return self.is_running and self.observation.incarnation == self.configuration.incarnation
-
-    @property
-    def source_name(self) -> str | None:
-        role = self.configuration.role
-        return role.source.instance if isinstance(role, ReplicaRole) and role.source else None
-
-
-class Inventory(Struct, frozen=True):
-    placements: Mapping[str, Placement]
-    """Every registered host."""
-    entries: Mapping[str, Collection[InventoryEntry]]
-    """The cluster's instances on each host that answered."""
-    lost_hosts: Collection[str] = ()
-    """The hosts that an operator has given up by cordoning them."""
 
 
 def is_adoption_required(record: ClusterRecord, inventory: Inventory) -> bool:
@@ -165,7 +135,7 @@ class _Adoption:
         configurations = [
             entry.configuration for entries in self.inventory.entries.values() for entry in entries
         ]
-        # The clock keeps the epoch above one that only an unreachable host has seen.
+        # The clock, in milliseconds, keeps the epoch above one that only an unreachable host has seen.
         epochs = (
             self.record.version.epoch,
             *(configuration.version.epoch for configuration in configurations),
@@ -175,7 +145,7 @@ class _Adoption:
         secrets = (entry.configuration.cluster_secret for entry in self.entries.values())
         record = replace(
             self.record,
-            version=Version(max(max(epochs) + 1, int(self.now)), 0),
+            version=Version(max(max(epochs) + 1, int(self.now * 1000)), 0),
             generation=self.record.generation + 1,
             previous_spec=None,
             cluster_secret=next(secrets, self.record.cluster_secret),
@@ -201,23 +171,34 @@ class _Adoption:
         entry = self.copies.get(name)
         role = entry.configuration.role if entry else None
         followers = {other: copy for other, copy in self.copies.items() if copy.source_name == name}
-        incarnation = UNKNOWN_INCARNATION
+        incarnation, checkpoint = UNKNOWN_INCARNATION, self._collect_known_transactions()
         ack_count, ackers, admitted_names = record.spec.ack_count, frozenset[Member](), frozenset({name})
         passed_barrier, is_serving = INITIAL_VERSION, False
         if entry and isinstance(role, PrimaryRole):
-            incarnation, is_serving = str(entry.configuration.incarnation), entry.is_role_in_effect
             ack_count, passed_barrier = role.ack_count, role.passed_barrier
+            configured_incarnation, held_set = (
+                str(entry.configuration.incarnation),
+                entry.observation.held_set,
+            )
+            acker_entries = _select_ackers(role, followers) if entry.is_role_in_effect else {}
+            # Rule 9 fences all but fewer than K ackers, so K attached ones exclude a later failover.
+            is_serving = len(acker_entries) >= ack_count and role.write_mode is WriteMode.WRITABLE
+            if not is_serving:
+                self._require_complete_inventory()
+                # A successor that is fenced names no primary. Only its transactions show that it existed.
+                foreign_set = checkpoint.exclude_uuid(configured_incarnation)
+                is_serving = entry.is_role_in_effect and foreign_set <= held_set
             if is_serving:
+                incarnation = configured_incarnation
+                # What it lacks of the backup's checkpoint was dropped by an accepted data loss.
+                checkpoint = (record.durability.checkpoint & held_set) | held_set.exclude_uuid(incarnation)
                 # A replica that has left the allow list can still hold the only other copy of a write.
                 admitted_names = role.allowed_replicas | {
                     other
                     for other, instance in self.instances.items()
                     if other != name and instance.has_data and not instance.is_removed
                 }
-                ackers = self._keep_ackers(name, role, followers)
-            # Rule 9 fences all but fewer than K ackers, so K attached ones exclude a later failover.
-            if len(ackers) < ack_count or role.write_mode is not WriteMode.WRITABLE:
-                self._require_complete_inventory()
+                ackers = self._keep_ackers(name, role, acker_entries)
         else:
             self._require_complete_inventory()
             if (
@@ -231,15 +212,6 @@ class _Adoption:
         if name not in self.instances:
             self.instances[name] = self._create_missing_primary(name, followers)
 
-        checkpoint = EMPTY_GTID_SET
-        if entry and is_serving:
-            checkpoint = entry.observation.held_set.exclude_uuid(incarnation)
-        else:
-            # The primary's disk may be old, so any copy, also a fenced one, can hold what it has lost.
-            # That includes a finished clone whose configuration still orders it.
-            for other, copy in self.entries.items():
-                if not self.instances[other].is_removed:
-                    checkpoint |= copy.observation.held_set - copy.configuration.errant_set
         unverified_names = admitted_names - {acker.instance for acker in ackers}
         retiring = frozenset(Member(other, UNKNOWN_INCARNATION) for other in unverified_names)
         cause = "the adopted cluster has no serving primary"
@@ -277,20 +249,30 @@ class _Adoption:
             ),
         )
 
+    def _collect_known_transactions(self) -> GtidSet:
+        """Return every transaction that may be acknowledged, because any disk may be old.
+
+        A finished clone counts although its configuration still orders it. The backup's checkpoint is the
+        only evidence of writes that every copy has lost.
+        """
+        known_set = self.record.durability.checkpoint
+        for name, entry in self.entries.items():
+            if not self.instances[name].is_removed:
+                known_set |= entry.observation.held_set - entry.configuration.errant_set
+        return known_set
+
     def _keep_ackers(
-        self, primary: str, role: PrimaryRole, followers: Mapping[str, InventoryEntry]
+        self, primary: str, role: PrimaryRole, acker_entries: Mapping[str, InventoryEntry]
     ) -> frozenset[Member]:
         """Leave the roles of the primary and its ackers in effect, so that no write fails."""
         ackers = set()
-        for name, entry in followers.items():
+        for name, entry in acker_entries.items():
             replica_role = entry.configuration.role
-            is_acking = isinstance(replica_role, ReplicaRole) and replica_role.acking
-            if is_acking and entry.is_role_in_effect and name in role.allowed_replicas:
-                is_caught_up = isinstance(replica_role, ReplicaRole) and replica_role.serving
-                self.instances[name] = replace(
-                    self.instances[name], configuration=entry.configuration, is_caught_up=is_caught_up
-                )
-                ackers.add(Member(name, str(entry.configuration.incarnation)))
+            is_caught_up = isinstance(replica_role, ReplicaRole) and replica_role.serving
+            self.instances[name] = replace(
+                self.instances[name], configuration=entry.configuration, is_caught_up=is_caught_up
+            )
+            ackers.add(Member(name, str(entry.configuration.incarnation)))
         allowed_replicas = frozenset(acker.instance for acker in ackers)
         # The planner makes a read-only primary writable, by rule 12.
         write_mode = WriteMode.WRITABLE if role.write_mode is WriteMode.GATED else role.write_mode
@@ -316,13 +298,17 @@ class _Adoption:
         """Without a primary that provably serves, any host or stopped process can hide a newer state."""
         stopped_copies = (name for name, entry in self.copies.items() if not entry.is_running)
         hosts = self.silent_hosts | {self.instances[name].placement.host for name in stopped_copies}
-        has_running_copy = any(entry.is_running for entry in self.copies.values())
-        if has_running_copy or not self.copies:
+        remedy = "bring them back"
+        # Without a copy the cluster is created anew. It had no acknowledged write unless two hosts hold it.
+        is_empty = not self.copies and len(hosts) == 1
+        if is_empty or any(entry.is_running for entry in self.copies.values()):
             hosts -= set(self.inventory.lost_hosts)
+            remedy += ", or give up each with --lost-host, which loses the writes that only they hold"
         if hosts:
             raise CommandError(
-                f"{self.record.name}: no primary with its ackers was found, and the agents or instances on "
-                f"{', '.join(sorted(hosts))} do not answer; bring them back, or cordon those that are lost"
+                f"{self.record.name}: no primary with its ackers was found, and on "
+                f"{', '.join(sorted(hosts))} the agent does not answer or the instance does not run; "
+                + remedy
             )
 
     def _adopt_spec(self, ack_count: int) -> ClusterSpec:
@@ -333,6 +319,17 @@ class _Adoption:
         if ack_count > spec.ack_count:
             spec = replace(spec, ack_count=ack_count, ack_floor=ack_count)
         return replace(spec, replicas=replicas)
+
+
+def _select_ackers(role: PrimaryRole, followers: Mapping[str, InventoryEntry]) -> dict[str, InventoryEntry]:
+    return {
+        name: entry
+        for name, entry in followers.items()
+        if isinstance(entry.configuration.role, ReplicaRole)
+        and entry.configuration.role.acking
+        and entry.is_role_in_effect
+        and name in role.allowed_replicas
+    }
 
 
 def _fence_instance(instance: InstanceRecord) -> InstanceRecord:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from ackctl.core import adoption
 from ackctl.core.commands import CommandError
 from ackctl.core.configuration import Version
+from ackctl.core.inventory import Inventory, InventoryEntry
 from ackctl.core.record import ClusterRecord, Placement
 from ackctl.lab.model import agent, controller
 from ackctl.lab.model.state import Node, World
@@ -21,7 +22,7 @@ def adopt_cluster(world: World) -> bool:
     if world.restored_record is None:
         return False
     nodes = world.nodes.values()
-    inventory = adoption.Inventory(
+    inventory = Inventory(
         placements={node.name: Placement(node.name, node.zone, node.name) for node in nodes},
         entries={node.name: _list_entries(world, node) for node in nodes if controller.is_reachable(node)},
         lost_hosts=[node.name for node in nodes if node.is_destroyed or node.permanent_conditions],
@@ -35,10 +36,6 @@ def adopt_cluster(world: World) -> bool:
     return True
 
 
-def _list_entries(world: World, node: Node) -> list[adoption.InventoryEntry]:
+def _list_entries(world: World, node: Node) -> list[InventoryEntry]:
     observation = agent.observe_instance(world, node)
-    return (
-        [adoption.InventoryEntry(node.configuration, observation)]
-        if node.configuration and observation
-        else []
-    )
+    return [InventoryEntry(node.configuration, observation)] if node.configuration and observation else []
