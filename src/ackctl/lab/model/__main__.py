@@ -14,6 +14,9 @@ _COUNT = click.IntRange(0)
 _jobs_option = click.option(
     "--jobs", "job_count", type=click.IntRange(1), default=os.cpu_count() or 1, help="Worker processes."
 )
+_restores_option = click.option(
+    "--restores", "favors_restores", is_flag=True, help="Favor store restores, old disks and small clusters."
+)
 
 
 @click.group(context_settings={"show_default": True})
@@ -24,10 +27,14 @@ def check_model() -> None:
 @check_model.command("random")
 @click.option("--schedules", "schedule_count", type=click.IntRange(1), default=10_000)
 @click.option("--first-seed", type=_COUNT, default=0)
+@_restores_option
 @_jobs_option
-def check_random_schedules(schedule_count: int, first_seed: int, job_count: int) -> None:
+def check_random_schedules(
+    schedule_count: int, first_seed: int, favors_restores: bool, job_count: int
+) -> None:
     """Run seeded random schedules on clusters of 1 to 8 replicas."""
-    _report_result(campaign.run_random_campaign(range(first_seed, first_seed + schedule_count), job_count))
+    seeds = range(first_seed, first_seed + schedule_count)
+    _report_result(campaign.run_random_campaign(seeds, job_count, favors_restores))
 
 
 @check_model.command("exhaustive")
@@ -66,9 +73,10 @@ def check_all_schedules(
 
 @check_model.command("replay")
 @click.argument("seed", type=_COUNT)
-def replay_schedule(seed: int) -> None:
+@_restores_option
+def replay_schedule(seed: int, favors_restores: bool) -> None:
     """Print every action of one random schedule."""
-    trace, is_passed = campaign.replay_seed(seed)
+    trace, is_passed = campaign.replay_seed(seed, favors_restores)
     print("\n".join(trace))
     sys.exit(0 if is_passed else 1)
 

@@ -34,9 +34,9 @@ class Result:
     cpu_seconds: float = 0.0
 
 
-def replay_seed(seed: int) -> tuple[list[str], bool]:
+def replay_seed(seed: int, favors_restores: bool = False) -> tuple[list[str], bool]:
     """Return the trace, which ends with the result, and whether the schedule passes."""
-    schedule = RandomSchedule(seed, is_traced=True)
+    schedule = RandomSchedule(seed, is_traced=True, favors_restores=favors_restores)
     try:
         ending, is_passed = schedule.run_schedule(), True
     except Exception as error:
@@ -48,14 +48,15 @@ def _describe_error(error: Exception) -> str:
     return str(error) if isinstance(error, ViolationError) else f"exception: {error!r}"
 
 
-def check_seeds(seeds: range) -> Result:
+def check_seeds(seeds: range, favors_restores: bool = False) -> Result:
     result, started_at = Result(), time.process_time()
     for seed in seeds:
         try:
-            result.endings[RandomSchedule(seed).run_schedule()] += 1
+            result.endings[RandomSchedule(seed, favors_restores=favors_restores).run_schedule()] += 1
         except Exception as error:
-            trace = [] if result.failures else replay_seed(seed)[0]
-            result.failures.append(Failure(_describe_error(error), f"{COMMAND} replay {seed}", trace))
+            trace = [] if result.failures else replay_seed(seed, favors_restores)[0]
+            command = f"{COMMAND} replay {seed}{' --restores' if favors_restores else ''}"
+            result.failures.append(Failure(_describe_error(error), command, trace))
     result.cpu_seconds = time.process_time() - started_at
     return result
 
@@ -81,9 +82,9 @@ def check_partition(bounds: Bounds, partition: tuple[str, int | None]) -> Result
     return Result(search.endings, failures, len(search.fingerprints), time.process_time() - started_at)
 
 
-def run_random_campaign(seeds: range, job_count: int) -> Result:
+def run_random_campaign(seeds: range, job_count: int, favors_restores: bool = False) -> Result:
     tasks = [seeds[index : index + SEEDS_PER_TASK] for index in range(0, len(seeds), SEEDS_PER_TASK)]
-    return _run_tasks(check_seeds, tasks, job_count)
+    return _run_tasks(functools.partial(check_seeds, favors_restores=favors_restores), tasks, job_count)
 
 
 def run_exhaustive_campaign(

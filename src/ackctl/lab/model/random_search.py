@@ -12,6 +12,7 @@ from ackctl.lab.model.state import Action
 
 REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 """For 1 to 8 replicas. A few faults reach the limits of a small cluster's quorum more often."""
+RESTORE_REPLICA_COUNT_WEIGHTS = (50, 40, 10, 0, 0, 0, 0, 0)
 ROUND_DURATION = 0.002
 PERMANENT_CONDITIONS = (
     state.PAUSED,
@@ -35,7 +36,9 @@ def _has_protocol_step(before: ClusterRecord, after: ClusterRecord) -> bool:
 
 
 class RandomSchedule:
-    def __init__(self, seed: int, is_traced: bool = False) -> None:
+    def __init__(self, seed: int, is_traced: bool = False, favors_restores: bool = False) -> None:
+        self._favors_restores = favors_restores
+        self._starts_with_deposed_primary = favors_restores and seed % 2 == 1
         self._random = generator = random.Random(seed)
         replicas, ack_count, ack_floor = self._choose_counts()
         create_world = liveness.create_world if generator.random() < 0.03 else liveness.create_ready_world
@@ -59,9 +62,15 @@ class RandomSchedule:
             choosers += [self._choose_late_message, self._choose_cluster_fault, self._choose_recovery]
             choosers += [self._choose_split, self._choose_command]
             choosers = generator.choices(choosers, k=4)
+        if self._favors_restores:
+            choosers += [self._choose_restore_fault] * 3
         events = generator.choices(choosers, k=generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 8)))
         if generator.random() < 0.75 or not events:
             events.insert(0, self._choose_command)
+        if self._starts_with_deposed_primary and self.world.record.primary:
+            self._archive_messages()
+            self.execution.run_action((faults.partition_host, (self.world.record.primary.instance,)))
+            liveness.run_until_idle(self.execution)
         for choose_action in events:
             self._archive_messages()
             if self.world.record.instances:
@@ -122,7 +131,8 @@ class RandomSchedule:
 
     def _choose_counts(self) -> tuple[int, int, int]:
         generator = self._random
-        (replicas,) = generator.choices(range(1, MAX_REPLICA_COUNT + 1), REPLICA_COUNT_WEIGHTS)
+        weights = RESTORE_REPLICA_COUNT_WEIGHTS if self._favors_restores else REPLICA_COUNT_WEIGHTS
+        (replicas,) = generator.choices(range(1, MAX_REPLICA_COUNT + 1), weights)
         ack_count = generator.randint(1, min(replicas, generator.choice((2, MAX_REPLICA_COUNT))))
         return replicas, ack_count, generator.randint(1, ack_count)
 
@@ -203,6 +213,16 @@ class RandomSchedule:
             (restore.restore_store, (generator.choice(self._stored_records),)),
         )
         return generator.choices(actions, (4, 1, 2, 1, 1, 2))[0]
+
+    def _choose_restore_fault(self) -> Action:
+        """A wrong adoption loses a write only together with an old disk or an instance that stays away."""
+        generator, name = self._random, self._choose_name()
+        actions: tuple[Action, ...] = (
+            (restore.restore_store, (generator.choice(self._stored_records),)),
+            (faults.restore_old_disk, (name, generator.choice((1, 2, 100)))),
+            (faults.add_permanent_condition, (name, generator.choice(PERMANENT_CONDITIONS))),
+        )
+        return generator.choices(actions, (6, 3, 2))[0]
 
     def _choose_recovery(self) -> Action:
         names = [name for name, node in self.world.nodes.items() if node.conditions]
