@@ -46,11 +46,12 @@ def test_restore_of_an_outdated_store_undoes_no_resize(tmp_path):
 
 
 def test_adoption_is_refused_if_only_a_deposed_primary_answers(tmp_path):
-    """The backup and the only reachable instance both predate the failover."""
+    """The backup and the only reachable instance both predate the failover. A cordon gives up no host."""
     with run_experiment(tmp_path, "sim", replicas=2, fleet_type=InstrumentedFleet) as experiment:
         fleet = experiment.fleet
         old_primary, replicas = experiment.get_members()
         old_host, *replica_hosts = [get_host(experiment, name) for name in (old_primary, *replicas)]
+        fleet.run_command("cordon", old_host, *replica_hosts)  # As before a hardware refresh.
         run_store_command(experiment, "backup")
         fleet.suspend(old_host, old_primary)
         fleet.inject("partition", old_host, peers=replica_hosts)
