@@ -106,6 +106,14 @@ def test_no_empty_cluster_is_created_while_two_lost_hosts_may_hold_it():
         )
 
 
+@pytest.mark.parametrize(("silent_number", "allowed_numbers"), [(3, [2, 4]), (4, [2, 3, 4])])
+def test_replica_on_a_silent_host_counts_toward_the_adopted_size(silent_number, allowed_numbers):
+    entries = create_primary(1, allowed_numbers)
+    for number in {2, 3, 4} - {silent_number}:
+        entries |= create_acker(number, source=1)
+    assert (RECORD.spec.replicas, adopt_entries(entries).spec.replicas) == (2, 3)
+
+
 def test_name_of_a_deleted_instance_is_not_reused():
     tombstone = create_entry(4, FENCED_ROLE, lifecycle=Lifecycle.DELETED)
     record = adopt_entries(create_primary(1, [2]) | create_acker(2, source=1) | {"a3": []} | tombstone)

@@ -217,7 +217,7 @@ class _Adoption:
         cause = "the adopted cluster has no serving primary"
         return replace(
             record,
-            spec=self._adopt_spec(ack_count),
+            spec=self._adopt_spec(ack_count, admitted_names),
             primary=Member(name, incarnation),
             ack_count=ack_count,
             established_ack_count=ack_count,
@@ -311,10 +311,12 @@ class _Adoption:
                 + remedy
             )
 
-    def _adopt_spec(self, ack_count: int) -> ClusterSpec:
+    def _adopt_spec(self, ack_count: int, admitted_names: frozenset[str]) -> ClusterSpec:
         """An outdated spec must neither remove a replica nor lower K, nor a floor that was raised since."""
         spec = self.record.spec
-        instance_count = sum(self.instances[name].holds_slot for name in self.entries)
+        instance_count = sum(instance.holds_slot for instance in self.instances.values())
+        # A replica that is newer than the backup and on a silent host is known only from the allow list.
+        instance_count += len(admitted_names - self.instances.keys()) if self.silent_hosts else 0
         replicas = max(spec.replicas, ack_count, min(instance_count - 1, MAX_REPLICA_COUNT))
         if ack_count > spec.ack_count:
             spec = replace(spec, ack_count=ack_count, ack_floor=ack_count)
