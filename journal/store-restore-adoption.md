@@ -65,13 +65,55 @@ log, so a primary that restarted from an old disk before the first barrier passe
 
 The second option was chosen. With it, seeds 1,000,000 to 1,599,999 of the variant have no such loss.
 
-## Open: adoption forgets that every copy has lost its data
+## Adoption forgot that every copy had lost its data
 
-Two of those 600,000 schedules (seeds 1351372 and 1419716) report a lost write, with or without the second option.
-The cluster shrinks to one replica at K=1, both instances lose their data, and the store is restored. More than K
-copies are lost, so no running instance can supply the write. The checker reports it because the write was
-acknowledged at K=2, before the shrink.
+Two of those 600,000 schedules (seeds 1351372 and 1419716) reported a lost write. The cluster shrinks to one replica
+at K=1, both instances lose their data, and the store is restored. The lost record's `checkpoint` would have blocked
+the failover, but adoption rebuilt it from the copies.
 
-The lost record's `checkpoint` would have blocked the failover. Adoption rebuilds `checkpoint` from the copies, so
-the cluster resumes without `--accept-data-loss`. In seed 1419716 the removed replica still retains the write.
-Keeping the backup's checkpoint was not tried: it can name transactions that a later accepted loss has dropped.
+I first left this alone, because the backup's checkpoint can name transactions that a later accepted loss has
+dropped. That only matters with a serving primary, which then keeps the part that it holds. Without one, the whole
+checkpoint stays, and the cost is a second `--accept-data-loss`. Both seeds then end blocked until that command.
+
+## A cordon is not a declaration of loss
+
+Adoption continued without a silent host if it was cordoned. I had taken the cordon for the operator's statement
+that the host is gone. The operations guide also has operators cordon every old host for a hardware refresh, and a
+backup restores those cordons. An independent check on real processes found the result: with only a deposed primary
+reachable, `adopt` resumed it, and about 7,000 acknowledged writes of its successor became errant (7 of 7 runs, one
+on MySQL). The model did not find it, because its operator gave up only hosts with a permanent fault.
+
+| Option | Verdict |
+|---|---|
+| Keep the cordon, and block until `failover --accept-data-loss` | It needs a new planner state, because a deposed primary looks healthy. |
+| `adopt --lost-host HOST` | Chosen. The consent is given where the loss occurs, and the event log records it. |
+
+## `random --restores`
+
+The temporary variant became an option of the search. Its first 400,000 schedules had five violations:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 268923 | The primary was paused during the adoption, so a replica's errant transaction entered `checkpoint`. The failover was then aborted, which kept that checkpoint. | A primary that does not serve is recorded with an unknown incarnation, so only a promotion ends the failover. |
+| 167071 | The backup predated the first primary, and both hosts were given up. Adoption created an empty cluster. | Without a copy, at most one host may be given up, because an acknowledged write is on two. Allowing none left a cluster stuck whose only host was destroyed during its creation (seed 290975). |
+| 14274, 334157 | Three restores within a second pushed the epoch ahead of the clock. Nothing was lost. | The epoch counts milliseconds. |
+| 374762 | No restore. At K=1 the primary and its replica return with old disks, while a clone that has the writes is finishing. The primary resumes. | None; see below. |
+
+Reading those traces showed one more loss, which a directed schedule confirmed. A successor that is fenced for a
+second failover names no primary, so a deposed primary was adopted as serving and the successor marked errant. A
+primary without K ackers now serves only if it holds every known transaction from another origin. Odd seeds of the
+search now start with a deposed primary. With that condition removed again, they find the loss in 3 of 50,000.
+
+Seed 374762 exceeds K, so promise 1 holds, but the model also demands that no remaining instance has the write. A
+resumption could wait for every unfinished clone. After a power loss of the whole cluster, that would stop writes for
+the clone's recovery, or until an operator acts if its host is gone. I kept the resumption and the check, so the
+search reports this seed.
+
+## Two errors without a loss
+
+- A repeated `adopt --server` refused a replica that had restarted and that its agent had not yet seen running. It
+  failed a test once in CI, and in none of 24 local runs. Adopting right after the kill gave the same error at
+  the first attempt. Making the agent's inventory wait was rejected: `apply` reads it with a 1.5 s timeout, and takes a
+  silent agent for one without the cluster. The controller now reads it again for up to 30 s.
+- The adopted spec counted only the replicas that answered, while the planner also counted those on silent hosts, so
+  it removed a running replica. Counting too many costs a clone until the next `apply`, which is the safer error.
