@@ -196,6 +196,26 @@ def test_errant_write_is_not_hidden_by_a_primary_that_was_paused_during_an_adopt
     assert liveness.check_completion(Execution(world)).startswith("ready")
 
 
+def test_barrier_before_a_second_exposure_does_not_end_the_first():
+    world = liveness.create_ready_world(1, 1, 1)
+    assert faults.disable_semi_sync(world, "db-1")
+    run_until(world, lambda: world.record.durability.is_exposed)
+    primary, version = world.nodes["db-1"], world.record.primary_instance.configuration.version
+    while not (primary.confirmed_version == version and primary.barrier and primary.is_gate_open):
+        actions = list_system_actions(world)
+        assert Execution(world).run_actions(
+            [action for action in actions if action[0] is not controller.run_planner]
+        )
+    for name in world.nodes:
+        controller.send_report(world, name, 0)
+
+    assert faults.disable_semi_sync(world, "db-1")
+    controller.send_report(world, "db-1", 1)
+    controller.run_planner(world, 1)
+    controller.run_planner(world, 0)
+    assert world.record.durability.is_exposed
+
+
 def test_failover_leaves_out_a_broken_acker_that_is_ahead_of_a_quorum():
     world = liveness.create_ready_world(2, 2, 1)
     faults.add_permanent_condition(world, "db-2", state.APPLIER_STALLED)

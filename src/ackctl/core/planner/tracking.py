@@ -35,9 +35,11 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
         if notice.sequence > instance.notice_sequence:
             yield RecordNotice(instance.name, notice)
     durability, exposure = view.record.durability, observation.exposure
-    can_expose = instance is view.primary and not durability.is_exposed
-    if can_expose and exposure and exposure.version >= durability.passed_barrier:
-        yield MarkExposed(instance.name, exposure)
+    if instance is view.primary and exposure and exposure.version >= durability.passed_barrier:
+        # Another controller may still have the barrier from before this exposure, so a new version voids it.
+        follows_barrier = view.record.primary_role and exposure.version >= instance.configuration.version
+        if follows_barrier or not durability.is_exposed:
+            yield MarkExposed(instance.name, exposure)
     is_serving_primary = instance.member is not None and instance.member == view.record.primary
     if (
         instance.has_data
