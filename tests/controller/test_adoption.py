@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.core.adoption import adopt_cluster, adopt_orphan
+from ackctl.core.adoption import SKIPPED_NAME_COUNT, adopt_cluster, adopt_orphan, is_orphan
 from ackctl.core.commands import CommandError
 from ackctl.core.configuration import (
     FENCED_ROLE,
@@ -112,6 +112,33 @@ def test_replica_on_a_silent_host_counts_toward_the_adopted_size(silent_number, 
     for number in {2, 3, 4} - {silent_number}:
         entries |= create_acker(number, source=1)
     assert (RECORD.spec.replicas, adopt_entries(entries).spec.replicas) == (2, 3)
+
+
+@pytest.mark.parametrize(
+    ("entries", "expected_text"),
+    [
+        (create_primary(1, [2]) | create_entry(2, FENCED_ROLE), "no primary with its ackers was found"),
+        (create_primary(1, [2, 7]) | create_acker(2, source=1), "no agent reports pay-7"),
+    ],
+)
+def test_restored_record_needs_the_current_hosts_unless_every_member_is_found(entries, expected_text):
+    inventory = Inventory(PLACEMENTS, {"a3": [], "a4": []} | entries)
+    with pytest.raises(CommandError, match=f"{expected_text}, and the backup may lack newer hosts"):
+        adopt_cluster(replace(RECORD, is_restored=True), inventory, now=100.0)
+    assert adopt_cluster(RECORD, inventory, now=100.0).primary.instance == "pay-1"
+
+
+def test_names_on_unregistered_hosts_are_not_reused():
+    entries = create_primary(1, [2]) | create_acker(2, source=1) | {"a3": [], "a4": []}
+    record = adopt_cluster(replace(RECORD, is_restored=True), Inventory(PLACEMENTS, entries), now=100.0)
+    assert record.instance_count >= SKIPPED_NAME_COUNT
+
+
+def test_second_instance_with_a_listed_name_blocks_the_cluster():
+    record = replace(RECORD, needs_adoption=False, cluster_secret="agents' secret")
+    (entry,) = create_primary(1, [2], version=0)["a1"]
+    assert not is_orphan(record, PLACEMENTS["a1"], entry) and is_orphan(record, PLACEMENTS["a4"], entry)
+    assert adopt_orphan(record, PLACEMENTS["a4"], entry, 0.0) == replace(record, needs_adoption=True)
 
 
 def test_name_of_a_deleted_instance_is_not_reused():

@@ -99,6 +99,10 @@ def test_only_lost_host_gives_up_a_host_that_may_hide_a_successor(start_fleet, t
     restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
     fleet.start_process("controller-1")
     fleet.wait_for_status("pay", lambda status: status.reason_code == "adoption_required")
+    assert "apply the current fleet file" in fleet.run_command("adopt", "pay", check=False).stderr
+    fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec, "newer": status.spec}))
+    # The silent hosts could hold a cluster that is newer than the backup, so it is not created.
+    fleet.wait_for_status("newer", lambda status: status.reason_code == "adoption_required")
 
     for lost_hosts, expected_text in (
         ([], f"on {', '.join(hosts)} the agent does not answer"),

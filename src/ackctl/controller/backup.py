@@ -88,7 +88,9 @@ def _create_restored_put(key: str, value: bytes) -> Put:
     if not key.startswith(schema.CLUSTER_PREFIX):
         return Put(key, value)
     record = msgspec.json.decode(value, type=schema.StoredCluster).record
-    record = replace(record, needs_adoption=True, version=Version(record.version.epoch + 1, 0))
+    record = replace(
+        record, needs_adoption=True, is_restored=True, version=Version(record.version.epoch + 1, 0)
+    )
     return schema.create_put(key, schema.StoredCluster(record=record))
 
 

@@ -34,15 +34,28 @@ def validate_apply(cache: StoreCache, request: api.ApplyRequest) -> None:
         )
 
 
+def _may_hide_cluster(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> bool:
+    """Return whether the store is outdated, and enough hosts are silent to hold a primary and its acker."""
+    clusters = cache.clusters.values
+    return inventory.silent_host_count > 1 and (
+        any(cluster.record.is_restored for cluster in clusters.values())
+        or any(map(inventory.has_cluster, request.clusters.keys() - clusters.keys()))
+    )
+
+
 def create_apply_edits(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> list[Edit]:
+    may_hide_cluster = _may_hide_cluster(cache, request, inventory)
+
     def declare_cluster(name: str, spec: ClusterSpec) -> tuple[StoredCluster, NewEvent]:
         cluster = cache.clusters.values.get(name)
         _check_generation(name, cluster, request.expected_generations.get(name))
         if cluster is None:
             record = commands.create_record(name, spec, secrets.token_hex(32))
-            cluster = StoredCluster(record=replace(record, needs_adoption=inventory.has_cluster(name)))
+            needs_adoption = may_hide_cluster or inventory.has_cluster(name)
+            cluster = StoredCluster(record=replace(record, needs_adoption=needs_adoption))
         else:
-            cluster = replace(cluster, record=commands.declare_spec(cluster.record, spec))
+            record = commands.declare_spec(cluster.record, spec)
+            cluster = replace(cluster, record=replace(record, is_restored=False))
         return cluster, _create_command_event("apply", cluster.record, {})
 
     def declare_host(name: str, spec: HostSpec) -> tuple[StoredHost, NewEvent]:

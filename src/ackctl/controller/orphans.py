@@ -60,7 +60,7 @@ class OrphanCollector:
     async def _check_entry(self, placement: Placement, entry: InventoryEntry) -> bool:
         context, name = self._context, entry.configuration.instance
         cluster = context.cache.clusters.values.get(entry.configuration.cluster)
-        if cluster is None or not is_orphan(cluster.record, entry):
+        if cluster is None or not is_orphan(cluster.record, placement, entry):
             return True
         record = adopt_orphan(cluster.record, placement, entry, time.time())
         result = "the record is outdated" if record.needs_adoption else "it is stopped and removed"

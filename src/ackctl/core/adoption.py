@@ -37,7 +37,7 @@ from ackctl.core.record import (
 from ackctl.core.spec import MAX_REPLICA_COUNT, ClusterSpec
 
 SKIPPED_NAME_COUNT = 1000
-"""An unreachable host can hold instances that were created after the backup. Their names are not reused."""
+"""A silent or unregistered host can hold instances that the backup lacks. Their names are not reused."""
 
 
 def is_adoption_required(record: ClusterRecord, inventory: Inventory) -> bool:
@@ -61,11 +61,12 @@ def adopt_cluster(record: ClusterRecord, inventory: Inventory, now: float) -> Cl
     return _Adoption(record, inventory, now).create_record()
 
 
-def is_orphan(record: ClusterRecord, entry: InventoryEntry) -> bool:
+def is_orphan(record: ClusterRecord, placement: Placement, entry: InventoryEntry) -> bool:
     """`record` must have been read after `entry`."""
+    instance = record.instances.get(entry.configuration.instance)
     return not (
         record.needs_adoption
-        or entry.configuration.instance in record.instances
+        or (instance and instance.placement.host == placement.host)
         or entry.configuration.lifecycle is Lifecycle.DELETED
     )
 
@@ -75,7 +76,11 @@ def adopt_orphan(
 ) -> ClusterRecord:
     """List the instance as stopped, so that rule 10 governs the deletion of its data."""
     configuration = entry.configuration
-    if configuration.version > record.version or configuration.cluster_secret != record.cluster_secret:
+    if (
+        configuration.version > record.version
+        or configuration.cluster_secret != record.cluster_secret
+        or configuration.instance in record.instances
+    ):
         return replace(record, needs_adoption=True)
     instance = InstanceRecord(
         placement=placement, configuration=configuration, has_data=True, is_leaving=True, stopped_at=now
@@ -140,7 +145,11 @@ class _Adoption:
             self.record.version.epoch,
             *(configuration.version.epoch for configuration in configurations),
         )
-        numbers = (configuration.instance.rpartition("-")[2] for configuration in configurations)
+        names = {configuration.instance for configuration in configurations}
+        for configuration in configurations:
+            if isinstance(configuration.role, PrimaryRole):
+                names |= configuration.role.allowed_replicas
+        numbers = (name.rpartition("-")[2] for name in names)
         instance_count = max((self.record.instance_count, *map(int, filter(str.isdecimal, numbers))))
         secrets = (entry.configuration.cluster_secret for entry in self.entries.values())
         record = replace(
@@ -149,7 +158,8 @@ class _Adoption:
             generation=self.record.generation + 1,
             previous_spec=None,
             cluster_secret=next(secrets, self.record.cluster_secret),
-            instance_count=instance_count + (SKIPPED_NAME_COUNT if self.silent_hosts else 0),
+            instance_count=instance_count
+            + (SKIPPED_NAME_COUNT if self.silent_hosts or self.record.is_restored else 0),
             barrier_requested_at=self.now,
             failover=None,
             switchover=None,
@@ -158,6 +168,7 @@ class _Adoption:
         if self.copies:
             record = self._adopt_primary(record)
         elif record.primary:
+            self._require_current_hosts("no reachable agent has a copy of this cluster")
             raise CommandError(f"{record.name}: no reachable agent has a copy of this cluster")
         else:
             self._require_complete_inventory()
@@ -188,6 +199,8 @@ class _Adoption:
                 # A successor that is fenced names no primary. Only its transactions show that it existed.
                 foreign_set = checkpoint.exclude_uuid(configured_incarnation)
                 is_serving = entry.is_role_in_effect and foreign_set <= held_set
+            if missing_names := sorted(role.allowed_replicas - self.instances.keys()):
+                self._require_current_hosts(f"no agent reports {', '.join(missing_names)}")
             if is_serving:
                 incarnation = configured_incarnation
                 # What it lacks of the backup's checkpoint was dropped by an accepted data loss.
@@ -294,8 +307,16 @@ class _Adoption:
             "ran; apply the fleet file with that host, then adopt again"
         )
 
+    def _require_current_hosts(self, finding: str) -> None:
+        if self.record.is_restored:
+            raise CommandError(
+                f"{self.record.name}: {finding}, and the backup may lack newer hosts; "
+                "apply the current fleet file, with all its hosts, then adopt again"
+            )
+
     def _require_complete_inventory(self) -> None:
         """Without a primary that provably serves, any host or stopped process can hide a newer state."""
+        self._require_current_hosts("no primary with its ackers was found")
         stopped_copies = (name for name, entry in self.copies.items() if not entry.is_running)
         hosts = self.silent_hosts | {self.instances[name].placement.host for name in stopped_copies}
         remedy = "bring them back"

@@ -161,6 +161,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True):
     switchover: Switchover | None = None
     needs_adoption: bool = False
     """The record comes from a backup. The planner takes no step until the cluster is adopted again."""
+    is_restored: bool = False
+    """No `apply` has named the cluster since a restore, so the store may lack some of its hosts."""
     adoption_hosts: tuple[str, ...] = ()
     """While a foreign cluster is being adopted: its hosts by instance number, the primary first."""
     is_adopted: bool = False

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import ClassVar
 
+from ackctl.api import types as api
 from ackctl.lab.faults.base import Fault, FaultInjector
 from ackctl.lab.faults.targets import NoTargetError, Targets
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, LocalFleet
@@ -67,4 +68,6 @@ class RestoreStore(StoreFault, frozen=True):
             fleet.kill_nodes(controllers.nodes)
             run_store_command(fleet, "restore", "--overwrite")
         yield
+        specs = {status.name: status.spec for status in fleet.get_statuses()}
+        fleet.client.call(api.APPLY, api.ApplyRequest(hosts=fleet.layout.get_host_specs(), clusters=specs))
         fleet.run_command("adopt", "*")
