@@ -117,3 +117,21 @@ search reports this seed.
   silent agent for one without the cluster. The controller now reads it again for up to 30 s.
 - The adopted spec counted only the replicas that answered, while the planner also counted those on silent hosts, so
   it removed a running replica. Counting too many costs a clone until the next `apply`, which is the safer error.
+
+## Hosts that the backup lacks
+
+"Every host answers" meant every registered host, and a backup lacks the later ones. I noticed that while fixing the
+cordon, judged it too rare, and added one sentence to the guide. The next independent check followed the guide's
+command block on etcd, and 11 of its 18 runs with such hosts broke a promise. A deposed primary was resumed. The names
+of running replicas were reused, so their acks counted unobserved and an automatic failover lost about 950 writes.
+
+| Option | Verdict |
+|---|---|
+| Refuse if the primary lists a replica that no host has | It misses a primary with an old disk, which lists only removed replicas. |
+| Also refuse if a listed replica has been removed | It misses a cluster whose registered members are all fenced and list nobody. |
+| Require an `apply` after the restore, unless a primary with K ackers and all its listed replicas are found | Chosen. It needs no evidence from the missing hosts, and a healthy cluster is adopted as before. It trusts the fleet file. |
+
+`apply` also recreated a cluster that was newer than the backup, if none of its hosts answered. Deferring every
+creation while two hosts are silent would block a first deployment whose agents are slow to start. It is deferred only
+with evidence of an outdated store: a restored record, or another cluster found on the agents. An empty store with no
+answering host gives none. A second instance with a listed name now blocks the cluster when its host returns.
