@@ -132,6 +132,7 @@ of running replicas were reused, so their acks counted unobserved and an automat
 | Require an `apply` after the restore, unless a primary with K ackers and all its listed replicas are found | Chosen. It needs no evidence from the missing hosts, and a healthy cluster is adopted as before. It trusts the fleet file. |
 
 `apply` also recreated a cluster that was newer than the backup, if none of its hosts answered. Deferring every
-creation while two hosts are silent would block a first deployment whose agents are slow to start. It is deferred only
+creation while a host is silent would block a first deployment whose agents are slow to start. It is deferred only
 with evidence of an outdated store: a restored record, or another cluster found on the agents. An empty store with no
-answering host gives none. A second instance with a listed name now blocks the cluster when its host returns.
+answering host gives none. My first version required two silent hosts, since a write has two copies; a third
+check emptied one of the two disks, which is within K. A second instance with a listed name now blocks the cluster when its host returns.

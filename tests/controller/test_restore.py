@@ -100,9 +100,7 @@ def test_only_lost_host_gives_up_a_host_that_may_hide_a_successor(start_fleet, t
     fleet.start_process("controller-1")
     fleet.wait_for_status("pay", lambda status: status.reason_code == "adoption_required")
     assert "apply the current fleet file" in fleet.run_command("adopt", "pay", check=False).stderr
-    fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec, "newer": status.spec}))
-    # The silent hosts could hold a cluster that is newer than the backup, so it is not created.
-    fleet.wait_for_status("newer", lambda status: status.reason_code == "adoption_required")
+    fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec}))
 
     for lost_hosts, expected_text in (
         ([], f"on {', '.join(hosts)} the agent does not answer"),
@@ -115,6 +113,24 @@ def test_only_lost_host_gives_up_a_host_that_may_hide_a_successor(start_fleet, t
     fleet.run_command("adopt", "pay", *(f"--lost-host={host}" for host in hosts))
     fleet.wait_for_status("pay", lambda status: status.state == "degraded")
     assert fleet.get_status("pay").primary == status.primary
+
+
+def test_cluster_that_the_backup_lacks_is_not_created_while_a_host_may_hold_it(start_fleet, tmp_path):
+    fleet = start_fleet(FLEET_FILE, host_count=4)
+    fleet.wait_until_ready()
+    status = fleet.get_status("pay")
+    (spare_host,) = fleet.layout.get_host_specs().keys() - {instance.host for instance in status.instances}
+    back_up_store(get_config_path(fleet), tmp_path / "backup")
+    kill_controllers(fleet)
+    fleet.kill_nodes([fleet.layout.get_node(spare_host)])
+    restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
+    fleet.start_process("controller-1")
+
+    fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec, "newer": status.spec}))
+    fleet.wait_for_status("newer", lambda status: status.reason_code == "adoption_required")
+    assert f"on {spare_host} the agent" in fleet.run_command("adopt", "*", check=False).stderr
+    fleet.run_command("adopt", "*", f"--lost-host={spare_host}")
+    fleet.wait_until_ready()
 
 
 def test_restore_is_refused_while_a_controller_runs(start_fleet, tmp_path):

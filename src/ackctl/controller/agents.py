@@ -34,7 +34,7 @@ class FleetInventory:
             name: Placement(name, host.spec.zone, host.spec.address) for name, host in hosts.items()
         }
         self._answering_hosts = list(entries)
-        self.silent_host_count = len(hosts) - len(entries)
+        self.has_silent_host = len(entries) < len(hosts)
         self._entries: defaultdict[str, dict[str, list[InventoryEntry]]] = defaultdict(dict)
         for host, host_entries in entries.items():
             for entry in host_entries:

@@ -105,7 +105,7 @@ async def _replace_contents(config_path: Path, puts: list[Put], created_at: floa
             -MAX_RESTORED_EVENT_BATCHES:
         ]
         created_text = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(created_at))
-        message = f"the store was restored from a backup of {created_text}; run `ackctl adopt`"
+        message = f"the store was restored from a backup of {created_text}; apply the fleet file, then adopt"
         batch = create_event_batch(None, "restore", [schema.NewEvent("restore", message)])
         events.append(schema.create_put(batch.key, batch.value))
         await write_batches(store, [Delete(key) for key in keys])

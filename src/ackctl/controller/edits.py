@@ -35,9 +35,9 @@ def validate_apply(cache: StoreCache, request: api.ApplyRequest) -> None:
 
 
 def _may_hide_cluster(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> bool:
-    """Return whether the store is outdated, and enough hosts are silent to hold a primary and its acker."""
+    """Return whether the store is outdated, and a silent host may have the last copy of a cluster."""
     clusters = cache.clusters.values
-    return inventory.silent_host_count > 1 and (
+    return inventory.has_silent_host and (
         any(cluster.record.is_restored for cluster in clusters.values())
         or any(map(inventory.has_cluster, request.clusters.keys() - clusters.keys()))
     )
