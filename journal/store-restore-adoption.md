@@ -133,6 +133,11 @@ of running replicas were reused, so their acks counted unobserved and an automat
 
 `apply` also recreated a cluster that was newer than the backup, if none of its hosts answered. Deferring every
 creation while a host is silent would block a first deployment whose agents are slow to start. It is deferred only
-with evidence of an outdated store: a restored record, or another cluster found on the agents. An empty store with no
+with evidence of an outdated store: a restored record, or another cluster that awaits adoption. The latter also covers
+the retry of an interrupted `apply`. An empty store with no
 answering host gives none. My first version required two silent hosts, since a write has two copies; a third
 check emptied one of the two disks, which is within K. A second instance with a listed name now blocks the cluster when its host returns.
+
+Not built: a flag on each host that is cleared once its agent has answered, with every creation waiting for all flags.
+It would cover the empty store too. It would also let one dead host hold up a first deployment, and it needs a way to
+resume the creation without an operator.

@@ -115,7 +115,10 @@ def test_only_lost_host_gives_up_a_host_that_may_hide_a_successor(start_fleet, t
     assert fleet.get_status("pay").primary == status.primary
 
 
-def test_cluster_that_the_backup_lacks_is_not_created_while_a_host_may_hold_it(start_fleet, tmp_path):
+@pytest.mark.parametrize("is_first_apply_partial", [False, True])
+def test_cluster_that_the_backup_lacks_is_not_created_while_a_host_may_hold_it(
+    start_fleet, tmp_path, is_first_apply_partial
+):
     fleet = start_fleet(FLEET_FILE, host_count=4)
     fleet.wait_until_ready()
     status = fleet.get_status("pay")
@@ -126,6 +129,8 @@ def test_cluster_that_the_backup_lacks_is_not_created_while_a_host_may_hold_it(s
     restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
     fleet.start_process("controller-1")
 
+    if is_first_apply_partial:
+        fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec}))
     fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec, "newer": status.spec}))
     fleet.wait_for_status("newer", lambda status: status.reason_code == "adoption_required")
     assert f"on {spare_host} the agent" in fleet.run_command("adopt", "*", check=False).stderr

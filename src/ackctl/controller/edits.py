@@ -38,7 +38,7 @@ def _may_hide_cluster(cache: StoreCache, request: api.ApplyRequest, inventory: F
     """Return whether the store is outdated, and a silent host may have the last copy of a cluster."""
     clusters = cache.clusters.values
     return inventory.has_silent_host and (
-        any(cluster.record.is_restored for cluster in clusters.values())
+        any(cluster.record.is_restored or cluster.record.needs_adoption for cluster in clusters.values())
         or any(map(inventory.has_cluster, request.clusters.keys() - clusters.keys()))
     )
 
