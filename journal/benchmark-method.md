@@ -75,3 +75,13 @@ measurement; `--share-cores` keeps it. In the first of those three runs, one `st
 - Writes in flight at a kill were counted in the phase before it. A phase now owns the last 100 ms before it.
 - `large` filled a 16 GiB tmpfs. It needs about 19 GiB.
 - Creating the cluster at the clone cap added over 20 s to each run. The cap and the link now apply afterward.
+
+## Steal time decides single runs
+
+At c770966 the second machine missed several targets that b4788ee had met. To tell a regression from noise, the two commits
+then alternated on the quieter machine. Saturation was 62,500 to 72,600/s for b4788ee and 57,900 to 68,700/s for
+c770966. Each commit had one run that missed the p99 ratio, and only those two runs had over 3 s of steal time:
+`grow-to-8` at 2.86 for b4788ee, and `single-steps` at 2.42 for c770966. The docs list both machines' runs.
+
+The 400-cluster resize had no such comparison. Its hot p99 ratio was 1.00, 1.04 and 1.53 at b4788ee, and 8.95, 0.52 and
+0.86 at c770966, in the order of the steal time during the resize minus that before it.

@@ -74,3 +74,10 @@ primaries; it also accepts the two blocked states above, and an adoption that fi
 bootstrapped copies and blocks (3 in 1,000,000). The loss check demanded that a write made while
 semi-sync was off survive the loss of the primary's disk, which no promise says. The copy count left out
 instances on hosts that were silent during an adoption.
+
+## A second exposure
+
+Seed 90401979 broke the invariant at 686085f. Semi-sync is switched off twice. One controller hears of the second time
+while the record is still exposed, and so records nothing. The other has only the earlier observation, and ends the
+exposure with a barrier from before the second. An exposure at the primary's current version now always issues a new
+version, which voids that barrier. Two million schedules of other seeds had not reached this state.

@@ -49,3 +49,5 @@ They stay for the margin: the fleet benchmarks share the machine with the hot cl
 Six consecutive millions of pipelined writes to 10,000 keys, with one replica and `log_retention` at 16 MiB, took
 5.62, 5.45, 5.60, 5.48, 5.61 and 5.48 CPU seconds on the primary. Its private memory stayed at 9 to 10 MiB and its
 data directory at 17 to 20 MiB.
+
+Without `io_submit`, the event loop sends the replies itself, and the primary saturated at 37,000 to 42,000 writes/s.
