@@ -85,3 +85,13 @@ c770966. Each commit had one run that missed the p99 ratio, and only those two r
 
 The 400-cluster resize had no such comparison. Its hot p99 ratio was 1.00, 1.04 and 1.53 at b4788ee, and 8.95, 0.52 and
 0.86 at c770966, in the order of the steal time during the resize minus that before it.
+
+Four other figures were worse at c770966 than before, each on a machine with steal time. I did not alternate the commits
+for them, so a regression is not excluded.
+
+| Figure | Before | At c770966 |
+|---|---|---|
+| Worst 5 s ratio when the link drops below the cap | 4.8 to 6.9 | 8.4 to 12.8 |
+| Longest stall of a MySQL switchover on separate machines | 215 to 258 ms | 337 to 465 ms |
+| Simulator p99 at 40,000 writes/s on one disk | 8.5 to 19.9 ms | 6.0 to 371 ms |
+| CPU of 2,400 idle simulator instances | 0.38 cores | 0.92 cores |

@@ -103,6 +103,7 @@ Reading those traces showed one more loss, which a directed schedule confirmed. 
 second failover names no primary, so a deposed primary was adopted as serving and the successor marked errant. A
 primary without K ackers now serves only if it holds every known transaction from another origin. Odd seeds of the
 search now start with a deposed primary. With that condition removed again, they find the loss in 3 of 50,000.
+The odd seeds above passed with their fixes before that change, and now replay other schedules.
 
 Seed 374762 exceeds K, so promise 1 holds, but the model also demands that no remaining instance has the write. A
 resumption could wait for every unfinished clone. After a power loss of the whole cluster, that would stop writes for
