@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from ackctl.core.spec import EngineName
+from ackctl.config.spec import EngineName
 from ackctl.lab.checker import Report
 from ackctl.lab.load import Burst, History, LoadGenerator
 

@@ -10,13 +10,13 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from unittest import mock
 
-from ackctl.agent.engines.interface import Engine, EngineError, EngineStatus, InstanceContext
-from ackctl.agent.engines.mysql import MysqlEngine, connect_as_root
-from ackctl.agent.engines.mysql.sessions import Session
-from ackctl.agent.engines.sim import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.core.spec import EngineName, MysqlSettings, SimSettings
+from ackctl.config.spec import EngineName, MysqlSettings, SimSettings
+from ackctl.engines.interface import Engine, EngineError, EngineStatus, InstanceContext
+from ackctl.engines.mysql.engine import MysqlEngine
+from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.sessions import Session, connect_as_root
+from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
 from ackctl.lab.checker import Checker, Report
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator, summarize_latency

@@ -19,7 +19,7 @@ import psutil
 
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
-from ackctl.core.spec import ClusterSpec, HostSpec, MysqlSettings
+from ackctl.config.spec import ClusterSpec, HostSpec, MysqlSettings
 from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator, Outcome, summarize_latency

@@ -15,9 +15,9 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from ackctl.agent.engines.interface import EngineError, EngineStatus, InstanceContext
-from ackctl.agent.engines.sim import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
-from ackctl.core.spec import SimSettings
+from ackctl.config.spec import SimSettings
+from ackctl.engines.interface import EngineError, EngineStatus, InstanceContext
+from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
 from ackctl.lab.checker import Checker, Report
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator

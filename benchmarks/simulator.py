@@ -11,8 +11,8 @@ from pathlib import Path
 
 import psutil
 
-from ackctl.agent.engines.sim_process import find_pid
-from ackctl.core.spec import SimSettings
+from ackctl.config.spec import SimSettings
+from ackctl.engines.sim.process import find_pid
 from ackctl.lab.load import summarize_latency
 from ackctl.lab.open_files import raise_open_file_limit
 from benchmarks.deployment import MIB, Parameters

@@ -10,7 +10,7 @@ import sys
 import time
 from typing import NamedTuple
 
-from ackctl.agent.latency import AckWaitHistory
+from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.lab.load import summarize_latency
 from benchmarks.catch_up.links import Bottleneck, limit_links, prepare_loopback, set_congestion_control
 from benchmarks.catch_up.pacing import record_baseline, start_paced_proxy

@@ -6,9 +6,9 @@ import time
 from collections.abc import AsyncIterator
 
 from ackctl.agent.incarnation import BUSY_PRIMARY_POLL_INTERVAL
-from ackctl.agent.latency import AckWaitHistory
-from ackctl.agent.rate_control import REFERENCE_INTERVAL, RateController
-from ackctl.agent.window_proxy import WindowProxy
+from ackctl.agent.transfer.latency import AckWaitHistory
+from ackctl.agent.transfer.rate_control import REFERENCE_INTERVAL, RateController
+from ackctl.agent.transfer.window_proxy import WindowProxy
 from benchmarks.engine_cluster import Member
 
 

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
 from ackctl.cli.lab import exit_on_signals
-from ackctl.core.fleet_file import Fleet, parse_fleet_file
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.fleet_file import Fleet, parse_fleet_file
+from ackctl.config.spec import ClusterSpec
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.verdict import find_logged_exceptions

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.core.fleet_file import Fleet, parse_fleet_file
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.fleet_file import Fleet, parse_fleet_file
+from ackctl.config.spec import ClusterSpec
 from ackctl.lab.load import ClusterLoad, distribute_rate
 from ackctl.lab.local.mysql import reduce_footprint
 from ackctl.lab.open_files import raise_open_file_limit

@@ -12,8 +12,7 @@ import asyncmy
 import numpy as np
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.core.gtid import GtidSet
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.spec import ClusterSpec
 from ackctl.lab.checker import promises, sim_source
 from ackctl.lab.checker.evidence import ASYNC, ClusterEvidence, Declaration, FinalState
 from ackctl.lab.checker.report import Promise, Violation
@@ -21,6 +20,7 @@ from ackctl.lab.checker.timeline import Timeline
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import History
 from ackctl.lab.load.sessions import SESSION_ERRORS, open_session
+from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.addresses import parse_address
 
 STATE_TIMEOUT = 10.0

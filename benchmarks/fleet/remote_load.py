@@ -14,7 +14,7 @@ import msgspec
 
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.spec import ClusterSpec
 from ackctl.lab.checker.report import Violation
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LatencySummary, LoadGenerator, Outcome

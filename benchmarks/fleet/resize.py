@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from ackctl.api import types as api
-from ackctl.core.fleet_file import parse_fleet_file
+from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.faults import Kill, Pause
 from ackctl.lab.fleet import FleetOptions, LocalFleet

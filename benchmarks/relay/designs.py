@@ -12,7 +12,7 @@ from subprocess import PIPE
 
 import msgspec
 
-from ackctl.agent.engines.mysql.clone import set_clone_rate
+from ackctl.engines.mysql.clone import set_clone_rate
 from ackctl.sim import files
 from benchmarks.deployment import CLUSTER
 from benchmarks.engine_cluster import EngineCluster, Member

@@ -3,8 +3,8 @@
 import runpy
 import sys
 
-from ackctl.agent import throttle
-from ackctl.agent.rate_control import DEFAULT_THRESHOLD, REFERENCE_INTERVAL, RateController
+from ackctl.agent.transfer import throttle
+from ackctl.agent.transfer.rate_control import DEFAULT_THRESHOLD, REFERENCE_INTERVAL, RateController
 
 
 class FixedRate(RateController):

@@ -8,9 +8,9 @@ import struct
 
 import pytest
 
-from ackctl.agent.engines.sim import SimEngine
-from ackctl.agent.window_proxy import MAX_WINDOW_SIZE, WindowProxy
-from ackctl.core.configuration import FENCED_ROLE, ReplicaRole
+from ackctl.agent.transfer.window_proxy import MAX_WINDOW_SIZE, WindowProxy
+from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
 from ackctl.transport.addresses import format_address, parse_address
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT, AgentHarness
 

@@ -2,9 +2,9 @@
 
 import json
 
-from ackctl.agent.clone_timer import CloneTimer
-from ackctl.core.gtid import GtidSet
-from ackctl.core.observation import CloneProgress, CloneTiming, InstanceState, Observation
+from ackctl.agent.transfer.clone_timer import CloneTimer
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import CloneProgress, CloneTiming, InstanceState, Observation
 from tests.support.agent_harness import REPLICA
 
 UUID = "00000000-0000-0000-0000-000000000001"

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from ackctl.agent import instance as instance_module
 from ackctl.agent.state_file import StateFile
-from ackctl.core.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole, WriteMode
-from ackctl.core.messages import Configure, Watch
-from ackctl.core.observation import InstanceState
+from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole, WriteMode
+from ackctl.protocol.messages import Configure, Watch
+from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, get_notice_kinds
 
 

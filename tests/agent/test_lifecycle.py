@@ -5,9 +5,9 @@ import signal
 
 from msgspec.structs import replace
 
-from ackctl.core.configuration import Bootstrap, Lifecycle
-from ackctl.core.messages import Configure
-from ackctl.core.observation import InstanceState
+from ackctl.protocol.configuration import Bootstrap, Lifecycle
+from ackctl.protocol.messages import Configure
+from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, AgentHarness
 
 SLOW_RATE = 8 * 1024

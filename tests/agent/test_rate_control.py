@@ -5,8 +5,8 @@ import statistics
 
 import pytest
 
-from ackctl.agent.latency import AckWaitSample, compute_latency_threshold
-from ackctl.agent.rate_control import MIN_SHARE, REFERENCE_INTERVAL, RateController
+from ackctl.agent.transfer.latency import AckWaitSample, compute_latency_threshold
+from ackctl.agent.transfer.rate_control import MIN_SHARE, REFERENCE_INTERVAL, RateController
 
 BASE_LATENCY = 0.001
 THRESHOLD = 0.0015

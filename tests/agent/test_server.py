@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from ackctl.agent.health import HAPROXY_STATE_HEADER
 from ackctl.agent.host import open_host
 from ackctl.agent.settings import AgentSettings
-from ackctl.core.configuration import FENCED_ROLE, Bootstrap, WriteMode
-from ackctl.core.messages import Configure, Report, Subscribe
-from ackctl.core.observation import InstanceState
 from ackctl.lab.toml_writer import format_toml
+from ackctl.protocol.configuration import FENCED_ROLE, Bootstrap, WriteMode
+from ackctl.protocol.messages import Configure, Report, Subscribe
+from ackctl.protocol.observation import InstanceState
 from ackctl.transport.settings import SettingsError, load_settings
 from tests.support.agent_harness import CLUSTER, PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT
 

@@ -2,7 +2,7 @@
 
 import socket
 
-from ackctl.core.observation import InstanceState
+from ackctl.protocol.observation import InstanceState
 from ackctl.transport.addresses import parse_address
 from tests.support.agent_harness import PRIMARY
 

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.agent import write_gate
-from ackctl.agent.engines.interface import EngineError
-from ackctl.agent.engines.sim import SimEngine
-from ackctl.core.configuration import FENCED_ROLE
-from ackctl.core.observation import InstanceState
+from ackctl.engines.interface import EngineError
+from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, AgentHarness, get_notice_kinds
 
 

@@ -7,9 +7,9 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.engines.interface import InstanceContext
-from ackctl.core.configuration import Version
-from ackctl.core.observation import InstanceState, Observation
+from ackctl.engines.interface import InstanceContext
+from ackctl.protocol.configuration import Version
+from ackctl.protocol.observation import InstanceState, Observation
 from benchmarks.fleet.in_memory.check import VersionMonitor, find_cluster_problems
 from benchmarks.fleet.in_memory.engine import InMemoryEngine
 from benchmarks.fleet.in_memory.state import StateTable

@@ -5,7 +5,7 @@ import dataclasses
 
 import numpy as np
 
-from ackctl.core.fleet_file import parse_fleet_file
+from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.load import ClusterLoad, LoadGenerator, Outcome
 from ackctl.lab.waiting import wait_until

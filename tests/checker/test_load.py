@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from ackctl.agent.engines.sim_process import find_pid
+from ackctl.engines.sim.process import find_pid
 from ackctl.lab.errors import InvalidLabInputError, WaitTimeoutError
 from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, Outcome, distribute_rate
 from ackctl.lab.load.generator import assign_loads

@@ -7,7 +7,6 @@ from collections.abc import Callable
 import pytest
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.core.gtid import GtidSet
 from ackctl.lab.checker import Promise, Report
 from ackctl.lab.checker.evidence import (
     AckCountChange,
@@ -23,6 +22,7 @@ from ackctl.lab.checker.promises import check_cluster
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, Outcome
 from ackctl.lab.load.history import UNREPORTED_ACK_COUNT
+from ackctl.protocol.gtid import GtidSet
 from tests.support.histories import Write, create_history
 
 WRITE_COUNT = 40

@@ -8,7 +8,7 @@ from aiohttp import web
 from playwright.async_api import async_playwright, expect
 
 from ackctl.api import types as api
-from ackctl.controller import dashboard
+from ackctl.controller.http import dashboard
 from ackctl.transport.server import create_application, start_server
 from ackctl.transport.settings import SecuritySettings
 from ackctl.transport.tokens import read_token

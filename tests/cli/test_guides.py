@@ -18,8 +18,8 @@ import redis
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
 from ackctl.cli.main import root_group
-from ackctl.core.limits import FleetLimits
-from ackctl.core.spec import ClusterSpec, HostSpec, SimSettings
+from ackctl.config.limits import FleetLimits
+from ackctl.config.spec import ClusterSpec, HostSpec, SimSettings
 from ackctl.lab.waiting import wait_until
 from tests.support.programs import CHECKOUT
 

@@ -4,7 +4,7 @@ import subprocess
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, generate_latest
 
-from ackctl.controller.metrics import SnapshotCollector
+from ackctl.controller.http.metrics import SnapshotCollector
 from tests.support.api_statuses import FLEET, create_status
 from tests.support.programs import CHECKOUT, find_utility
 

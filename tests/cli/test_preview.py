@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.config.spec import ClusterSpec, SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.controller.preview.durations import RECOVERY_RATE
-from ackctl.core import commands
-from ackctl.core.observation import CloneProgress, CloneTiming
-from ackctl.core.planner import advance_record
-from ackctl.core.spec import ClusterSpec, SimSettings
+from ackctl.protocol import commands
+from ackctl.protocol.observation import CloneProgress, CloneTiming
+from ackctl.protocol.planner import advance_record
 from tests.support.controller_records import create_resources
 
 CLONE_SECONDS = 10_000

@@ -2,9 +2,9 @@
 
 import pytest
 
-from ackctl.agent.engines.interface import EngineError
-from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.core.spec import MysqlSettings
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
 from tests.support.engine_cluster import UNLIMITED_RATE, get_result, is_blocked
 
 LOW_RATE = 1024**2

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from ackctl.agent.engines.interface import EngineError, ProcessState
+from ackctl.engines.interface import EngineError, ProcessState
 from tests.support.engine_cluster import get_result, is_blocked
 
 

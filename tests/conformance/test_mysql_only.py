@@ -7,9 +7,9 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.agent.engines.interface import EngineError
-from ackctl.agent.engines.mysql.markers import PRUNING_INTERVAL
-from ackctl.core.spec import MysqlSettings
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.markers import PRUNING_INTERVAL
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
 pytestmark = pytest.mark.mysql

@@ -9,10 +9,10 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.agent.engines.interface import EngineError
-from ackctl.agent.engines.mysql.allow_list import IS_DUMP_THREAD
-from ackctl.core.mysql_options import FENCING_OPTIONS, SMALL_FOOTPRINT_OPTIONS
-from ackctl.core.spec import MysqlSettings
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.allow_list import IS_DUMP_THREAD
+from ackctl.engines.mysql.options import FENCING_OPTIONS, SMALL_FOOTPRINT_OPTIONS
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
 
 pytestmark = pytest.mark.mysql

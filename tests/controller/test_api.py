@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, ClientSettings
 from ackctl.controller.main import serve_controller
-from ackctl.controller.schema import EVENT_PREFIX
 from ackctl.controller.settings import ControllerSettings
+from ackctl.controller.state.schema import EVENT_PREFIX
 from ackctl.store import StoreSettings
 from ackctl.store.interface import StoreUnavailableError
 from ackctl.store.sqlite.client import SqliteStore

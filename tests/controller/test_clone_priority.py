@@ -4,9 +4,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from ackctl.controller.schema import QueuedClone
-from ackctl.core.record import ReplacementCause
-from ackctl.core.steps import ScheduleReplacement
+from ackctl.controller.state.schema import QueuedClone
+from ackctl.protocol.record import ReplacementCause
+from ackctl.protocol.steps import ScheduleReplacement
 from tests.support.controller_records import create_resources
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 

@@ -6,7 +6,7 @@ import pytest
 
 from ackctl.api import types as api
 from ackctl.api.client import ApiError
-from ackctl.core.limits import FleetLimits
+from ackctl.config.limits import FleetLimits
 from ackctl.lab.verdict import find_logged_exceptions
 from ackctl.lab.waiting import wait_until
 

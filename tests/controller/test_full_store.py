@@ -7,14 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.api import types as api
-from ackctl.controller import retention
-from ackctl.controller.cache import StoreCache
-from ackctl.controller.edits import create_cluster_edits, get_record_change
-from ackctl.controller.event_log import EventLog
-from ackctl.controller.schema import REQUEST_PREFIX, StoredCluster, StoredRequest, create_put
-from ackctl.controller.transactions import Transaction
-from ackctl.controller.writer import commit_cluster
-from ackctl.core.commands import create_record
+from ackctl.controller.http.edits import create_cluster_edits, get_record_change
+from ackctl.controller.http.idempotency import IdempotentRequest
+from ackctl.controller.state import retention
+from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.event_log import EventLog
+from ackctl.controller.state.schema import REQUEST_PREFIX, StoredCluster, StoredRequest, create_put
+from ackctl.controller.state.writer import commit_cluster
+from ackctl.protocol.commands import create_record
 from ackctl.store.interface import Entry, StoreUnavailableError
 from tests.support.controller_records import SPEC, create_resources
 from tests.support.event_logs import read_event_log
@@ -33,7 +33,7 @@ async def cache(store):
 
 async def validate_request(cache):
     """Return the function that commits REQUEST."""
-    transaction = Transaction(cache, create_resources(""), REQUEST, "tester", api.RESIZE.path)
+    transaction = IdempotentRequest(cache, create_resources(""), REQUEST, "tester", api.RESIZE.path)
     edits = create_cluster_edits(cache, "resize", REQUEST, get_record_change(cache, "resize", REQUEST))
     await transaction.validate_edits(edits)
     return lambda: transaction.commit_edits(edits)

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from ackctl.controller.event_log import MAX_EVENTS_PER_REVISION, create_event_batch
-from ackctl.controller.group_commit import MAX_GROUP_BYTES, GroupCommitter
-from ackctl.controller.schema import NewEvent
+from ackctl.controller.state.event_log import MAX_EVENTS_PER_REVISION, create_event_batch
+from ackctl.controller.state.group_commit import MAX_GROUP_BYTES, GroupCommitter
+from ackctl.controller.state.schema import NewEvent
 from ackctl.store.interface import ABSENT, Put, StoreUnavailableError
 from tests.support.event_logs import read_event_log
 

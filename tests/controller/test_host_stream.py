@@ -11,10 +11,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from ackctl.controller.agents.host_stream import HostStream
 from ackctl.controller.clock import MAX_TICK_DURATION, STALL_DURATION, RunningClock
-from ackctl.controller.host_stream import HostStream
-from ackctl.core.messages import Report, Subscribe
-from ackctl.core.observation import InstanceState, Observation
+from ackctl.protocol.messages import Report, Subscribe
+from ackctl.protocol.observation import InstanceState, Observation
 
 OBSERVATION = Observation(cluster="pay", instance="pay-1", state=InstanceState.RUNNING)
 TIMEOUT = 2.5

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from ackctl.controller import pass_scheduler
+from ackctl.controller.reconcile import scheduler as pass_scheduler
 from tests.support.planned_cluster import PlannedCluster
 
 CLUSTER_COUNT = 40
@@ -33,7 +33,7 @@ async def test_lag_checks_pass_in_a_long_queue(monkeypatch, continuation_window,
         cluster.declare(ack_count=2)
         committed_at = -math.inf
         while cluster.record.completed_generation < cluster.record.generation and now < deadline:
-            async with scheduler.take_turn(cluster.record.name, committed_at, is_urgent=False):
+            async with scheduler.acquire_permit(cluster.record.name, committed_at, is_urgent=False):
                 previous_record, cluster.now = cluster.record, now
                 cluster.run_for(PASS_DURATION, PASS_DURATION)
                 now += PASS_DURATION

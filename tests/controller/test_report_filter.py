@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.controller.report_filter import FOREIGN_TRANSACTION_DELAY, get_pass_delay
-from ackctl.core.gtid import GtidSet
-from ackctl.core.observation import InstanceState, Observation
-from ackctl.core.record import Member
+from ackctl.controller.reconcile.report_filter import FOREIGN_TRANSACTION_DELAY, get_pass_delay
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.record import Member
 
 PRIMARY = Member("pay-1", "a")
 PREVIOUS = Observation(

@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.core.edits import configure_instance, update_instance
-from ackctl.core.record import Member, ReplacementCause
+from ackctl.protocol.record import Member, ReplacementCause
+from ackctl.protocol.record_updates import configure_instance, update_instance
 from tests.support.controller_records import SPEC, create_placed_record, create_resources, start_clone
 
 

@@ -6,7 +6,7 @@ import stat
 import pytest
 
 from ackctl.api import types as api
-from ackctl.controller.backup import back_up_store, restore_store
+from ackctl.controller.state.backup import back_up_store, restore_store
 from ackctl.lab.experiment import run_experiment
 from ackctl.lab.faults import RestoreDisk, SnapshotDisk
 from ackctl.lab.fleet import FleetOptions

@@ -1,8 +1,8 @@
 """Transactions of two controllers whose caches do not follow each other."""
 
-from ackctl.controller.cache import StoreCache
-from ackctl.controller.schema import CLAIM_PREFIX, NewEvent, StoredCluster
-from ackctl.controller.writer import commit_cluster
+from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.schema import CLAIM_PREFIX, NewEvent, StoredCluster
+from ackctl.controller.state.writer import commit_cluster
 from tests.support.controller_records import create_placed_record, create_resources, start_clone
 from tests.support.event_logs import read_event_log
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from ackctl.core.fleet_file import Fleet
+from ackctl.config.fleet_file import Fleet
 from ackctl.lab.local.layout import FleetOptions, create_layout
 from ackctl.lab.network.client import ProxyClient
 from ackctl.lab.network.messages import AddRule, HoldConnections, RemoveRule, ResetConnections, Route

@@ -7,7 +7,7 @@ from typing import get_args
 
 import pytest
 
-from ackctl.core.validation import ValidationError
+from ackctl.config.validation import ValidationError
 from ackctl.lab.campaign.generator import generate_scenario
 from ackctl.lab.faults import AnyFault, ClockSkew
 from ackctl.lab.scenario import parse_scenario

@@ -56,6 +56,6 @@ def test_exhaustive_search_catches_a_mutant_and_prints_its_schedule():
 
 def test_resize_that_never_finishes_is_caught():
     liveness.create_ready_world(*OPERATIONS["shrink"].initial_counts)
-    with mock.patch("ackctl.core.planner.removal.plan_removals", return_value=()):
+    with mock.patch("ackctl.protocol.planner.removal.plan_removals", return_value=()):
         (failure,) = campaign.check_partition(Bounds(0, 0, 0), ("shrink", None)).failures
     assert failure.message.startswith("liveness")

@@ -2,10 +2,10 @@
 
 import pytest
 
-from ackctl.core.configuration import FENCED_ROLE
-from ackctl.core.reasons import FailoverUnsafe
 from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution, list_system_actions
+from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.reasons import FailoverUnsafe
 
 
 def run_until(world, predicate):

@@ -13,8 +13,7 @@ from typing import NamedTuple
 
 import pytest
 
-from ackctl.agent.engines.mysql import connect_as_root
-from ackctl.agent.engines.mysql.sessions import Session
+from ackctl.engines.mysql.sessions import Session, connect_as_root
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until

@@ -12,9 +12,9 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.api.client import read_client_settings
-from ackctl.core.configuration import Lifecycle
-from ackctl.core.messages import Configure, Report, Subscribe
 from ackctl.lab import faults
+from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.messages import Configure, Report, Subscribe
 from ackctl.transport.client import create_session
 from tests.support import crashing_controller
 from tests.support.scenario import CLUSTER, assert_throughout

@@ -3,8 +3,8 @@
 from base64 import b64encode
 from pathlib import Path
 
-from ackctl.core.gtid import GtidSet
 from ackctl.lab import faults
+from ackctl.protocol.gtid import GtidSet
 from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
 
 

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.sim.log import INDEX_INTERVAL, Log, list_segments
 from ackctl.sim.records import RECORD_HEADER, Batch, decode_batch, encode_batch
 

@@ -9,8 +9,8 @@ import redis.asyncio
 from hypothesis import given
 from hypothesis import strategies as st
 
-from ackctl.agent.engines.interface import EngineError
-from ackctl.agent.engines.sim import SimEngine
+from ackctl.engines.interface import EngineError
+from ackctl.engines.sim.engine import SimEngine
 from ackctl.sim.faults import AdminError, call_admin
 from ackctl.sim.offline import read_log
 from ackctl.sim.options import read_options

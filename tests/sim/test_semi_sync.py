@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from ackctl.agent.engines.interface import EngineError, ProcessState
+from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.sim.faults import call_admin
 
 

@@ -5,9 +5,9 @@ import time
 
 import pytest
 
-from ackctl.agent.engines.interface import EngineError
-from ackctl.agent.engines.sim import EVIDENCE_DIRECTORY_VARIABLE
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.engines.interface import EngineError
+from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.sim.offline import read_contents, read_evidence, read_log
 from ackctl.sim.records import Batch
 from ackctl.sim.table import Table

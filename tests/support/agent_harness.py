@@ -12,11 +12,12 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from ackctl.agent.engines.factory import create_engine
 from ackctl.agent.host import open_host
 from ackctl.agent.server import serve_host
 from ackctl.agent.settings import AgentSettings
-from ackctl.core.configuration import (
+from ackctl.config.spec import EngineSettings, SimSettings
+from ackctl.engines.registry import create_engine
+from ackctl.protocol.configuration import (
     Bootstrap,
     CloneOrder,
     Configuration,
@@ -26,9 +27,8 @@ from ackctl.core.configuration import (
     Role,
     Version,
 )
-from ackctl.core.messages import Configure, ControllerMessage, Report, Subscribe
-from ackctl.core.observation import InstanceState, Observation
-from ackctl.core.spec import EngineSettings, SimSettings
+from ackctl.protocol.messages import Configure, ControllerMessage, Report, Subscribe
+from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.sim import faults
 from ackctl.transport.client import create_session
 from ackctl.transport.settings import SecuritySettings

@@ -1,8 +1,8 @@
 """API responses for the tests of what displays them."""
 
 from ackctl.api import types as api
-from ackctl.core.limits import FleetLimits
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.limits import FleetLimits
+from ackctl.config.spec import ClusterSpec
 
 CLONE = api.CloneStatus(
     donor="payments-2",

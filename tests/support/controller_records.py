@@ -2,15 +2,15 @@
 
 from msgspec.structs import replace
 
-from ackctl.controller.resources import FleetResources
-from ackctl.controller.schema import StoredHost
-from ackctl.core.commands import create_record
-from ackctl.core.configuration import CloneOrder, Configuration, Version
-from ackctl.core.edits import configure_instance
-from ackctl.core.limits import FleetLimits
-from ackctl.core.record import ClusterRecord, InstanceRecord, Placement
-from ackctl.core.spec import ClusterSpec, HostSpec
-from ackctl.core.view import get_peer
+from ackctl.config.limits import FleetLimits
+from ackctl.config.spec import ClusterSpec, HostSpec
+from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.state.schema import StoredHost
+from ackctl.protocol.commands import create_record
+from ackctl.protocol.configuration import CloneOrder, Configuration, Version
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
+from ackctl.protocol.record_updates import configure_instance
+from ackctl.protocol.view import get_peer
 
 SPEC = ClusterSpec(engine="sim", replicas=2, ack_count=1, ack_floor=1)
 
@@ -45,7 +45,7 @@ def create_placed_record(cluster: str, hosts: str, *, is_repair: bool = False) -
         )
     record = create_record(cluster, SPEC, "secret")
     return replace(
-        record, instances=instances, instance_count=len(instances), version=Version(1, len(instances))
+        record, instances=instances, last_instance_number=len(instances), version=Version(1, len(instances))
     )
 
 

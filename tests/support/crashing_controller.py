@@ -8,8 +8,8 @@ import os
 import sys
 from pathlib import Path
 
-from ackctl.controller import reconciler
 from ackctl.controller.main import run_controller
+from ackctl.controller.reconcile import reconciler
 
 CRASH_EXIT_CODE = 77
 

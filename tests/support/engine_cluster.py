@@ -13,12 +13,12 @@ from pathlib import Path
 import asyncmy
 from asyncmy.errors import MySQLError
 
-from ackctl.agent.engines.interface import CloneStatus, Engine, EngineError, EngineStatus, InstanceContext
-from ackctl.agent.engines.mysql import MysqlEngine, connect_as_root
-from ackctl.agent.engines.mysql.sessions import Session
-from ackctl.agent.engines.sim import SimEngine
-from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.core.spec import MysqlSettings, SimSettings
+from ackctl.config.spec import MysqlSettings, SimSettings
+from ackctl.engines.interface import CloneStatus, Engine, EngineError, EngineStatus, InstanceContext
+from ackctl.engines.mysql.engine import MysqlEngine
+from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.sessions import Session, connect_as_root
+from ackctl.engines.sim.engine import SimEngine
 from ackctl.sim.faults import call_admin, set_faults
 from tests.support.sim_cluster import RespClient
 

@@ -1,7 +1,7 @@
 """Reads the event log of a store without a controller."""
 
-from ackctl.controller.event_log import EventLog, get_entry_order
-from ackctl.controller.schema import EVENT_PREFIX
+from ackctl.controller.state.event_log import EventLog, get_entry_order
+from ackctl.controller.state.schema import EVENT_PREFIX
 from ackctl.store import Store
 
 

@@ -15,10 +15,10 @@ import asyncmy
 import psutil
 from asyncmy.errors import MySQLError
 
-from ackctl.agent.engines.interface import EngineError
-from ackctl.agent.engines.mysql.adopted import find_server_process
-from ackctl.agent.engines.mysql.sessions import Row, Session
-from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.adopted import find_server_process
+from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.sessions import Row, Session
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address

@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
+from ackctl.config.spec import ClusterSpec, SimSettings
+from ackctl.controller.capacity.resources import RecordingResources
 from ackctl.controller.preview.agents import ModeledAgents
-from ackctl.controller.resources import RecordingResources
-from ackctl.core import commands
-from ackctl.core.planner import advance_record
-from ackctl.core.reasons import Converged
-from ackctl.core.spec import ClusterSpec, SimSettings
+from ackctl.protocol import commands
+from ackctl.protocol.planner import advance_record
+from ackctl.protocol.reasons import Converged
 from tests.support.controller_records import create_resources
 
 ROUND_TRIP_SECONDS = 0.02

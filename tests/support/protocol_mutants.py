@@ -8,13 +8,13 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from ackctl.core import edits, planner, steps
-from ackctl.core.configuration import FENCED_ROLE, WriteMode
-from ackctl.core.gtid import EMPTY_GTID_SET
-from ackctl.core.planner import acks, failover, removal, replication, switchover
-from ackctl.core.steps import promotion
-from ackctl.core.view import ClusterView
 from ackctl.lab.model import agent, safety
+from ackctl.protocol import planner, record_updates, steps
+from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.planner import acks, failover, removal, replication, switchover
+from ackctl.protocol.steps import promotion
+from ackctl.protocol.view import ClusterView
 
 
 class Mutant(NamedTuple):
@@ -72,15 +72,17 @@ def rule_4_ack_outside_ack_set(original, view, primary, role):
     return original(view, primary, role)
 
 
-@register_mutant(edits, "detach_instance")
+@register_mutant(record_updates, "detach_instance")
 def rule_5_drop_member_without_barrier(original, *arguments):
     record = original(*arguments)
-    return edits.update_durability(record, ack_set=record.durability.active_members, retiring=frozenset())
+    return record_updates.update_durability(
+        record, ack_set=record.durability.active_members, retiring=frozenset()
+    )
 
 
 @register_mutant(steps.RaiseAckCount, "apply")
 def rule_6_raise_min_ack_count_without_barrier(original, step, record, now):
-    return edits.update_durability(original(step, record, now), min_ack_count=step.ack_count)
+    return record_updates.update_durability(original(step, record, now), min_ack_count=step.ack_count)
 
 
 @register_mutant(steps.LowerAckCount, "apply")
@@ -140,7 +142,7 @@ def rule_11_promote_without_final_barrier(original, view, primary, target):
 @register_mutant(steps.MarkExposed, "apply")
 def ignore_exposure(original, step, record, now):
     record = original(step, record, now)
-    return edits.update_durability(record, is_exposed=False, passed_barrier=record.version)
+    return record_updates.update_durability(record, is_exposed=False, passed_barrier=record.version)
 
 
 @register_mutant(acks, "plan_ack_count")
@@ -159,7 +161,7 @@ def raise_ack_count_before_catch_up(original, view, primary):
 
 @register_mutant(promotion, "_assign_primary_role")
 def rule_12_commit_before_catch_up(original, record, name, now):
-    return edits.configure_primary(original(record, name, now), now, write_mode=WriteMode.WRITABLE)
+    return record_updates.configure_primary(original(record, name, now), now, write_mode=WriteMode.WRITABLE)
 
 
 @register_mutant(promotion, "_assign_primary_role")

@@ -10,8 +10,8 @@ import asyncmy
 import redis
 from asyncmy.errors import MySQLError
 
-from ackctl.agent.engines.mysql import connect_as_root
 from ackctl.api.client import ApiError
+from ackctl.engines.mysql.sessions import connect_as_root
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.sim.faults import call_admin

@@ -5,9 +5,9 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
-from ackctl.agent.engines.interface import EngineError, EngineStatus, InstanceContext
-from ackctl.agent.engines.sim import SimEngine
-from ackctl.core.spec import SimSettings
+from ackctl.config.spec import SimSettings
+from ackctl.engines.interface import EngineError, EngineStatus, InstanceContext
+from ackctl.engines.sim.engine import SimEngine
 from ackctl.sim.faults import set_faults
 from ackctl.sim.resp import encode_array
 

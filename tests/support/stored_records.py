@@ -5,10 +5,10 @@ from pathlib import Path
 
 import msgspec
 
-from ackctl.controller.backup import Backup, back_up_store
-from ackctl.controller.schema import CLUSTER_PREFIX, StoredCluster
-from ackctl.core.record import ClusterRecord
+from ackctl.controller.state.backup import Backup, back_up_store
+from ackctl.controller.state.schema import CLUSTER_PREFIX, StoredCluster
 from ackctl.lab.fleet import LocalFleet
+from ackctl.protocol.record import ClusterRecord
 
 
 def get_config_path(fleet: LocalFleet) -> Path:

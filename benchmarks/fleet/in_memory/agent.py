@@ -13,7 +13,7 @@ import uvloop
 from ackctl.agent.host import Host, open_host
 from ackctl.agent.server import serve_host
 from ackctl.agent.settings import AgentSettings
-from ackctl.core.observation import Observation
+from ackctl.protocol.observation import Observation
 from ackctl.transport.logs import configure_logging
 from ackctl.transport.settings import load_settings
 from benchmarks.fleet.in_memory.check import VersionMonitor

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator, Sequence
 
-from ackctl.core.configuration import Version
-from ackctl.core.observation import Observation
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.spec import ClusterSpec
+from ackctl.protocol.configuration import Version
+from ackctl.protocol.observation import Observation
 from benchmarks.fleet.in_memory.state import EngineState
 
 

@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from ackctl.agent.engines.interface import (
+from ackctl.engines.interface import (
     CloneStatus,
     Engine,
     EngineError,
@@ -15,7 +15,7 @@ from ackctl.agent.engines.interface import (
     InstanceContext,
     ProcessState,
 )
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.addresses import format_address
 from benchmarks.fleet.in_memory.state import EngineState, StateTable
 

@@ -4,7 +4,7 @@ import sys
 from collections.abc import Mapping
 from pathlib import Path
 
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.spec import ClusterSpec
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.layout import Layout, Node
 from ackctl.lab.local.nodes import NodeLauncher

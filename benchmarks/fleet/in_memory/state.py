@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 CLUSTER_PREFIX = "c"
 MAX_INSTANCES_PER_CLUSTER = 8

@@ -7,7 +7,7 @@ from aiohttp import web
 
 from ackctl.agent.host import Host
 from ackctl.agent.instance import Instance
-from ackctl.core.observation import InstanceState, Observation
+from ackctl.protocol.observation import InstanceState, Observation
 
 HAPROXY_STATE_HEADER = "X-Haproxy-Server-State"
 _HAPROXY_PORT_PATTERN = re.compile(r"\bport=([0-9]+)")

@@ -11,16 +11,16 @@ from typing import Any
 
 import aiohttp
 
-from ackctl.agent.engines.factory import create_engine
-from ackctl.agent.engines.interface import Engine, InstanceContext
 from ackctl.agent.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.ports import find_free_port
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile, StoredState
 from ackctl.agent.supervisor import Supervisor
-from ackctl.core.configuration import Configuration
-from ackctl.core.messages import Watch
-from ackctl.core.observation import Observation
+from ackctl.engines.interface import Engine, InstanceContext
+from ackctl.engines.registry import create_engine
+from ackctl.protocol.configuration import Configuration
+from ackctl.protocol.messages import Watch
+from ackctl.protocol.observation import Observation
 from ackctl.transport.client import create_session
 from ackctl.transport.settings import SettingsError
 from ackctl.transport.tokens import ensure_token

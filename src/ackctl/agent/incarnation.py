@@ -4,8 +4,6 @@ import asyncio
 import time
 from typing import Any
 
-from ackctl.agent.catch_up import CatchUpPacer
-from ackctl.agent.engines.interface import EngineError, EngineStatus
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.roles import (
     apply_role,
@@ -15,8 +13,10 @@ from ackctl.agent.roles import (
     get_source_address,
 )
 from ackctl.agent.timing import Backoff, RateMeter, get_wait_poll_interval
+from ackctl.agent.transfer.catch_up import CatchUpPacer
 from ackctl.agent.write_gate import WriteGate
-from ackctl.core.configuration import (
+from ackctl.engines.interface import EngineError, EngineStatus
+from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Configuration,
     Lifecycle,
@@ -25,8 +25,8 @@ from ackctl.core.configuration import (
     Role,
     Version,
 )
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.core.observation import InstanceState
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import InstanceState
 
 UNRESPONSIVE_TIMEOUT = 2.0
 APPLIER_STALL_TIMEOUT = 5.0

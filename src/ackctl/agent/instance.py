@@ -14,15 +14,15 @@ import aiohttp
 import structlog
 from msgspec.structs import replace
 
-from ackctl.agent.clone_timer import CloneTimer
-from ackctl.agent.engines.interface import Engine, EngineError, InstanceContext, ProcessState
-from ackctl.agent.latency import AckWaitHistory
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import StateFile
+from ackctl.agent.transfer.clone_timer import CloneTimer
+from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.watches import WatchList
-from ackctl.core.configuration import INITIAL_VERSION, Configuration, Lifecycle
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.core.observation import (
+from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
+from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import (
     POSITION_FIELDS,
     STATISTIC_FIELDS,
     Exposure,

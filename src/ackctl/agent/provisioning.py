@@ -5,14 +5,14 @@ import time
 
 from msgspec.structs import replace
 
-from ackctl.agent.clone_timer import CloneTimer
-from ackctl.agent.engines.interface import CloneStatus, EngineError
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.state_file import ProvisioningAttempt
-from ackctl.agent.throttle import Throttle
 from ackctl.agent.timing import RateMeter, get_wait_poll_interval
-from ackctl.core.configuration import Bootstrap, CloneOrder, Lifecycle
-from ackctl.core.observation import CloneProgress, InstanceState
+from ackctl.agent.transfer.clone_timer import CloneTimer
+from ackctl.agent.transfer.throttle import Throttle
+from ackctl.engines.interface import CloneStatus, EngineError
+from ackctl.protocol.configuration import Bootstrap, CloneOrder, Lifecycle
+from ackctl.protocol.observation import CloneProgress, InstanceState
 
 CLONE_POLL_INTERVAL = 0.1
 MAX_RECIPIENT_START_COUNT = 3

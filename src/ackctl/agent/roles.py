@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import time
 
-from ackctl.agent.engines.interface import EngineError, EngineStatus
 from ackctl.agent.instance import Instance
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import MIN_POLL_INTERVAL
-from ackctl.core.configuration import Peer, PrimaryRole, ReplicaRole, Role, WriteMode
+from ackctl.engines.interface import EngineError, EngineStatus
+from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole, Role, WriteMode
 
 DRAIN_TIMEOUT = 0.05
 """How long waiting commits get to receive their acks before a change to read-only releases them."""

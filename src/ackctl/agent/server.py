@@ -7,14 +7,14 @@ from contextlib import asynccontextmanager
 import msgspec
 from aiohttp import web
 
-from ackctl.agent.adoption.routes import AdoptionRoutes
 from ackctl.agent.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.host import Host
+from ackctl.agent.import_routes import AdoptionRoutes
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
-from ackctl.agent.throttle import ACK_WAITS_PATH
-from ackctl.core.inventory import InventoryEntry
+from ackctl.agent.transfer.throttle import ACK_WAITS_PATH
+from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.server import create_application, start_server
 
 

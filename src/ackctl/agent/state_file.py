@@ -8,9 +8,9 @@ import msgspec
 from msgspec import Struct
 
 from ackctl.agent.shielding import shield_operation
-from ackctl.core.configuration import Configuration, Version
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.core.observation import CloneTiming, Exposure, Notice
+from ackctl.protocol.configuration import Configuration, Version
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import CloneTiming, Exposure, Notice
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 

@@ -8,8 +8,8 @@ import structlog
 from aiohttp import WSCloseCode, WSMsgType, web
 
 from ackctl.agent.host import Host, InvalidMessageError
-from ackctl.core.messages import KEEPALIVE_INTERVAL, Configure, ControllerMessage, Report, Subscribe
-from ackctl.core.observation import Observation
+from ackctl.protocol.messages import KEEPALIVE_INTERVAL, Configure, ControllerMessage, Report, Subscribe
+from ackctl.protocol.observation import Observation
 
 MAX_CLOSE_REASON_LENGTH = 120
 PING_INTERVAL = 30.0
@@ -30,7 +30,7 @@ class ControllerStream:
         """Instances of unsubscribed clusters whose next observation answers a `Configure`."""
         self._unsent_observations: dict[str, Observation] = {}
         self._unconfirmed_clusters: list[str] = []
-        self._has_news = asyncio.Event()
+        self._has_pending_report = asyncio.Event()
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
         try:
@@ -62,7 +62,7 @@ class ControllerStream:
                 if observation.cluster in added_clusters:
                     self._queue_observation(observation)
             self._unconfirmed_clusters += message.added_clusters
-            self._has_news.set()
+            self._has_pending_report.set()
         elif isinstance(message, Configure):
             if message.configuration.cluster not in self._clusters:
                 self._configured_instances.add(message.configuration.instance)
@@ -74,15 +74,15 @@ class ControllerStream:
         if observation.cluster in self._clusters or observation.instance in self._configured_instances:
             self._configured_instances.discard(observation.instance)
             self._unsent_observations[observation.instance] = observation
-            self._has_news.set()
+            self._has_pending_report.set()
 
     async def _send_reports(self) -> None:
         with contextlib.suppress(ConnectionError):
             while True:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(KEEPALIVE_INTERVAL):
-                        await self._has_news.wait()
-                self._has_news.clear()
+                        await self._has_pending_report.wait()
+                self._has_pending_report.clear()
                 report = Report(tuple(self._unsent_observations.values()), tuple(self._unconfirmed_clusters))
                 self._unsent_observations.clear()
                 self._unconfirmed_clusters.clear()

@@ -10,9 +10,9 @@ from ackctl.agent.incarnation import IncarnationMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.provisioning import provision_instance
 from ackctl.agent.timing import Backoff
-from ackctl.core.configuration import Configuration, Lifecycle
-from ackctl.core.gtid import EMPTY_GTID_SET
-from ackctl.core.observation import InstanceState
+from ackctl.protocol.configuration import Configuration, Lifecycle
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.observation import InstanceState
 
 STABLE_UPTIME = 5.0
 """A process that ran for this many seconds is restarted without delay."""

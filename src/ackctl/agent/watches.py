@@ -1,6 +1,6 @@
 """GTID sets for which a controller waits."""
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 
 MAX_WATCH_COUNT = 4
 """Several, because a stale controller can send an older set after the current one."""

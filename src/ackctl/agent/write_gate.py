@@ -4,13 +4,13 @@ import asyncio
 import math
 import time
 
-from ackctl.agent.engines.interface import EngineStatus
 from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.roles import close_gate, disable_semi_sync
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import Backoff
-from ackctl.core.configuration import PrimaryRole, WriteMode
-from ackctl.core.gtid import GtidSet
+from ackctl.engines.interface import EngineStatus
+from ackctl.protocol.configuration import PrimaryRole, WriteMode
+from ackctl.protocol.gtid import GtidSet
 
 RECONNECT_GRACE_PERIOD = 0.5
 """An acker that reconnects within this many seconds delays writes but fails none."""

@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 
 from ackctl.api import types
-from ackctl.core import limits, spec
-from ackctl.core.fleet_file import FLEET_UNITS, Fleet
-from ackctl.core.validation import CLUSTER_NAME_PATTERN, HOST_NAME_PATTERN
+from ackctl.config import limits, spec
+from ackctl.config.fleet_file import FLEET_UNITS, Fleet
+from ackctl.config.validation import CLUSTER_NAME_PATTERN, HOST_NAME_PATTERN
 
 Schema = dict[str, Any]
 

@@ -9,9 +9,9 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
-from ackctl.core.foreign.report import AdoptionReport
-from ackctl.core.limits import FleetLimits
-from ackctl.core.spec import ClusterSpec, HostSpec
+from ackctl.config.limits import FleetLimits
+from ackctl.config.spec import ClusterSpec, HostSpec
+from ackctl.engines.mysql.takeover.report import AdoptionReport
 
 MAX_REQUEST_SIZE = 8 * 1024**2
 MAX_POLL_TIMEOUT = 60.0

@@ -128,7 +128,7 @@ def store_group() -> None:
 @_controller_config_option
 def create_backup(backup_file: Path, config: Path) -> None:
     """Write a consistent snapshot to a new file. It contains secrets and has mode 0600."""
-    from ackctl.controller.backup import back_up_store
+    from ackctl.controller.state.backup import back_up_store
 
     with _report_store_errors():
         cluster_count = back_up_store(config, backup_file)
@@ -141,7 +141,7 @@ def create_backup(backup_file: Path, config: Path) -> None:
 @click.option("--overwrite", "overwrites", is_flag=True, help="Replace the clusters that the store holds.")
 def restore_backup(backup_file: Path, config: Path, overwrites: bool) -> None:
     """Load a backup while every controller is stopped. The databases keep running."""
-    from ackctl.controller.backup import restore_store
+    from ackctl.controller.state.backup import restore_store
 
     with _report_store_errors():
         cluster_count = restore_store(config, backup_file, overwrites=overwrites)

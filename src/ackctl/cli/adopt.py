@@ -12,8 +12,8 @@ from ackctl.cli import options, render
 from ackctl.cli.changes import change_options, submit_change
 from ackctl.cli.errors import CommandFailedError
 from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
-from ackctl.core.foreign.report import AdoptionReport
-from ackctl.core.validation import ValidationError
+from ackctl.config.validation import ValidationError
+from ackctl.engines.mysql.takeover.report import AdoptionReport
 
 _SEVERITY_TITLES = {
     "blocker": "Unsafe, and must be corrected first",

@@ -12,8 +12,8 @@ from ackctl.cli import options, render
 from ackctl.cli.errors import EXIT_FAILED, CommandFailedError
 from ackctl.cli.render_changes import format_change
 from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
-from ackctl.core.fleet_file import Fleet, parse_fleet_file
-from ackctl.core.validation import ValidationError
+from ackctl.config.fleet_file import Fleet, parse_fleet_file
+from ackctl.config.validation import ValidationError
 
 _fleet_file_argument = click.argument("fleet_file", type=options.PATH, metavar="FLEET.toml")
 _dry_run_option = click.option("--dry-run", is_flag=True, help="Print the plan and change nothing.")

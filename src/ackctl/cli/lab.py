@@ -12,7 +12,7 @@ import click
 from ackctl.cli import options
 from ackctl.cli.errors import EXIT_FAILED
 from ackctl.cli.local import INPUT_FILE, translate_lab_errors
-from ackctl.core.spec import EngineName
+from ackctl.config.spec import EngineName
 
 CORES_PER_RUN = 2
 

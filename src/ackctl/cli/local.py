@@ -9,8 +9,8 @@ import click
 
 from ackctl.cli import options, render
 from ackctl.cli.errors import CommandFailedError
-from ackctl.core.fleet_file import parse_fleet_file
-from ackctl.core.validation import ValidationError
+from ackctl.config.fleet_file import parse_fleet_file
+from ackctl.config.validation import ValidationError
 from ackctl.lab.errors import InvalidLabInputError, LabError, WaitTimeoutError
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.local.layout import MAX_CONTROLLER_COUNT, MAX_HOST_COUNT, StoreKind

@@ -8,7 +8,7 @@ import click
 
 from ackctl.api.client import CONFIG_VARIABLE, ApiError
 from ackctl.cli.errors import EXIT_FAILED, EXIT_INVALID_INPUT, CommandFailedError
-from ackctl.core.validation import ValidationError
+from ackctl.config.validation import ValidationError
 from ackctl.transport.settings import SettingsError
 
 _SECTIONS = {

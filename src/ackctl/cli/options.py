@@ -9,8 +9,8 @@ import msgspec
 
 from ackctl.api import types
 from ackctl.api.client import CONFIG_VARIABLE, ApiError, Client, read_client_settings
-from ackctl.core.units import parse_duration
-from ackctl.core.validation import ValidationError
+from ackctl.config.units import parse_duration
+from ackctl.config.validation import ValidationError
 from ackctl.transport.settings import SettingsError
 
 PATH = click.Path(path_type=Path, readable=False)

@@ -16,7 +16,7 @@ from ackctl.api.types import (
     HostStatus,
     InstanceStatus,
 )
-from ackctl.core.units import format_duration, format_rate, format_size
+from ackctl.config.units import format_duration, format_rate, format_size
 
 MAX_DETAILED_CLUSTERS = 10
 """Above this count, output has one line for each cluster, or a summary."""

@@ -7,7 +7,7 @@ import click
 
 from ackctl.api.types import ChangeResponse, ChangeResult, ClusterPlan, FleetPlan
 from ackctl.cli.render import MAX_DETAILED_CLUSTERS, format_count, format_names, format_state, format_table
-from ackctl.core.units import format_duration
+from ackctl.config.units import format_duration
 
 
 def format_change(response: ChangeResponse, is_detailed: bool = False) -> str:

@@ -13,7 +13,7 @@ from ackctl.api.types import ClusterStatus
 from ackctl.cli import render
 from ackctl.cli.display import open_display
 from ackctl.cli.errors import CommandFailedError
-from ackctl.core.units import format_duration
+from ackctl.config.units import format_duration
 
 POLL_TIMEOUT = 1.0
 MIN_POLL_INTERVAL = 0.2

@@ -12,16 +12,16 @@ import structlog
 import uvloop
 from msgspec.structs import replace
 
-from ackctl.controller.agents import AgentClient
-from ackctl.controller.cache import StoreCache
-from ackctl.controller.changes import ChangeService
-from ackctl.controller.membership import Membership
-from ackctl.controller.orphans import OrphanCollector
-from ackctl.controller.queries import QueryService
-from ackctl.controller.retention import prune_periodically
-from ackctl.controller.server import create_api
+from ackctl.controller.agents.client import AgentClient
+from ackctl.controller.http.command_service import ChangeService
+from ackctl.controller.http.queries import QueryService
+from ackctl.controller.http.server import create_api
+from ackctl.controller.reconcile.orphans import OrphanCollector
+from ackctl.controller.reconcile.sharding import Membership
+from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.settings import ControllerSettings
-from ackctl.controller.supervisor import Supervisor
+from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.retention import prune_periodically
 from ackctl.store import open_store
 from ackctl.transport.client import create_session
 from ackctl.transport.logs import configure_logging

@@ -13,9 +13,9 @@ from msgspec import Meta, Struct
 
 from ackctl.api import types as api
 from ackctl.api.client import ApiError
-from ackctl.core.fleet_file import Fleet, parse_fleet_file
-from ackctl.core.spec import ClusterSpec
-from ackctl.core.validation import validate_cluster
+from ackctl.config.fleet_file import Fleet, parse_fleet_file
+from ackctl.config.spec import ClusterSpec
+from ackctl.config.validation import validate_cluster
 from ackctl.lab.checker import Checker
 from ackctl.lab.errors import InvalidLabInputError, LabError, WaitTimeoutError
 from ackctl.lab.faults import ActiveFault, Fault, FaultInjector

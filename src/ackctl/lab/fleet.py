@@ -14,8 +14,8 @@ from msgspec import Struct
 
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
-from ackctl.core.fleet_file import Fleet, parse_fleet_file
-from ackctl.core.spec import ClusterSpec
+from ackctl.config.fleet_file import Fleet, parse_fleet_file
+from ackctl.config.spec import ClusterSpec
 from ackctl.lab.errors import InvalidLabInputError, LabError, PortInUseError
 from ackctl.lab.local.instance_files import InstanceScanner, LocalInstance
 from ackctl.lab.local.layout import (

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
-from ackctl.core.spec import EngineName
+from ackctl.config.spec import EngineName
 
 
 class InstanceLocation(Struct, frozen=True, kw_only=True):

@@ -12,7 +12,7 @@ import msgspec
 
 from ackctl.api import types as api
 from ackctl.api.client import ApiError
-from ackctl.core.validation import ValidationError
+from ackctl.config.validation import ValidationError
 from ackctl.lab.errors import LabError, WaitTimeoutError
 from ackctl.lab.experiment import Experiment, run_experiment
 from ackctl.lab.faults import ActiveFault

@@ -8,18 +8,18 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from ackctl.core import steps as planner_steps
-from ackctl.core.fleet_file import Fleet, convert_fleet
-from ackctl.core.names import convert_to_snake_case
-from ackctl.core.spec import EngineName
-from ackctl.core.toml_tables import convert_table, parse_toml
-from ackctl.core.units import DURATION, RATE, Unit, parse_duration
-from ackctl.core.validation import ValidationError
+from ackctl.config.fleet_file import Fleet, convert_fleet
+from ackctl.config.spec import EngineName
+from ackctl.config.toml_tables import convert_table, parse_toml
+from ackctl.config.units import DURATION, RATE, Unit, parse_duration
+from ackctl.config.validation import ValidationError
 from ackctl.lab.experiment import Traffic
 from ackctl.lab.faults import AnyFault
 from ackctl.lab.faults.targets import ROLES, is_selector_valid
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions
 from ackctl.lab.local.layout import plan_hosts
+from ackctl.protocol import steps as planner_steps
+from ackctl.protocol.names import convert_to_snake_case
 
 FLEET_TABLES = ("defaults", "limits", "hosts", "clusters")
 SPEC_COMMANDS = ("resize", "cancel", "apply")

@@ -7,7 +7,7 @@ import resource
 import sys
 from pathlib import Path
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim import process
 from ackctl.sim.offline import export_transactions
 

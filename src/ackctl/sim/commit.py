@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.records import Batch, encode_batch
 from ackctl.sim.replies import ReplyQueue, flush_queues
 from ackctl.sim.resp import OK_REPLY, encode_error

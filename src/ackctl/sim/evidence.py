@@ -6,7 +6,7 @@ from typing import Any, BinaryIO
 
 import msgspec
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.files import abort_process
 from ackctl.sim.options import Options
 from ackctl.sim.records import encode_file_header

@@ -1,6 +1,6 @@
 """A mutable GTID set for the commit path."""
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 
 
 class GtidTracker:

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim import files
 from ackctl.sim.gtid_tracker import GtidTracker
 from ackctl.sim.records import (

@@ -3,7 +3,7 @@
 import asyncio
 from hmac import compare_digest
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.admin import Admin, AdminSession
 from ackctl.sim.clone import CLONE_ACCOUNT, DonorSession
 from ackctl.sim.database import Database

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim import files
 from ackctl.sim.evidence import Event
 from ackctl.sim.gtid_tracker import GtidTracker

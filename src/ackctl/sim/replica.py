@@ -159,7 +159,7 @@ class SourceConnection(OutgoingConnection):
         self.is_fatal = False
         self.has_logged = False
         self._receiver = receiver
-        self._heard_at = time.monotonic()
+        self._last_message_at = time.monotonic()
         self._payloads: list[bytes] = []
         self._position = 0
         self._last_origin = ""
@@ -168,13 +168,13 @@ class SourceConnection(OutgoingConnection):
     async def wait_for_close(self) -> None:
         timeout = self._receiver.options.replication_timeout
         while not self.is_closed:
-            remaining_time = self._heard_at + timeout - time.monotonic()
+            remaining_time = self._last_message_at + timeout - time.monotonic()
             try:
                 async with asyncio.timeout(max(remaining_time, 0.01)):
                     await self.closed_event.wait()
             except TimeoutError:
                 # The second wait lets a process that was paused read its socket before the timeout.
-                if self._heard_at + timeout <= time.monotonic() and remaining_time <= 0:
+                if self._last_message_at + timeout <= time.monotonic() and remaining_time <= 0:
                     self.close_connection(f"nothing received for {timeout} s")
 
     def data_received(self, data: bytes) -> None:
@@ -183,7 +183,7 @@ class SourceConnection(OutgoingConnection):
         elif self._has_dropped_data:
             self.close_connection("the stream was interrupted")
         else:
-            self._heard_at = time.monotonic()
+            self._last_message_at = time.monotonic()
             super().data_received(data)
 
     def handle_frame(self, kind: int, number: int, body: bytes) -> None:
@@ -206,12 +206,12 @@ class SourceConnection(OutgoingConnection):
         held = receiver.storage.log.held
         records, batches = [], []
         for payload in payloads:
-            batch = decode_batch(payload, self._heard_at)
+            batch = decode_batch(payload, self._last_message_at)
             if batch.origin != self._last_origin and not _UUID_PATTERN.fullmatch(batch.origin):
                 raise FormatError(f"invalid origin {batch.origin!r}")
             self._last_origin = batch.origin
             if not held.contains_gtid(batch.origin, batch.first_number):
-                records.append(encode_record(payload, self._heard_at))
+                records.append(encode_record(payload, self._last_message_at))
                 batches.append(batch)
         if batches:
             receiver.log_records(b"".join(records), batches)

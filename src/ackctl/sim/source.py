@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.commit import Committer
 from ackctl.sim.gtid_tracker import GtidTracker
 from ackctl.sim.link import TIMER_RESOLUTION, Link

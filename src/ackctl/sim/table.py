@@ -5,7 +5,7 @@ import os
 from itertools import islice
 from pathlib import Path
 
-from ackctl.core.gtid import GtidSet
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim import files
 from ackctl.sim.gtid_tracker import GtidTracker
 from ackctl.sim.records import (

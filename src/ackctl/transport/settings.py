@@ -5,8 +5,8 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from ackctl.core.toml_tables import convert_table, parse_toml
-from ackctl.core.validation import ValidationError
+from ackctl.config.toml_tables import convert_table, parse_toml
+from ackctl.config.validation import ValidationError
 
 SettingsT = TypeVar("SettingsT")
 

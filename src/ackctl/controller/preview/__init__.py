@@ -10,11 +10,11 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.api.types import FleetPlan
-from ackctl.controller.errors import RequestError
+from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.http.errors import RequestError
 from ackctl.controller.preview.dry_run import ClusterRun
-from ackctl.controller.resources import FleetResources
-from ackctl.core.observation import Observation
-from ackctl.core.record import ClusterRecord
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.record import ClusterRecord
 
 _BUDGET_WARNING = "clusters outside this plan hold its clone budgets; the estimate excludes the wait for them"
 

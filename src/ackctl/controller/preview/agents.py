@@ -5,10 +5,10 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from ackctl.controller.preview.durations import CloneDurations
-from ackctl.core.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.core.observation import InstanceState, Observation
-from ackctl.core.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
 _STATES_BY_LIFECYCLE = {Lifecycle.STOPPED: InstanceState.STOPPED, Lifecycle.DELETED: InstanceState.DELETED}
 

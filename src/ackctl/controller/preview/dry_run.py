@@ -3,16 +3,16 @@
 from collections.abc import Iterator, Mapping
 
 from ackctl.api.types import ClusterPlan, PlannedStep
+from ackctl.config.units import format_duration
+from ackctl.controller.capacity.resources import FleetResources, RecordingResources
 from ackctl.controller.preview.agents import ModeledAgents
-from ackctl.controller.resources import FleetResources, RecordingResources
-from ackctl.core import steps
-from ackctl.core.guard import UnsafeStepError
-from ackctl.core.observation import Observation
-from ackctl.core.planner import advance_record
-from ackctl.core.reasons import Converged, Paused, Reason
-from ackctl.core.record import ClusterRecord
-from ackctl.core.units import format_duration
-from ackctl.core.view import ClusterView
+from ackctl.protocol import steps
+from ackctl.protocol.guard import UnsafeStepError
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner import advance_record
+from ackctl.protocol.reasons import Converged, Paused, Reason
+from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.view import ClusterView
 
 ROUND_TRIP_SECONDS = 0.03
 """From one store transaction to the reports that confirm its configurations."""

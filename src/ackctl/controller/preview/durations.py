@@ -3,8 +3,8 @@
 import statistics
 from collections.abc import Collection
 
-from ackctl.core.observation import CloneProgress, CloneTiming, Observation
-from ackctl.core.spec import ClusterSpec, EngineName, SimSettings
+from ackctl.config.spec import ClusterSpec, EngineName, SimSettings
+from ackctl.protocol.observation import CloneProgress, CloneTiming, Observation
 
 DEFAULT_TIMINGS: dict[EngineName, CloneTiming] = {
     "sim": CloneTiming(setup_seconds=0.3, restart_seconds=0.0),

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from ackctl.core.spec import EngineName
+from ackctl.config.spec import EngineName
 from ackctl.lab.campaign.generator import generate_scenario
 from ackctl.lab.errors import InvalidLabInputError
 from ackctl.lab.fleet import LocalFleet

@@ -8,7 +8,7 @@ each acknowledged write and become ready without an operator.
 import random
 from typing import Any
 
-from ackctl.core.spec import EngineName
+from ackctl.config.spec import EngineName
 from ackctl.lab.toml_writer import format_toml
 
 Table = dict[str, Any]

@@ -15,7 +15,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from ackctl.agent.engines.sim import EVIDENCE_DIRECTORY_VARIABLE
+from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE
 from ackctl.lab.checker import sim_source
 from ackctl.lab.checker.evidence import ClusterEvidence, Declaration, Fault, FinalState
 from ackctl.lab.checker.mysql_source import MysqlSampler

@@ -3,8 +3,8 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from ackctl.core.gtid import GtidSet
 from ackctl.lab.load.history import History
+from ackctl.protocol.gtid import GtidSet
 
 ASYNC = 0
 """The ack count of a primary whose commits wait for no replica."""

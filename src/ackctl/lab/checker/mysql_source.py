@@ -10,12 +10,12 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
-from ackctl.agent.engines.interface import EngineError
-from ackctl.agent.engines.mysql import connect_as_root
-from ackctl.core.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.sessions import connect_as_root
 from ackctl.lab.checker.evidence import ASYNC, AckCountChange, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load.sessions import SESSION_ERRORS
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 SAMPLE_INTERVAL = 0.05
 

@@ -3,10 +3,10 @@
 import asyncio
 from pathlib import Path
 
-from ackctl.core.gtid import GtidSet
 from ackctl.lab.checker.evidence import AckCountChange, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load.sessions import RespConnection
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.offline import RunEvidence, read_evidence
 from ackctl.sim.options import read_options
 

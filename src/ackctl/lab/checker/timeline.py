@@ -5,9 +5,9 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from ackctl.core.gtid import GtidSet
 from ackctl.lab.checker.evidence import ASYNC, AckCountChange, ClusterEvidence, Incarnation, Receipt
 from ackctl.lab.load.history import UNREPORTED_ACK_COUNT, Outcome
+from ackctl.protocol.gtid import GtidSet
 
 Mask = NDArray[np.bool_]
 Times = NDArray[np.float64]

@@ -15,12 +15,12 @@ import msgspec
 import psutil
 from msgspec import Struct
 
-from ackctl.core.names import convert_to_snake_case
 from ackctl.lab.errors import InvalidLabInputError
 from ackctl.lab.faults.targets import Selector, TargetResolver, Targets
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.processes import is_process_stopped, send_signal
 from ackctl.lab.waiting import wait_until
+from ackctl.protocol.names import convert_to_snake_case
 
 
 class Fault(

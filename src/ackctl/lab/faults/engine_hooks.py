@@ -120,7 +120,7 @@ class MysqlHooks(EngineHooks):
         """The agent would restart a stopped applier, so a global read lock blocks it instead."""
         from asyncmy.errors import MySQLError
 
-        from ackctl.agent.engines.mysql import connect_as_root
+        from ackctl.engines.mysql.sessions import connect_as_root
 
         async def acquire_read_lock() -> Any:
             async with asyncio.timeout(SESSION_TIMEOUT):

@@ -7,11 +7,11 @@ from dataclasses import dataclass
 import psutil
 
 from ackctl.api.client import ApiError
-from ackctl.core.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole
 from ackctl.lab.errors import LabError
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.instance_files import LocalInstance
 from ackctl.lab.local.layout import Node
+from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole
 
 Selector = str | tuple[str, ...]
 """A name or a role, or several. An `agent:` prefix selects the agent, and `host:` its instances too."""

@@ -8,7 +8,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.core.spec import EngineName
+from ackctl.config.spec import EngineName
 from ackctl.lab.errors import InvalidLabInputError
 
 ZIPF_EXPONENT = 0.99

@@ -7,14 +7,14 @@ from pathlib import Path
 
 import psutil
 
-from ackctl.agent.engines import sim_process
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile
-from ackctl.core.configuration import Configuration, Lifecycle
-from ackctl.core.spec import EngineName, SimSettings
+from ackctl.config.spec import EngineName, SimSettings
+from ackctl.engines.sim import process as sim_process
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.local.layout import Node
 from ackctl.lab.local.nodes import NodeLauncher
 from ackctl.lab.local.processes import is_process_alive
+from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.transport.settings import SettingsError
 
 

@@ -1,10 +1,11 @@
-"""Runs an `ackctl` command with a wall clock that another process can skew.
+"""Runs a module with a wall clock that another process can skew.
 
-Usage: python -m ackctl.lab.local.launcher OFFSET_FILE ARGUMENT...
+Usage: python -m ackctl.lab.local.launcher OFFSET_FILE MODULE ARGUMENT...
 """
 
 import mmap
 import os
+import runpy
 import struct
 import sys
 import time
@@ -28,6 +29,4 @@ def install_skewed_clock(offset_path: Path) -> None:
 
 if __name__ == "__main__":
     install_skewed_clock(Path(sys.argv.pop(1)))
-    from ackctl.cli.main import main
-
-    main()
+    runpy.run_module(sys.argv.pop(1), run_name="__main__")

@@ -11,8 +11,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from ackctl.core.fleet_file import Fleet
-from ackctl.core.spec import MAX_REPLICA_COUNT, HostSpec
+from ackctl.config.fleet_file import Fleet
+from ackctl.config.spec import MAX_REPLICA_COUNT, HostSpec
 from ackctl.lab.errors import InvalidLabInputError, LabError
 from ackctl.transport.addresses import parse_address
 

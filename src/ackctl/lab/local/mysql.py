@@ -5,8 +5,8 @@ from pathlib import Path
 import msgspec
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.core.mysql_options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.core.spec import ClusterSpec, MysqlSettings
+from ackctl.config.spec import ClusterSpec, MysqlSettings
+from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.transport.files import create_private_file
 from ackctl.transport.tokens import ensure_token
 

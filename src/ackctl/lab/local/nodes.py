@@ -116,7 +116,7 @@ class NodeLauncher:
         offset_path = self.get_clock_offset_path(node)
         if not offset_path.exists():
             write_clock_offset(offset_path, 0.0)
-        return (sys.executable, "-m", "ackctl.lab.local.launcher", str(offset_path))
+        return (sys.executable, "-m", "ackctl.lab.local.launcher", str(offset_path), "ackctl")
 
     def _get_settings(self, node: Node) -> dict[str, Any]:
         peer_host_map = {

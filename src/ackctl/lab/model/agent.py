@@ -1,18 +1,7 @@
-"""The modelled agent, which follows the contracts in core/configuration.py and core/observation.py."""
+"""The modelled agent. It follows the contracts in protocol/configuration.py and protocol/observation.py."""
 
 from msgspec.structs import replace
 
-from ackctl.core.configuration import (
-    FENCED_ROLE,
-    Bootstrap,
-    CloneOrder,
-    Configuration,
-    Lifecycle,
-    PrimaryRole,
-    ReplicaRole,
-    WriteMode,
-)
-from ackctl.core.observation import CloneProgress, InstanceState, Observation
 from ackctl.lab.model import database, safety
 from ackctl.lab.model.state import (
     ACKS_FAIL,
@@ -26,6 +15,17 @@ from ackctl.lab.model.state import (
     convert_to_gtid_set,
     create_transaction,
 )
+from ackctl.protocol.configuration import (
+    FENCED_ROLE,
+    Bootstrap,
+    CloneOrder,
+    Configuration,
+    Lifecycle,
+    PrimaryRole,
+    ReplicaRole,
+    WriteMode,
+)
+from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
 
 
 def is_agent_up(node: Node) -> bool:

@@ -5,10 +5,10 @@ from typing import Concatenate, ParamSpec
 
 from msgspec.structs import replace
 
-from ackctl.core import commands
-from ackctl.core.record import ClusterRecord
 from ackctl.lab.model import controller
 from ackctl.lab.model.state import World
+from ackctl.protocol import commands
+from ackctl.protocol.record import ClusterRecord
 
 Arguments = ParamSpec("Arguments")
 

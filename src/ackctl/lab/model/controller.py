@@ -2,10 +2,6 @@
 
 from collections import Counter
 
-from ackctl.core import planner
-from ackctl.core.guard import UnsafeStepError
-from ackctl.core.observation import Observation
-from ackctl.core.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.lab.model import agent, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
@@ -15,6 +11,10 @@ from ackctl.lab.model.state import (
     ViolationError,
     World,
 )
+from ackctl.protocol import planner
+from ackctl.protocol.guard import UnsafeStepError
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 
 ZONES = ("a", "b", "c")
 
@@ -35,7 +35,7 @@ class ModelResources:
             for instance in record.instances.values()
             if instance.holds_slot and not instance.replacement_cause
         )
-        host = f"{record.name}-{record.instance_count + 1}"
+        host = f"{record.name}-{record.last_instance_number + 1}"
         return Placement(host, min(ZONES, key=zone_sizes.__getitem__), host)
 
     def _is_spare_host_used(self, record: ClusterRecord) -> bool:

@@ -1,6 +1,5 @@
 """The modelled engine: semi-synchronous commit, replication and apply."""
 
-from ackctl.core.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.lab.model import safety
 from ackctl.lab.model.state import (
     APPLIER_STALLED,
@@ -12,6 +11,7 @@ from ackctl.lab.model.state import (
     Write,
     create_transaction,
 )
+from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 
 
 def is_running(node: Node) -> bool:

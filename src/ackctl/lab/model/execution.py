@@ -2,12 +2,12 @@
 
 import functools
 
-from ackctl.core.configuration import Configuration, PrimaryRole, ReplicaRole, Version
-from ackctl.core.observation import Observation
-from ackctl.core.planner import Progress
-from ackctl.core.record import ClusterRecord
 from ackctl.lab.model import agent, controller, database
 from ackctl.lab.model.state import Action, World, convert_to_gtid_set, copy_world
+from ackctl.protocol.configuration import Configuration, PrimaryRole, ReplicaRole, Version
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner import Progress
+from ackctl.protocol.record import ClusterRecord
 
 _NODE_FUNCTIONS = (
     controller.send_configuration,

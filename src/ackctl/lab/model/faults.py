@@ -1,9 +1,9 @@
 """What the environment can do to a cluster. Each function is an action."""
 
-from ackctl.core.configuration import PrimaryRole, ReplicaRole
-from ackctl.core.observation import Exposure
 from ackctl.lab.model import agent, controller, database
 from ackctl.lab.model.state import AGENT_DOWN, AGENT_UNREACHABLE, ISOLATED, PAUSED, Node, World, Write
+from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
+from ackctl.protocol.observation import Exposure
 
 
 def add_condition(world: World, name: str, condition: str) -> bool:

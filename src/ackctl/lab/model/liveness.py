@@ -2,9 +2,13 @@
 
 import functools
 
-from ackctl.core.commands import create_record
-from ackctl.core.configuration import PrimaryRole
-from ackctl.core.reasons import (
+from ackctl.config.spec import ClusterSpec
+from ackctl.lab.model import commands, controller, database, faults, restore
+from ackctl.lab.model.execution import Execution, list_system_actions
+from ackctl.lab.model.state import Controller, ViolationError, World, combine_writes, copy_world
+from ackctl.protocol.commands import create_record
+from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.reasons import (
     Blocked,
     CandidateCannotApply,
     Converged,
@@ -13,10 +17,6 @@ from ackctl.core.reasons import (
     PrimaryUnreachable,
     TooFewCrossZoneReplicas,
 )
-from ackctl.core.spec import ClusterSpec
-from ackctl.lab.model import commands, controller, database, faults, restore
-from ackctl.lab.model.execution import Execution, list_system_actions
-from ackctl.lab.model.state import Controller, ViolationError, World, combine_writes, copy_world
 
 MAX_ROUND_COUNT = 600
 

@@ -3,12 +3,12 @@
 import random
 from collections.abc import Callable
 
-from ackctl.core.observation import Observation
-from ackctl.core.record import ClusterRecord
-from ackctl.core.spec import MAX_REPLICA_COUNT
+from ackctl.config.spec import MAX_REPLICA_COUNT
 from ackctl.lab.model import commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution, TracedExecution, list_system_actions
 from ackctl.lab.model.state import Action
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.record import ClusterRecord
 
 REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 """For 1 to 8 replicas. A few faults reach the limits of a small cluster's quorum more often."""

@@ -2,13 +2,13 @@
 
 from msgspec.structs import replace
 
-from ackctl.core import adoption
-from ackctl.core.commands import CommandError
-from ackctl.core.configuration import Version
-from ackctl.core.inventory import Inventory, InventoryEntry
-from ackctl.core.record import ClusterRecord, Placement
 from ackctl.lab.model import agent, controller
 from ackctl.lab.model.state import Node, World
+from ackctl.protocol.commands import CommandError
+from ackctl.protocol.configuration import Version
+from ackctl.protocol.record import ClusterRecord, Placement
+from ackctl.protocol.recovery import rebuild
+from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 
 
 def restore_store(world: World, backup: ClusterRecord) -> bool:
@@ -28,7 +28,7 @@ def adopt_cluster(world: World) -> bool:
         lost_hosts=[node.name for node in nodes if node.is_destroyed or node.permanent_conditions],
     )
     try:
-        world.record = adoption.adopt_cluster(world.restored_record, inventory, world.now)
+        world.record = rebuild.adopt_cluster(world.restored_record, inventory, world.now)
     except CommandError:
         return False
     world.restored_record, world.is_adopted = None, True

@@ -2,10 +2,10 @@
 
 from collections.abc import Mapping
 
-from ackctl.core.configuration import Lifecycle, PrimaryRole, Version, WriteMode
-from ackctl.core.observation import Observation
-from ackctl.core.record import ClusterRecord, InstanceRecord
 from ackctl.lab.model.state import Node, ViolationError, World, Write, combine_writes, get_gtid
+from ackctl.protocol.configuration import Lifecycle, PrimaryRole, Version, WriteMode
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
 
 def _describe_write(world: World, transaction: int) -> str:

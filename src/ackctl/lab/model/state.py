@@ -12,11 +12,11 @@ from typing import Any, Final, NamedTuple
 
 from msgspec import Struct
 
-from ackctl.core.configuration import FENCED_ROLE, Configuration, Role, Version
-from ackctl.core.gtid import GtidSet
-from ackctl.core.observation import CloneProgress, Exposure, Observation
-from ackctl.core.reasons import Blocked, Wait
-from ackctl.core.record import ClusterRecord
+from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Role, Version
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import CloneProgress, Exposure, Observation
+from ackctl.protocol.reasons import Blocked, Wait
+from ackctl.protocol.record import ClusterRecord
 
 # The conditions of a node. Each lasts until it is healed.
 AGENT_DOWN: Final = "agent_down"

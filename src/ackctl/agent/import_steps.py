@@ -1,0 +1,186 @@
+"""The steps of an adoption on one server. Each is idempotent, and none restarts it or refuses a client."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator
+
+import asyncmy
+from asyncmy.errors import MySQLError
+
+from ackctl.agent.host import Host
+from ackctl.agent.instance import create_instance_context
+from ackctl.agent.roles import find_differences
+from ackctl.agent.state_file import StateFile, StoredState
+from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError
+from ackctl.engines.mysql import allow_list, files, replication
+from ackctl.engines.mysql.adopted import AdoptedServer, load_adopted_server
+from ackctl.engines.mysql.credentials import derive_password, get_replica_user
+from ackctl.engines.mysql.engine import MysqlEngine, suspend_super_read_only
+from ackctl.engines.mysql.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.sessions import Session, StatementError
+from ackctl.engines.mysql.takeover import directory as takeover
+from ackctl.engines.mysql.takeover.inspection import read_variables
+from ackctl.engines.mysql.takeover.messages import StepRequest
+from ackctl.engines.mysql.takeover.report import StepKind
+from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
+from ackctl.transport.addresses import parse_address
+
+POLL_INTERVAL = 0.02
+MARKER_INTERVAL = 0.2
+
+
+class ServerAdoption:
+    def __init__(self, host: Host, request: StepRequest, session: Session) -> None:
+        self._host, self._request, self._session = host, request, session
+        self._plan, self._role = request.server, request.configuration.role
+        state = StoredState(
+            configuration=request.configuration,
+            port=parse_address(self._plan.address)[1],
+            has_had_data=True,
+            incarnation=self._plan.server_uuid,
+        )
+        self._state_file = StateFile(host.get_instance_directory(self._plan.instance), state)
+        self._context = create_instance_context(self._state_file, host.settings)
+
+    async def run_step(self) -> None:
+        if (server_uuid := await self._session.read_value("SELECT @@server_uuid")) != self._plan.server_uuid:
+            raise EngineError(
+                f"server_uuid={server_uuid} differs from the inspected {self._plan.server_uuid}"
+            )
+        await {
+            StepKind.PREPARE: self._prepare_server,
+            StepKind.MOVE_REPLICA: self._move_replica,
+            StepKind.PASS_BARRIER: self._pass_barrier,
+            StepKind.LOCK_ACCOUNTS: self._lock_accounts,
+            StepKind.TAKE_OVER: self._take_over,
+        }[self._request.kind]()
+
+    @property
+    def _allowed_replicas(self) -> frozenset[str]:
+        return self._role.allowed_replicas if isinstance(self._role, PrimaryRole) else frozenset()
+
+    def _load_server(self) -> AdoptedServer:
+        if server := load_adopted_server(self._context.runtime_directory):
+            return server
+        raise EngineError(f"instance={self._plan.instance} is not prepared")
+
+    @contextlib.asynccontextmanager
+    async def _connect_engine(self) -> AsyncIterator[MysqlEngine]:
+        engine = MysqlEngine(self._context)
+        try:
+            await engine.connect()
+            yield engine
+        finally:
+            await engine.disconnect()
+
+    async def _prepare_server(self) -> None:
+        session, context = self._session, self._context
+        variables = await read_variables(session)
+        await asyncio.to_thread(takeover.link_server_files, context, self._plan, variables)
+        async with suspend_super_read_only(session):
+            plugins = await session.execute("SELECT plugin_name AS name FROM information_schema.plugins")
+            for name in files.PLUGIN_LIBRARIES.keys() - {row["name"] for row in plugins}:
+                await session.execute(f"INSTALL PLUGIN {name} SONAME %s", files.PLUGIN_LIBRARIES[name])
+            for statement in (*files.list_account_statements(context), *files.MARKER_TABLE_STATEMENTS):
+                await session.execute(statement)
+            if self._plan.replaces_certificate:
+                await session.execute(
+                    "SET GLOBAL ssl_ca = NULL, GLOBAL ssl_cert = %s, GLOBAL ssl_key = %s; "
+                    "ALTER INSTANCE RELOAD TLS",
+                    str(context.runtime_directory / files.CERTIFICATE_NAME),
+                    str(context.runtime_directory / files.KEY_NAME),
+                )
+        for name, value in DURABILITY_OPTIONS.items():
+            if variables.get(name) != value:
+                await session.execute(f"SET GLOBAL {name} = {value}")
+        await session.execute("SET GLOBAL replica_net_timeout = %s", round(REPLICATION_TIMEOUT))
+        if isinstance(self._role, PrimaryRole):
+            users = [get_replica_user(context, instance) for instance in self._allowed_replicas]
+            await allow_list.update_accounts(session, context, to_lock=(), to_unlock=users)
+            await session.execute("SET GLOBAL server_id = %s", int(self._plan.local_options["server_id"]))
+            # A demotion would reuse the channel, with an account that is about to be locked.
+            if await replication.read_channel(session):
+                await session.execute("STOP REPLICA; RESET REPLICA ALL")
+        else:
+            await session.execute(
+                "SET GLOBAL rpl_semi_sync_source_enabled = OFF; SET GLOBAL super_read_only = ON"
+            )
+
+    async def _move_replica(self) -> None:
+        assert isinstance(self._role, ReplicaRole) and self._role.source
+        session = self._session
+        address = self._host.settings.translate_address(self._role.source.address)
+        await self._check_source_login(address)
+        await session.execute(
+            "STOP REPLICA IO_THREAD; SET GLOBAL server_id = %s", int(self._plan.local_options["server_id"])
+        )
+        try:
+            await replication.change_account(session, self._context)
+            await replication.set_source(session, self._context, address, acking=True)
+        except EngineError:
+            await session.execute("START REPLICA IO_THREAD")
+            raise
+        while (channel := await replication.read_channel(session)) and channel["Replica_IO_Running"] != "Yes":
+            if channel["Last_IO_Error"]:
+                raise EngineError(f"the receiver did not reconnect: {channel['Last_IO_Error']}")
+            await asyncio.sleep(POLL_INTERVAL)
+
+    async def _check_source_login(self, address: str) -> None:
+        """A receiver that could not reconnect would stall the commits that need its acks."""
+        user = get_replica_user(self._context, self._plan.instance)
+        tls_context = ssl.create_default_context(cafile=files.get_authority_path(self._context))
+        tls_context.check_hostname = False
+        host, port = parse_address(address)
+        connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
+            host=host, port=port, user=user, password=derive_password(self._context, user), ssl=tls_context
+        )
+        try:
+            await connection.connect()
+            await connection.ensure_closed()
+        except (MySQLError, OSError) as error:
+            raise StatementError(f"login of {user} at {address}", error) from None
+        finally:
+            connection.close()
+
+    async def _pass_barrier(self) -> None:
+        """A replica that reconnects does not ack what it holds, so each further marker asks for a new ack."""
+        async with self._connect_engine() as engine:
+            markers: set[asyncio.Task[object]] = set()
+            try:
+                while True:
+                    is_semi_sync = (await engine.read_status()).ack_count is not None
+                    markers.add(marker := asyncio.create_task(engine.write_marker()))
+                    await asyncio.wait([marker], timeout=MARKER_INTERVAL * len(markers))
+                    if marker.done():
+                        markers.remove(marker)
+                        marker.result()
+                        if is_semi_sync:
+                            return
+                        await asyncio.sleep(MARKER_INTERVAL)
+            finally:
+                for pending_marker in markers:
+                    pending_marker.cancel()
+                await asyncio.gather(*markers, return_exceptions=True)
+
+    async def _lock_accounts(self) -> None:
+        async with suspend_super_read_only(self._session):
+            for account in self._load_server().locked_accounts:
+                await self._session.execute(
+                    "ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", account.user, account.host
+                )
+        async with self._connect_engine() as engine:
+            await engine.set_allowed_replicas(self._allowed_replicas)
+            while not (await engine.read_status()).connected_replicas <= self._allowed_replicas:
+                await asyncio.sleep(POLL_INTERVAL)
+
+    async def _take_over(self) -> None:
+        async with self._connect_engine() as engine:
+            await engine.set_log_retention(retains_logs=True)
+            status = await engine.read_status()
+        # The supervisor would close the gate to correct a difference.
+        if differences := find_differences(self._host.settings, self._role, status):
+            raise EngineError(f"the server changed during the adoption: {', '.join(differences)}")
+        await asyncio.to_thread(takeover.fence_option_files, self._context, self._load_server())
+        await self._state_file.flush()
+        await self._host.add_instance(self._state_file).is_observed.wait()

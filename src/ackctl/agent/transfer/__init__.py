@@ -1,0 +1,1 @@
+"""Forwarding and pacing of clones and catch-up."""

@@ -1,0 +1,96 @@
+"""A loopback TCP proxy that bounds how many bytes its upstream can have in flight.
+
+Bytes in flight bound the queue that a connection builds on the upstream's link, whatever the link's capacity.
+The proxy copies bytes only: TLS and the login stay between the two engines.
+"""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable
+
+from ackctl.engines.interface import REPLICATION_TIMEOUT
+from ackctl.transport.addresses import format_address, parse_address
+
+MAX_WINDOW_SIZE = 192 * 1024
+"""Within the receive buffer that Linux grants by default (net.core.rmem_max)."""
+MAX_SEGMENT_SIZE = 1400
+"""A sender whose segment exceeds the window sends only when its persist timer fires."""
+
+
+class WindowProxy:
+    _server: asyncio.Server
+
+    def __init__(self, upstream_address: str, get_share: Callable[[], float]) -> None:
+        """`get_share` returns the current window as a part of `MAX_WINDOW_SIZE`."""
+        self._upstream_address = upstream_address
+        self._get_share = get_share
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def start_listening(self) -> str:
+        """Return the host:port that leads to the upstream."""
+        self._server = await asyncio.start_server(self._accept_connection, "127.0.0.1", 0)
+        return format_address(*self._server.sockets[0].getsockname())
+
+    def close(self) -> None:
+        self._server.close()
+        for task in self._tasks:
+            task.cancel()
+
+    def _accept_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        task = asyncio.create_task(self._forward_connection(reader, writer))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(lambda _: writer.close())
+        if not self._server.is_serving():
+            task.cancel()
+
+    async def _forward_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """The receiver sees every failure as a closed connection, and reports it."""
+        loop = asyncio.get_running_loop()
+
+        async def forward_requests(upstream: socket.socket) -> None:
+            while data := await reader.read(MAX_WINDOW_SIZE):
+                await loop.sock_sendall(upstream, data)
+            raise EOFError
+
+        async def forward_replies(upstream: socket.socket) -> None:
+            while data := await loop.sock_recv(upstream, MAX_WINDOW_SIZE):
+                # The kernel resets the limit whenever it revises its estimate of the buffer's overhead.
+                self._limit_window(upstream)
+                writer.write(data)
+                await writer.drain()
+                # Neither call above yields while data is ready, which would starve the agent.
+                await asyncio.sleep(0)
+            raise EOFError
+
+        try:
+            with await self._connect_upstream() as upstream:
+                async with asyncio.TaskGroup() as task_group:
+                    task_group.create_task(forward_requests(upstream))
+                    task_group.create_task(forward_replies(upstream))
+        except* (OSError, EOFError):
+            pass
+
+    async def _connect_upstream(self) -> socket.socket:
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(REPLICATION_TIMEOUT):
+            host, port = parse_address(self._upstream_address)
+            for family, _, _, _, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+                with contextlib.suppress(OSError), contextlib.ExitStack() as exit_stack:
+                    upstream = exit_stack.enter_context(socket.socket(family))
+                    upstream.setblocking(False)
+                    upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_SIZE)
+                    # A fixed buffer turns off the kernel's own tuning of the window.
+                    upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAX_WINDOW_SIZE)
+                    await loop.sock_connect(upstream, address)
+                    self._limit_window(upstream)
+                    exit_stack.pop_all()
+                    return upstream
+        raise ConnectionError(f"cannot connect to upstream_address={self._upstream_address}")
+
+    def _limit_window(self, upstream: socket.socket) -> None:
+        if hasattr(socket, "TCP_WINDOW_CLAMP"):
+            window_size = int(MAX_WINDOW_SIZE * self._get_share())
+            upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window_size)

@@ -1,0 +1,1 @@
+"""What an operator declares: specs, the fleet file, units and their validation."""

@@ -1,0 +1,142 @@
+"""Checks of what an operator declares. Each problem names the cluster or host, the key and the values."""
+
+import math
+import re
+from collections.abc import Iterator, Mapping
+
+from msgspec import Struct
+
+from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
+from ackctl.engines.mysql.options import validate_mysql_options
+
+CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
+"""Cluster names become directory and account names, so they are short and have one case."""
+HOST_NAME_PATTERN = r"[A-Za-z0-9]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9])?"
+_LABEL_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_./-]{0,62}"
+_ADDRESS_PATTERN = r"(?:[A-Za-z0-9_.-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([0-9]{1,5})"
+
+MAX_SLOT_COUNT = 100_000
+MAX_LABEL_COUNT = 64
+_YEAR = 365 * 86400
+_MAX_BYTES = 2**60
+
+
+class ValidationError(ValueError):
+    """Invalid input. The text has one line for each problem."""
+
+    @property
+    def problems(self) -> tuple[str, ...]:
+        return self.args
+
+    def __str__(self) -> str:
+        return "\n".join(self.problems)
+
+
+class EngineCapabilities(Struct, frozen=True):
+    max_ack_count: int = MAX_REPLICA_COUNT
+    max_ack_count_reason: str = ""
+
+
+ENGINE_CAPABILITIES: dict[EngineName, EngineCapabilities] = {
+    "sim": EngineCapabilities(),
+    "mysql": EngineCapabilities(
+        max_ack_count=2,
+        max_ack_count_reason="above it, MySQL can report success with too few acks (Bug #109829)",
+    ),
+}
+
+
+def validate_cluster(name: str, spec: ClusterSpec) -> None:
+    validate_fleet({}, {name: spec})
+
+
+def validate_fleet(hosts: Mapping[str, HostSpec], clusters: Mapping[str, ClusterSpec]) -> None:
+    """Raise `ValidationError` with every problem of `hosts` and `clusters`."""
+    problems: list[str] = []
+    hosts_by_address: dict[str, str] = {}
+    for name, host in hosts.items():
+        problems += (f"host {name}: {problem}" for problem in _find_host_problems(name, host))
+        if (first_name := hosts_by_address.setdefault(host.address.lower(), name)) != name:
+            problems.append(
+                f"host {name}: address={host.address!r} is also the address of host {first_name}; "
+                "each host needs its own agent"
+            )
+    for name, spec in clusters.items():
+        problems += (f"{name}: {problem}" for problem in _find_cluster_problems(name, spec))
+    if problems:
+        raise ValidationError(*problems)
+
+
+def _find_host_problems(name: str, host: HostSpec) -> Iterator[str]:
+    for key, value in (("name", name), ("zone", host.zone)):
+        if not re.fullmatch(HOST_NAME_PATTERN, value):
+            yield (
+                f"{key}={value!r} is invalid; use 1 to 253 letters, digits, '.', '-' or '_', "
+                "and start and end with a letter or digit"
+            )
+    match = re.fullmatch(_ADDRESS_PATTERN, host.address)
+    if not match or not 1 <= int(match[1]) <= 65535:
+        yield f"address={host.address!r} is invalid; expected the agent's host:port, such as 'db-01:7400'"
+    yield from _check_range("slots", host.slots, 1, MAX_SLOT_COUNT)
+
+
+def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
+    if not re.fullmatch(CLUSTER_NAME_PATTERN, name):
+        yield (
+            f"name={name!r} is invalid; use 1 to 40 lowercase letters, digits, '-' or '_', "
+            "and start and end with a letter or digit"
+        )
+    yield from _find_count_problems(spec)
+    yield from _check_range("commit_timeout", spec.commit_timeout, 0.01, 3600, "s")
+    yield from _check_range("removal_retention", spec.removal_retention, 0, _YEAR, "s")
+    for key in ("replace_after", "max_replica_lag", "clone_stall_timeout"):
+        yield from _check_range(key, getattr(spec, key), 0.01, _YEAR, "s")
+    yield from _check_range("max_clone_rate", spec.max_clone_rate, 1000, _MAX_BYTES, "B/s")
+    yield from _check_range("sim.data_size", spec.sim.data_size, 0, _MAX_BYTES, "B")
+    yield from _check_range("sim.link_bandwidth", spec.sim.link_bandwidth, 1000, _MAX_BYTES, "B/s")
+    yield from _check_range("sim.log_retention", spec.sim.log_retention, 0, _MAX_BYTES, "B")
+    try:
+        validate_mysql_options(spec.mysql.options)
+    except ValueError as error:
+        yield str(error)
+    if len(spec.labels) > MAX_LABEL_COUNT:
+        yield f"labels has {len(spec.labels)} entries; the maximum is {MAX_LABEL_COUNT}"
+    for key, value in spec.labels.items():
+        if not (re.fullmatch(_LABEL_PATTERN, key) and re.fullmatch(_LABEL_PATTERN, value)):
+            yield (
+                f"label {key!r}={value!r} is invalid; a key or value has 1 to 63 letters, digits, "
+                "'.', '/', '-' or '_', and starts with a letter or digit"
+            )
+
+
+def _find_count_problems(spec: ClusterSpec) -> Iterator[str]:
+    """Yield the most basic problem only, since the others follow from it."""
+    replicas, ack_count, ack_floor = spec.replicas, spec.ack_count, spec.ack_floor
+    capabilities = ENGINE_CAPABILITIES[spec.engine]
+    if ack_floor < 1:
+        yield f"ack_floor={ack_floor} is below 1; replication would be asynchronous"
+    elif not 1 <= replicas <= MAX_REPLICA_COUNT:
+        yield f"replicas={replicas} is outside the range 1 to {MAX_REPLICA_COUNT}; it excludes the primary"
+    elif replicas < ack_floor:
+        yield (
+            f"replicas={replicas} is below ack_floor={ack_floor}; "
+            f"lower ack_floor or keep at least {ack_floor} replicas"
+        )
+    elif ack_count < ack_floor:
+        yield f"ack_count={ack_count} is below ack_floor={ack_floor}; raise ack_count or lower ack_floor"
+    elif ack_count > replicas:
+        yield f"ack_count={ack_count} is above replicas={replicas}; lower ack_count or add replicas"
+    elif ack_count > capabilities.max_ack_count:
+        yield (
+            f"ack_count={ack_count} is above the maximum of {capabilities.max_ack_count} "
+            f"for engine={spec.engine!r}; {capabilities.max_ack_count_reason}"
+        )
+
+
+def _check_range(key: str, value: float, minimum: float, maximum: float, unit: str = "") -> Iterator[str]:
+    if isinstance(value, float) and math.isnan(value):
+        yield f"{key}={value} is not a number"
+    elif value < minimum:
+        yield f"{key}={value}{unit} is below the minimum of {minimum}{unit}"
+    elif value > maximum:
+        yield f"{key}={value}{unit} is above the maximum of {maximum}{unit}"

@@ -1,0 +1,1 @@
+"""Requests and streams from a controller to the agents."""

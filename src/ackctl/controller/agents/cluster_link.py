@@ -1,0 +1,77 @@
+"""One cluster's share of the host streams."""
+
+import time
+from collections.abc import Mapping
+
+from ackctl.controller.agents.host_stream import HostStream
+from ackctl.protocol.configuration import INITIAL_VERSION
+from ackctl.protocol.messages import Configure, Watch
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.record import ClusterRecord
+
+RESEND_INTERVAL = 1.0
+
+
+class ClusterLink:
+    def __init__(self, cluster: str, streams: Mapping[str, HostStream]) -> None:
+        self._cluster = cluster
+        self._all_streams = streams
+        self._streams: dict[str, HostStream] = {}
+        self._sent_configurations: dict[str, tuple[object, float]] = {}
+        self._sent_watches: dict[str, object] = {}
+
+    def update_subscriptions(self, record: ClusterRecord | None) -> None:
+        """Subscribe at the hosts of `record`."""
+        hosts = {instance.placement.host for instance in record.instances.values()} if record else set()
+        for host, stream in list(self._streams.items()):
+            if host not in hosts or self._all_streams.get(host) is not stream:
+                self._streams.pop(host).unsubscribe_cluster(self._cluster)
+        for host in hosts - self._streams.keys():
+            if host in self._all_streams:
+                self._streams[host] = self._all_streams[host]
+                self._streams[host].subscribe_cluster(self._cluster)
+
+    def has_host(self, host: str) -> bool:
+        return host in self._streams
+
+    def get_pending_hosts(self) -> list[str]:
+        return [host for host, stream in self._streams.items() if stream.is_pending(self._cluster)]
+
+    def get_observations(self, record: ClusterRecord) -> dict[str, Observation]:
+        """Return, for each instance of `record`, the observation from the host on which it is placed."""
+        return {
+            name: observation
+            for name, instance in record.instances.items()
+            if (stream := self._streams.get(instance.placement.host))
+            and (observation := stream.get_observations(self._cluster).get(name))
+        }
+
+    def send_orders(self, record: ClusterRecord, observations: Mapping[str, Observation]) -> bool:
+        """Send the configurations of the stored `record`, and a watch for the primary's barrier.
+
+        Return whether a reachable agent has yet to accept a configuration.
+        """
+        primary = observations.get(record.primary.instance) if record.primary else None
+        now = time.monotonic()
+        sent_configurations: dict[str, tuple[object, float]] = {}
+        sent_watches: dict[str, object] = {}
+        for name, instance in record.instances.items():
+            stream = self._streams.get(instance.placement.host)
+            if stream is None or not stream.has_reported(self._cluster):
+                continue
+            observation = observations.get(name)
+            version = instance.configuration.version
+            if version > (observation.accepted_version if observation else INITIAL_VERSION):
+                identity: object = (stream.connection_count, version)
+                sent_identity, sent_at = self._sent_configurations.get(name, (None, 0.0))
+                if identity != sent_identity or now - sent_at >= RESEND_INTERVAL:
+                    stream.send_message(name, Configure(instance.configuration))
+                    sent_at = now
+                sent_configurations[name] = (identity, sent_at)
+            if primary and primary.barrier_set and observation and observation is not primary:
+                identity = (stream.connection_count, observation.incarnation, primary.barrier_set)
+                if self._sent_watches.get(name) != identity and not instance.is_removed:
+                    stream.send_message(name, Watch(name, primary.barrier_set))
+                sent_watches[name] = identity
+        self._sent_configurations, self._sent_watches = sent_configurations, sent_watches
+        return bool(sent_configurations)

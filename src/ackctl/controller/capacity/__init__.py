@@ -1,0 +1,1 @@
+"""What clusters share: host slots, clone budgets and the clone queue."""

@@ -1,0 +1,242 @@
+"""Placement and clone admission over what all clusters share."""
+
+import bisect
+import math
+import zlib
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+from ackctl.config.limits import FleetLimits
+from ackctl.controller.capacity.claims import (
+    FLEET_CLONE_POOL,
+    HOST_CLONE_POOL,
+    SLOT_POOL,
+    ZONE_CLONE_POOL,
+    ClaimLedger,
+    count_required_claims,
+    get_clone_pools,
+    get_pool,
+)
+from ackctl.controller.state.schema import QueuedClone, StoredHost
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
+
+MASS_FAILURE_WINDOW = 60.0
+"""Hosts that become unreachable within this many seconds of each other belong to one outage."""
+RECOVERY_GRACE_PERIOD = 120.0
+"""Seconds that the hosts of a mass failure get, once one of them returns, to attach their replicas again."""
+
+
+class FleetResources:
+    """Implements `core.resources.Resources`."""
+
+    def __init__(self) -> None:
+        self.hosts: dict[str, StoredHost] = {}
+        self.limits = FleetLimits()
+        self.unreachable_since: dict[str, float] = {}
+        self._recovery_deadlines: dict[str, float] = {}
+        self.ledger = ClaimLedger()
+        self.queue: list[QueuedClone] = []
+        """Sorted: clones that writes wait for, other repairs, planned clones; each by age."""
+        self._queued_clones: dict[str, tuple[QueuedClone, ...]] = {}
+
+    def copy_resources(self) -> "FleetResources":
+        """Return an independent copy for a dry run. Its clone queue is empty."""
+        copy = FleetResources()
+        copy.hosts, copy.limits = dict(self.hosts), self.limits
+        copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
+        return copy
+
+    def get_limit(self, pool: str) -> int:
+        if pool.startswith(SLOT_POOL):
+            host = self.hosts.get(pool.removeprefix(SLOT_POOL))
+            return host.spec.slots if host else 0
+        if pool.startswith(HOST_CLONE_POOL):
+            return self.limits.clones_per_host
+        if pool.startswith(ZONE_CLONE_POOL):
+            return self.limits.clones_per_zone
+        return self.limits.clones_per_fleet
+
+    def choose_claims(self, record: ClusterRecord) -> frozenset[str]:
+        held_claims = self.ledger.get_claims(record.name)
+        return self.ledger.choose_claims(held_claims, count_required_claims(record), self.get_limit)
+
+    def put_record(self, record: ClusterRecord) -> None:
+        """Make the claims of `record` in this object only."""
+        self.ledger.set_claims(record.name, self.choose_claims(record))
+
+    def set_queued_clones(self, cluster: str, clones: tuple[QueuedClone, ...]) -> bool:
+        """Replace the queue entries of `cluster`. Return whether they have changed."""
+        previous_clones = self._queued_clones.get(cluster, ())
+        if clones == previous_clones:
+            return False
+        for clone in previous_clones:
+            del self.queue[bisect.bisect_left(self.queue, clone)]
+        for clone in clones:
+            bisect.insort(self.queue, clone)
+        self._queued_clones[cluster] = clones
+        return True
+
+    def get_position(self, clone: QueuedClone) -> int:
+        return bisect.bisect_left(self.queue, clone) + 1
+
+    def find_admissible_clusters(self, is_owned: Callable[[str], bool]) -> Iterator[str]:
+        """Yield, in queue order, the owned clusters whose queued clones the free budgets admit together."""
+        admitted_counts: Counter[str] = Counter()
+        for clone in self.queue:
+            if admitted_counts[FLEET_CLONE_POOL] >= self._count_free(FLEET_CLONE_POOL):
+                return
+            if is_owned(clone.cluster) and all(
+                admitted_counts[pool] < self._count_free(pool) for pool in clone.pools
+            ):
+                admitted_counts.update(clone.pools)
+                yield clone.cluster
+
+    def create_queue_entry(
+        self,
+        record: ClusterRecord,
+        recipient: InstanceRecord,
+        donor: InstanceRecord,
+        now: float,
+        is_urgent: bool = False,
+    ) -> QueuedClone:
+        """A cluster keeps its position for as long as it has any queued clone."""
+        queued_at = min((clone.queued_at for clone in self._queued_clones.get(record.name, ())), default=now)
+        pools = get_clone_pools(recipient.placement, donor.placement)
+        return QueuedClone(
+            is_deferrable=not is_urgent,
+            is_planned=not (is_urgent or recipient.is_repair),
+            queued_at=queued_at,
+            cluster=record.name,
+            instance=recipient.name,
+            pools=pools,
+        )
+
+    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
+        members = [instance for instance in record.instances.values() if instance.holds_slot]
+        occupied_hosts = {instance.placement.host for instance in members}
+        zone_counts = Counter(member.placement.zone for member in members if not member.replacement_cause)
+        avoided_zone = _find_avoided_zone(record, zone_counts)
+        uncommitted_counts = self._count_uncommitted_claims(record)
+
+        def rank_hosts() -> Iterator[tuple[bool, int, float, int, str]]:
+            for name in self.hosts.keys() & {requested_host} if requested_host else self.hosts:
+                host = self.hosts[name]
+                if host.is_cordoned or name in occupied_hosts or name in self.unreachable_since:
+                    continue
+                pool, zone = SLOT_POOL + name, host.spec.zone
+                load = (self.ledger.count_claims(pool) + uncommitted_counts.get(pool, 0)) / host.spec.slots
+                if load < 1:
+                    tie_breaker = zlib.crc32(f"{record.name}/{name}".encode())
+                    yield zone == avoided_zone, zone_counts.get(zone, 0), load, tie_breaker, name
+
+        if (best := min(rank_hosts(), default=None)) is None:
+            return None
+        spec = self.hosts[best[-1]].spec
+        return Placement(best[-1], spec.zone, spec.address)
+
+    def is_draining(self, host: str) -> bool:
+        return host in self.hosts and self.hosts[host].is_draining
+
+    def is_host_registered(self, host: str) -> bool:
+        return host in self.hosts
+
+    def mark_host_reachable(self, host: str, now: float) -> None:
+        if (self._get_outage_hold(host) or now) > now:
+            self._recovery_deadlines |= dict.fromkeys(self.unreachable_since, now + RECOVERY_GRACE_PERIOD)
+        self.unreachable_since.pop(host, None)
+
+    def get_rebuild_hold(self, host: str) -> float | None:
+        recovery_deadline = None if self.is_draining(host) else self._recovery_deadlines.get(host)
+        return max(filter(None, (self._get_outage_hold(host), recovery_deadline)), default=None)
+
+    def _get_outage_hold(self, host: str) -> float | None:
+        failed_at = self.unreachable_since.get(host)
+        if failed_at is None or self.is_draining(host):
+            return None
+        outage_size = sum(
+            abs(other_failed_at - failed_at) <= MASS_FAILURE_WINDOW
+            for other_host, other_failed_at in self.unreachable_since.items()
+            if not self.is_draining(other_host)
+        )
+        if outage_size < self.limits.mass_failure_hosts:
+            return None
+        return failed_at + self.limits.mass_failure_grace
+
+    def get_clone_queue_position(
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
+    ) -> int:
+        clone = self.create_queue_entry(record, recipient, donor, math.inf, is_urgent)
+        reserved_counts = self._count_uncommitted_claims(record)
+        reserved_counts.update(self._count_reservations(clone))
+        if all(reserved_counts[pool] < self._count_free(pool) for pool in clone.pools):
+            return 0
+        return self.get_position(clone)
+
+    def _count_free(self, pool: str) -> int:
+        return self.get_limit(pool) - self.ledger.count_claims(pool)
+
+    def _count_uncommitted_claims(self, record: ClusterRecord) -> Counter[str]:
+        """Return what `record` needs beyond its stored claims. A count is negative for a release."""
+        counts = count_required_claims(record)
+        counts.subtract(map(get_pool, self.ledger.get_claims(record.name)))
+        return counts
+
+    def _count_reservations(self, candidate: QueuedClone) -> Counter[str]:
+        """Clones that outrank `candidate` reserve their hosts, and the wider budgets once those are free.
+
+        Reserving the wider budgets earlier would let one busy host idle the whole fleet.
+        """
+        counts: Counter[str] = Counter()
+        for clone in self.queue:
+            if clone.priority >= candidate.priority:
+                break
+            if clone.cluster != candidate.cluster:
+                host_pools = [pool for pool in clone.pools if pool.startswith(HOST_CLONE_POOL)]
+                are_hosts_free = all(counts[pool] < self._count_free(pool) for pool in host_pools)
+                counts.update(clone.pools if are_hosts_free else host_pools)
+        return counts
+
+
+def _find_avoided_zone(record: ClusterRecord, zone_counts: Counter[str]) -> str | None:
+    """Return the primary's zone while the other zones have too few replicas for cross-zone acks."""
+    if not record.spec.cross_zone_acks or (primary := record.primary_instance) is None:
+        return None
+    zone = primary.placement.zone
+    return zone if zone_counts.total() - zone_counts[zone] < record.spec.ack_count else None
+
+
+class RecordingResources:
+    """Answers one planning pass from `resources`, and records what the cluster then waits for."""
+
+    def __init__(self, resources: FleetResources, now: float) -> None:
+        self.has_requested_host = False
+        self.was_host_refused = False
+        self.is_draining = resources.is_draining
+        self.is_host_registered = resources.is_host_registered
+        self.get_rebuild_hold = resources.get_rebuild_hold
+        self._resources = resources
+        self._now = now
+        self._refused_clones: dict[str, QueuedClone] = {}
+
+    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
+        placement = self._resources.choose_host(record, requested_host)
+        self.has_requested_host = True
+        self.was_host_refused |= placement is None
+        return placement
+
+    def get_clone_queue_position(
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
+    ) -> int:
+        position = self._resources.get_clone_queue_position(record, recipient, donor, is_urgent)
+        if position:
+            entry = self._resources.create_queue_entry(record, recipient, donor, self._now, is_urgent)
+            self._refused_clones.setdefault(recipient.name, entry)
+        return position
+
+    def get_queued_clones(self, record: ClusterRecord) -> tuple[QueuedClone, ...]:
+        """Return the refused clones that `record`, the result of the pass, has not started."""
+        return tuple(
+            clone
+            for name, clone in self._refused_clones.items()
+            if (instance := record.instances.get(name)) and not (instance.clone_order or instance.is_removed)
+        )

@@ -1,0 +1,145 @@
+"""Prometheus metrics. Each controller exports the clusters that it owns, and its view of the fleet."""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import get_args
+
+from aiohttp import web
+from prometheus_client import (
+    CONTENT_TYPE_LATEST,
+    CollectorRegistry,
+    Metric,
+    ProcessCollector,
+    generate_latest,
+)
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from ackctl.api import types as api
+from ackctl.controller.http.queries import QueryService
+
+METRICS_PATH = "/metrics"
+
+# Each table maps a metric name to its description and its getter. A getter returns None for no sample.
+_CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None]]] = {
+    "write_gate_open": ("1 if the primary accepts writes", lambda cluster: cluster.is_gate_open),
+    "required_acks": ("K in the primary's configuration", lambda cluster: cluster.ack_count),
+    "declared_acks": ("K in the spec", lambda cluster: cluster.spec.ack_count),
+    "ack_floor": ("The lowest K during failures", lambda cluster: cluster.spec.ack_floor),
+    "connected_ackers": (
+        "Acking replicas that are connected to the primary",
+        lambda cluster: None if cluster.is_gate_open is None else cluster.connected_acker_count,
+    ),
+    "declared_replicas": ("Replicas in the spec", lambda cluster: cluster.spec.replicas),
+    "serving_replicas": (
+        "Replicas that are connected and caught up",
+        lambda cluster: sum(i.role == "replica" and i.state == "serving" for i in cluster.instances),
+    ),
+    "generation": ("The generation of the spec", lambda cluster: cluster.generation),
+    "completed_generation": ("The last generation reached", lambda cluster: cluster.completed_generation),
+    "commit_latency_seconds": ("The recent mean wait for acks", lambda cluster: cluster.commit_latency),
+    "commits_per_second": ("The recent commit rate", lambda cluster: cluster.commit_rate),
+}
+_CLONE_GAUGES: dict[str, tuple[str, Callable[[api.CloneStatus], float]]] = {
+    "copied_bytes": ("Bytes that the current attempt has copied", lambda clone: clone.copied_bytes),
+    "size_bytes": ("Bytes that the clone has to copy", lambda clone: clone.total_bytes),
+    "bytes_per_second": ("The measured rate", lambda clone: clone.rate),
+    "limit_bytes_per_second": ("The limit that the throttle has set", lambda clone: clone.rate_limit),
+    "attempt": ("The number of the current attempt, from 1", lambda clone: clone.attempt),
+}
+_HOST_GAUGES: dict[str, tuple[str, Callable[[api.HostStatus], float]]] = {
+    "reachable": ("1 if this controller hears from the host's agent", lambda host: host.is_reachable),
+    "cordoned": ("1 if the host gets no new instance", lambda host: host.is_cordoned),
+    "slots": ("Declared slots", lambda host: host.slots),
+    "used_slots": ("Slots that instances hold", lambda host: host.used_slots),
+}
+_FLEET_GAUGES: dict[str, tuple[str, Callable[[api.FleetResponse], float]]] = {
+    "controllers": ("Controllers that hold a lease", lambda fleet: len(fleet.controllers)),
+    "running_clones": ("Clones that hold a budget", lambda fleet: fleet.clone_count),
+    "queued_clones": ("Clones that wait for a budget", lambda fleet: fleet.queued_clone_count),
+}
+
+
+class SnapshotCollector(Collector):
+    def __init__(self, clusters: Sequence[api.ClusterStatus], fleet: api.FleetResponse) -> None:
+        self._clusters = clusters
+        self._fleet = fleet
+
+    def collect(self) -> Iterator[Metric]:
+        clusters = self._clusters
+        # Prometheus reserves the label `instance` for the scrape target.
+        instances = [((c.name, instance.name), instance) for c in clusters for instance in c.instances]
+        clones = [(labels, i.clone) for labels, i in instances if i.clone and i.clone.donor]
+        yield _create_gauge(
+            "cluster_state",
+            "1 for the cluster's current state",
+            ("cluster", "state"),
+            (
+                ((c.name, state), c.state == state)
+                for c in clusters
+                for state in get_args(api.ClusterStateName)
+            ),
+        )
+        yield _create_gauge(
+            "cluster_reason",
+            "1, with the code of the reason for the cluster's state",
+            ("cluster", "reason"),
+            (((cluster.name, cluster.reason_code), 1) for cluster in clusters),
+        )
+        for name, (description, get_cluster_value) in _CLUSTER_GAUGES.items():
+            yield _create_gauge(
+                f"cluster_{name}",
+                description,
+                ("cluster",),
+                (((c.name,), get_cluster_value(c)) for c in clusters),
+            )
+        yield _create_gauge(
+            "replica_lag_seconds",
+            "The replica's lag behind the primary",
+            ("cluster", "replica"),
+            ((labels, instance.lag_seconds) for labels, instance in instances),
+        )
+        for name, (description, get_clone_value) in _CLONE_GAUGES.items():
+            yield _create_gauge(
+                f"clone_{name}",
+                description,
+                ("cluster", "replica"),
+                ((labels, get_clone_value(clone)) for labels, clone in clones),
+            )
+        for name, (description, get_host_value) in _HOST_GAUGES.items():
+            yield _create_gauge(
+                f"host_{name}",
+                description,
+                ("host", "zone"),
+                (((h.name, h.zone), get_host_value(h)) for h in self._fleet.hosts),
+            )
+        for name, (description, get_fleet_value) in _FLEET_GAUGES.items():
+            yield GaugeMetricFamily(f"ackctl_fleet_{name}", description, value=get_fleet_value(self._fleet))
+        yield GaugeMetricFamily(
+            "ackctl_store_available",
+            "1 if this controller reaches the store",
+            value=self._fleet.is_store_available,
+        )
+
+
+def _create_gauge(
+    name: str,
+    description: str,
+    label_names: Sequence[str],
+    samples: Iterator[tuple[Sequence[str], float | None]],
+) -> Metric:
+    gauge = GaugeMetricFamily(f"ackctl_{name}", description, labels=label_names)
+    for label_values, value in samples:
+        if value is not None:
+            gauge.add_metric(label_values, value)
+    return gauge
+
+
+def add_routes(application: web.Application, queries: QueryService) -> None:
+    async def export_metrics(_request: web.Request) -> web.Response:
+        fleet = await queries.get_fleet(api.Request())
+        registry = CollectorRegistry()
+        registry.register(SnapshotCollector(queries.get_local_statuses(), fleet))
+        ProcessCollector(registry=registry)
+        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    application.router.add_get(METRICS_PATH, export_metrics)

@@ -1,0 +1,254 @@
+"""Read requests. Only a cluster's owner has its observations, so other controllers ask the owner."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+import aiohttp
+import msgspec
+
+from ackctl.api import types as api
+from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, SLOT_POOL
+from ackctl.controller.http.selection import create_not_found_error, select_clusters
+from ackctl.controller.http.status import (
+    UNOBSERVED_CODE,
+    assess_unobserved,
+    create_cluster_status,
+    is_settled,
+)
+from ackctl.controller.reconcile.sharding import Membership
+from ackctl.controller.reconcile.supervisor import Supervisor
+from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.schema import StoredController
+from ackctl.protocol.observation import Observation
+from ackctl.store.interface import StoreError, StoreUnavailableError
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError, TlsSettings
+
+STORE_TIMEOUT = 2.0
+EVENT_HISTORY_TIMEOUT = 10.0
+PEER_TIMEOUT = 2.0
+MAX_OWNER_POLL_TIMEOUT = 1.0
+"""A wait asks again after this duration, since the owner can change."""
+MAX_POLLED_CLUSTERS = 32
+RETRY_INTERVAL = 0.05
+REPORT_TIMEOUT = 0.1
+"""How long a status request waits for the first report after a new subscription."""
+
+
+class OwnerRequest(api.Request, frozen=True, kw_only=True):
+    clusters: tuple[str, ...]
+    revision: int = 0
+    """The owner first waits until its cache has this revision."""
+    timeout: api.PollTimeout = 0.0
+    """How long the owner waits for the clusters to settle."""
+
+
+class ObservationsResponse(msgspec.Struct, frozen=True):
+    observations: dict[str, dict[str, Observation]]
+
+
+OWNED_STATUS = api.Route("POST", "/internal/status", OwnerRequest, api.StatusResponse, "")
+OWNED_OBSERVATIONS = api.Route("POST", "/internal/observations", OwnerRequest, ObservationsResponse, "")
+
+
+class QueryService:
+    def __init__(
+        self,
+        cache: StoreCache,
+        membership: Membership,
+        supervisor: Supervisor,
+        peer_session: aiohttp.ClientSession,
+        tls: TlsSettings | None,
+    ) -> None:
+        self._cache = cache
+        self._membership = membership
+        self._supervisor = supervisor
+        self._peer_session = peer_session
+        self._tls = tls
+
+    async def get_status(self, request: api.Selection) -> api.StatusResponse:
+        return api.StatusResponse(clusters=await self._collect_statuses(request, timeout=0))
+
+    async def wait_for_clusters(self, request: api.WaitRequest) -> api.WaitResponse:
+        deadline = time.monotonic() + request.timeout
+        while True:
+            statuses = await self._collect_statuses(request, timeout=0)
+            unsettled = tuple(status.name for status in statuses if not is_settled(status))
+            if not unsettled or time.monotonic() >= deadline:
+                is_ready = all(status.state == "ready" for status in statuses)
+                return api.WaitResponse(clusters=statuses, is_ready=is_ready)
+            # Polling a sample keeps a wait for a large fleet from competing with its resizes.
+            unsettled = unsettled[:: math.ceil(len(unsettled) / MAX_POLLED_CLUSTERS)]
+            while unsettled and (remaining := deadline - time.monotonic()) > 0:
+                timeout = min(remaining, MAX_OWNER_POLL_TIMEOUT)
+                statuses = await self._collect_statuses(api.Selection(clusters=unsettled), timeout)
+                unsettled = tuple(status.name for status in statuses if not is_settled(status))
+                if unsettled:
+                    await asyncio.sleep(RETRY_INTERVAL)
+
+    async def get_events(self, request: api.EventsRequest) -> api.EventsResponse:
+        cache = self._cache
+        await self._try_catch_up()
+        if request.cluster is not None and request.cluster not in cache.clusters.values:
+            raise create_not_found_error("cluster", request.cluster, cache.clusters.values)
+        await cache.updates.wait_until(
+            lambda: cache.events.is_complete and cache.events.read_events(request.cluster, request.after, 1),
+            request.timeout,
+        )
+        # An answer without the history would move the client's cursor past it.
+        if not await cache.updates.wait_until(lambda: cache.events.is_complete, EVENT_HISTORY_TIMEOUT):
+            raise StoreUnavailableError(f"the event log was not read within timeout={EVENT_HISTORY_TIMEOUT}s")
+        events = cache.events.read_events(request.cluster, request.after, request.limit)
+        cursor = events[-1].sequence if events else request.after or 0
+        return api.EventsResponse(events=tuple(events), cursor=cursor)
+
+    async def get_fleet(self, _request: api.Request) -> api.FleetResponse:
+        revision = await self._try_catch_up()
+        resources, clusters = self._supervisor.resources, self._cache.clusters.values
+        instances_by_host: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        for cluster_name, cluster in clusters.items():
+            for name, instance in cluster.record.instances.items():
+                if not instance.is_removed:
+                    instances_by_host[instance.placement.host][name] = cluster_name
+        cluster_counts = Counter(self._membership.get_owner(name).address for name in clusters)
+        return api.FleetResponse(
+            hosts=tuple(
+                api.HostStatus(
+                    name=name,
+                    address=host.spec.address,
+                    zone=host.spec.zone,
+                    slots=host.spec.slots,
+                    used_slots=resources.ledger.count_claims(SLOT_POOL + name),
+                    clone_count=resources.ledger.count_claims(HOST_CLONE_POOL + name),
+                    is_cordoned=host.is_cordoned,
+                    is_draining=host.is_draining,
+                    is_reachable=bool(self._supervisor.streams[name].is_reachable),
+                    instances=tuple(sorted(instances_by_host[name])),
+                    clusters=tuple(sorted(set(instances_by_host[name].values()))),
+                )
+                for name, host in sorted(resources.hosts.items())
+            ),
+            controllers=tuple(
+                api.ControllerStatus(name=peer.name, address=address, cluster_count=cluster_counts[address])
+                for address, peer in sorted(self._cache.controllers.values.items())
+            ),
+            limits=resources.limits,
+            clone_count=resources.ledger.count_claims(FLEET_CLONE_POOL),
+            queued_clone_count=len(resources.queue),
+            is_store_available=revision is not None,
+        )
+
+    def get_local_statuses(self) -> list[api.ClusterStatus]:
+        """Return the status of the clusters that this controller owns, without reading the store."""
+        return [reconciler.get_status() for reconciler in self._supervisor.reconcilers.values()]
+
+    async def get_owned_status(self, request: OwnerRequest) -> api.StatusResponse:
+        """Answer for those of the requested clusters that this controller owns."""
+        if not await self._cache.wait_for_revision(request.revision, STORE_TIMEOUT):
+            return api.StatusResponse(clusters=())
+        reconcilers, state_changes = self._supervisor.reconcilers, self._supervisor.context.state_changes
+        awaited_names = list(request.clusters)
+
+        def has_finished() -> bool:
+            while awaited_names:
+                if reconciler := reconcilers.get(awaited_names[-1]):
+                    assessment = reconciler.assess_cluster()
+                    is_observed = assessment.reason_code != UNOBSERVED_CODE
+                    if not (is_settled(assessment) if request.timeout else is_observed):
+                        return False
+                awaited_names.pop()
+            return True
+
+        await state_changes.wait_until(has_finished, request.timeout or REPORT_TIMEOUT)
+        statuses = (reconcilers[name].get_status() for name in request.clusters if name in reconcilers)
+        return api.StatusResponse(clusters=tuple(statuses))
+
+    async def get_owned_observations(self, request: OwnerRequest) -> ObservationsResponse:
+        reconcilers = self._supervisor.reconcilers
+        return ObservationsResponse(
+            {name: reconcilers[name].get_observations() for name in request.clusters if name in reconcilers}
+        )
+
+    async def collect_observations(self, names: Sequence[str]) -> dict[str, dict[str, Observation]]:
+        """Return the observations of each cluster whose owner answers."""
+
+        async def ask_owner(owner: StoredController, request: OwnerRequest) -> ObservationsResponse | None:
+            if owner.address == self._membership.address:
+                return await self.get_owned_observations(request)
+            return await self._call_peer(owner, OWNED_OBSERVATIONS, request)
+
+        responses = await asyncio.gather(
+            *(ask_owner(owner, OwnerRequest(clusters=owned)) for owner, owned in self._group_by_owner(names))
+        )
+        return {
+            name: observations
+            for response in filter(None, responses)
+            for name, observations in response.observations.items()
+        }
+
+    async def _try_catch_up(self) -> int | None:
+        """Return None if the store is unavailable, in which case the cache holds its last known state."""
+        with contextlib.suppress(StoreError):
+            return await self._cache.catch_up(STORE_TIMEOUT)
+        return None
+
+    async def _collect_statuses(
+        self, selection: api.Selection, timeout: float
+    ) -> tuple[api.ClusterStatus, ...]:
+        revision = await self._try_catch_up()
+        names = select_clusters(self._cache.clusters.values, selection.clusters, selection.labels)
+
+        async def ask_owner(owner: StoredController, owned: tuple[str, ...]) -> api.StatusResponse | None:
+            request = OwnerRequest(clusters=owned, revision=revision or 0, timeout=timeout)
+            if owner.address == self._membership.address:
+                return await self.get_owned_status(request)
+            return await self._call_peer(owner, OWNED_STATUS, request)
+
+        responses = await asyncio.gather(*(ask_owner(*group) for group in self._group_by_owner(names)))
+        statuses = {
+            status.name: status for response in filter(None, responses) for status in response.clusters
+        }
+        return tuple(
+            _mark_unverified(status) if revision is None else status
+            for status in (statuses.get(name) or self._create_ownerless_status(name) for name in names)
+        )
+
+    def _create_ownerless_status(self, name: str) -> api.ClusterStatus:
+        cluster, owner = self._cache.clusters.values[name], self._membership.get_owner(name)
+        assessment = assess_unobserved(cluster.record, f"no report from {owner.name} at {owner.address}")
+        return create_cluster_status(cluster, {}, assessment, self._supervisor.resources, None)
+
+    def _group_by_owner(self, names: Sequence[str]) -> list[tuple[StoredController, tuple[str, ...]]]:
+        groups: defaultdict[StoredController, list[str]] = defaultdict(list)
+        for name in names:
+            groups[self._membership.get_owner(name)].append(name)
+        return [(owner, tuple(owned)) for owner, owned in groups.items()]
+
+    async def _call_peer(
+        self, peer: StoredController, route: api.Route[OwnerRequest, api.ResponseT], request: OwnerRequest
+    ) -> api.ResponseT | None:
+        try:
+            url = get_base_url(peer.address, self._tls) + route.path
+            async with (
+                asyncio.timeout(request.timeout + PEER_TIMEOUT),
+                self._peer_session.post(url, data=msgspec.json.encode(request)) as response,
+            ):
+                response.raise_for_status()
+                return msgspec.json.decode(await response.read(), type=route.response_type)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError):
+            return None
+
+
+def _mark_unverified(status: api.ClusterStatus) -> api.ClusterStatus:
+    """Without the store, the generation is not known to be current and no step can be stored."""
+    return msgspec.structs.replace(
+        status,
+        state="degraded",
+        reason=f"the store is unavailable; the last known state is {status.state}: {status.reason}",
+        reason_code="store_unavailable",
+        next_action="restore the store; until then clusters keep their configuration and do not fail over",
+    )

@@ -1,0 +1,42 @@
+"""Selection of clusters by name, pattern and label."""
+
+import difflib
+import fnmatch
+from collections.abc import Collection, Mapping, Sequence
+
+from ackctl.controller.http.errors import RequestError
+from ackctl.controller.state.schema import StoredCluster
+
+MAX_SUGGESTED_NAME_LENGTH = 256
+
+
+def create_not_found_error(kind: str, name: str, known_names: Collection[str]) -> RequestError:
+    matches = difflib.get_close_matches(name[:MAX_SUGGESTED_NAME_LENGTH], known_names, n=1)
+    suggestion = f"; did you mean {matches[0]!r}?" if matches else ""
+    return RequestError("not_found", f"no {kind} matches {name!r}{suggestion}")
+
+
+def require_known_hosts(names: Collection[str], known_names: Collection[str]) -> None:
+    for name in names:
+        if name not in known_names:
+            raise create_not_found_error("host", name, known_names)
+
+
+def select_clusters(
+    clusters: Mapping[str, StoredCluster], patterns: Sequence[str], labels: Sequence[str]
+) -> list[str]:
+    """Return the sorted names that match any of `patterns`, if there is one, and all of `labels`."""
+    names = set() if patterns else set(clusters)
+    for pattern in patterns:
+        matches = [pattern] if pattern in clusters else fnmatch.filter(clusters, pattern)
+        if not matches:
+            raise create_not_found_error("cluster", pattern, clusters)
+        names.update(matches)
+    for label in labels:
+        key, separator, value = label.partition("=")
+        if not separator:
+            raise RequestError("invalid", f"label={label!r} is invalid; expected key=value")
+        names = {name for name in names if clusters[name].record.spec.labels.get(key) == value}
+        if not names:
+            raise RequestError("not_found", f"no selected cluster has the label {label!r}")
+    return sorted(names)

@@ -1,0 +1,129 @@
+"""Conversion of records and observations to the API's status types."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from ackctl.api.types import CloneStatus, ClusterStateName, ClusterStatus, InstanceStatus
+from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.state.schema import StoredCluster
+from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.planner import Progress
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.status import get_cluster_state, get_instance_state
+
+UNOBSERVED_CODE = "unobserved"
+STEP_CODE = "storing_step"
+
+
+class Assessment(NamedTuple):
+    state: ClusterStateName
+    reason: str
+    reason_code: str
+    next_action: str | None = None
+
+
+def is_settled(status: Assessment | ClusterStatus) -> bool:
+    """Whether only an operator or a fault changes the state."""
+    return status.state in ("ready", "blocked", "paused")
+
+
+def assess_unobserved(record: ClusterRecord, reason: str) -> Assessment:
+    is_resizing = record.generation > record.completed_generation
+    state: ClusterStateName = "paused" if record.is_paused else "resizing" if is_resizing else "degraded"
+    return Assessment(state, reason, UNOBSERVED_CODE)
+
+
+def assess_progress(
+    record: ClusterRecord, observations: Mapping[str, Observation], progress: Progress
+) -> Assessment:
+    """Assess the stored `record`. It is not ready while `progress` holds steps that are not stored yet."""
+    state: ClusterStateName = get_cluster_state(progress.record, observations, progress.outcome).value
+    if state == "ready" and progress.steps:
+        return assess_unobserved(record, progress.steps[0].describe())._replace(reason_code=STEP_CODE)
+    reason = progress.outcome.reason
+    return Assessment(state, reason.describe(), reason.code, reason.next_action)
+
+
+def create_cluster_status(
+    cluster: StoredCluster,
+    observations: Mapping[str, Observation],
+    assessment: Assessment,
+    resources: FleetResources,
+    controller: str | None,
+) -> ClusterStatus:
+    record = cluster.record
+    primary = observations.get(record.primary.instance) if record.primary else None
+    queue_positions = {clone.instance: resources.get_position(clone) for clone in cluster.queued_clones}
+    return ClusterStatus(
+        name=record.name,
+        state=assessment.state,
+        reason=assessment.reason,
+        reason_code=assessment.reason_code,
+        next_action=assessment.next_action,
+        generation=record.generation,
+        completed_generation=record.completed_generation,
+        spec=record.spec,
+        primary=record.primary.instance if record.primary else None,
+        ack_count=record.ack_count,
+        connected_acker_count=primary.connected_acker_count if primary else 0,
+        is_gate_open=primary.is_gate_open if primary else None,
+        commit_latency=primary.commit_latency if primary else None,
+        commit_rate=primary.apply_rate if primary else 0.0,
+        queue_position=min(queue_positions.values(), default=None),
+        controller=controller,
+        instances=tuple(
+            _create_instance_status(record, instance, observations, queue_positions.get(name))
+            for name, instance in record.instances.items()
+            if not instance.is_removed
+        ),
+    )
+
+
+def _create_instance_status(
+    record: ClusterRecord,
+    instance: InstanceRecord,
+    observations: Mapping[str, Observation],
+    queue_position: int | None,
+) -> InstanceStatus:
+    observation = observations.get(instance.name) or Observation(
+        cluster=record.name, instance=instance.name, state=InstanceState.DOWN
+    )
+    role = instance.configuration.role
+    is_configured_incarnation = observation.incarnation == instance.configuration.incarnation
+    is_receiving = is_configured_incarnation and observation.is_source_connected
+    return InstanceStatus(
+        name=instance.name,
+        role="primary" if record.primary and record.primary.instance == instance.name else "replica",
+        state=get_instance_state(record, instance.name, observations),
+        acking=isinstance(role, ReplicaRole) and role.acking and is_receiving,
+        host=instance.placement.host,
+        zone=instance.placement.zone,
+        address=observation.client_address,
+        lag_seconds=observation.lag_seconds,
+        apply_rate=observation.apply_rate,
+        data_size=observation.data_size,
+        clone=_create_clone_status(instance, observation, queue_position),
+        replacement_cause=instance.replacement_cause,
+        error=observation.error or (observation.clone.error if observation.clone else None),
+    )
+
+
+def _create_clone_status(
+    instance: InstanceRecord, observation: Observation, queue_position: int | None
+) -> CloneStatus | None:
+    order, progress = instance.clone_order, observation.clone
+    if order is None:
+        return CloneStatus(queue_position=queue_position) if queue_position else None
+    if progress is None or progress.attempt != order.attempt:
+        return CloneStatus(donor=order.donor.instance, attempt=order.attempt)
+    remaining_bytes = max(0, progress.total_bytes - progress.copied_bytes)
+    return CloneStatus(
+        donor=order.donor.instance,
+        attempt=order.attempt,
+        copied_bytes=progress.copied_bytes,
+        total_bytes=progress.total_bytes,
+        rate=progress.rate,
+        rate_limit=progress.rate_limit,
+        remaining_seconds=remaining_bytes / progress.rate if progress.rate and progress.total_bytes else None,
+    )

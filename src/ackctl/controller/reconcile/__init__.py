@@ -1,0 +1,1 @@
+"""The control loops, and their division among controllers."""

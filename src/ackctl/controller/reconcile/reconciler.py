@@ -1,0 +1,236 @@
+"""The control loop of one cluster: observe, plan, store, send."""
+
+import asyncio
+import math
+import random
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+import msgspec
+import structlog
+from msgspec.structs import replace
+
+from ackctl.api.types import ClusterStatus
+from ackctl.controller.agents.cluster_link import RESEND_INTERVAL, ClusterLink
+from ackctl.controller.agents.host_stream import HostStream
+from ackctl.controller.capacity.resources import FleetResources, RecordingResources
+from ackctl.controller.clock import RunningClock
+from ackctl.controller.http.status import (
+    Assessment,
+    assess_progress,
+    assess_unobserved,
+    create_cluster_status,
+)
+from ackctl.controller.notifier import Notifier
+from ackctl.controller.reconcile.scheduler import PassScheduler
+from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
+from ackctl.controller.state.writer import commit_cluster
+from ackctl.protocol.configuration import INITIAL_VERSION
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner import Progress, advance_record
+from ackctl.protocol.reasons import Blocked
+from ackctl.protocol.record import Member
+from ackctl.store.interface import StoreError
+
+MAX_CONCURRENT_PASSES = 24
+MAX_IDLE_INTERVAL = 10.0
+RETRY_INTERVAL = 0.25
+CONFLICT_RETRY_INTERVAL = 0.02
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class ReconcilerContext:
+    controller_name: str
+    cache: StoreCache
+    resources: FleetResources
+    streams: Mapping[str, HostStream]
+    clock: RunningClock
+    has_pending_host: Callable[[], bool]
+    state_changes: Notifier = field(default_factory=Notifier)
+    scheduler: PassScheduler = field(default_factory=lambda: PassScheduler(MAX_CONCURRENT_PASSES))
+
+
+class Reconciler:
+    def __init__(self, name: str, context: ReconcilerContext) -> None:
+        self.name = name
+        self.link = ClusterLink(name, context.streams)
+        self.awaits_host = False
+        self._context = context
+        self._is_woken = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = 0.0
+        self._assessment: Assessment | None = None
+        """The result of the last pass. None once its inputs have changed."""
+        self._failure: str | None = None
+        self._committed_at = -math.inf
+        self._is_expedited = False
+        self._verified_version = INITIAL_VERSION
+        self.ready_primary: Member | None = None
+        """The primary, if the last pass found nothing to do."""
+
+    def schedule_pass(self, delay: float = 0.0) -> None:
+        """Run a pass after at most `delay` seconds."""
+        if delay <= 0:
+            self._assessment = None
+            if self._is_woken.is_set() and not self._is_expedited and self._is_urgent():
+                self._is_expedited = True
+                self._context.scheduler.expedite_turn(self.name)
+            self._is_woken.set()
+            return
+        deadline = time.monotonic() + delay
+        if self._timer is None or deadline < self._timer_deadline:
+            self._cancel_timer()
+            self._timer = asyncio.get_running_loop().call_later(delay, self._is_woken.set)
+            self._timer_deadline = deadline
+
+    async def run_passes(self) -> None:
+        try:
+            while True:
+                self._is_expedited = self._is_urgent()
+                scheduler = self._context.scheduler
+                async with scheduler.acquire_permit(
+                    self.name, self._committed_at, is_urgent=self._is_expedited
+                ):
+                    self._is_woken.clear()
+                    self._cancel_timer()
+                    await self._run_guarded_pass()
+                self.schedule_pass(MAX_IDLE_INTERVAL * random.uniform(0.5, 1))
+                await self._is_woken.wait()
+        finally:
+            self._cancel_timer()
+
+    def get_observations(self) -> dict[str, Observation]:
+        return self.link.get_observations(self._get_cluster().record)
+
+    def assess_cluster(self) -> Assessment:
+        """Return the state for the cached record and the current observations."""
+        record = self._get_cluster().record
+        if self._context.clock.is_stalled:
+            return assess_unobserved(record, f"{self._context.controller_name} was paused or starved")
+        if pending_hosts := self.link.get_pending_hosts():
+            return assess_unobserved(record, f"waiting for a report from {', '.join(sorted(pending_hosts))}")
+        if self._failure:
+            next_action = "read the controller's log; the cluster keeps its stored configuration"
+            return Assessment("blocked", self._failure, "planner_failed", next_action)
+        if self._assessment is None:
+            observations = self.get_observations()
+            if self._has_unverified_version(observations):
+                return assess_unobserved(record, "reading a newer record from the store")
+            try:
+                progress = advance_record(record, observations, time.time(), self._context.resources)
+            except Exception as error:  # The pending pass logs it.
+                return assess_unobserved(record, f"planning failed: {error}")
+            self._assessment = assess_progress(record, observations, progress)
+        return self._assessment
+
+    def get_status(self) -> ClusterStatus:
+        context = self._context
+        return create_cluster_status(
+            self._get_cluster(),
+            self.get_observations(),
+            self.assess_cluster(),
+            context.resources,
+            context.controller_name,
+        )
+
+    def _get_cluster(self) -> StoredCluster:
+        return self._context.cache.clusters.values[self.name]
+
+    def _is_urgent(self) -> bool:
+        """Whether clients may be unable to write."""
+        record = self._get_cluster().record
+        if record.primary is None or not record.established_ack_count:
+            return False
+        primary = self.link.get_observations(record).get(record.primary.instance)
+        return bool(record.failover or record.switchover or primary is None or not primary.is_gate_open)
+
+    def _cancel_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+
+    async def _run_guarded_pass(self) -> None:
+        """A defect that one cluster's state triggers must not stop the other clusters."""
+        try:
+            await self._run_pass()
+            self._failure = None
+        except StoreError as error:
+            logger.debug("store request failed", cluster=self.name, error=str(error))
+            self.schedule_pass(RETRY_INTERVAL * random.uniform(1, 2))
+        except Exception as error:
+            failure = f"planning failed: {type(error).__name__}: {error}"
+            if failure != self._failure:
+                logger.exception("planning failed", cluster=self.name)
+            self._failure = failure
+            self.schedule_pass(RETRY_INTERVAL)
+        self._context.state_changes.notify_all()
+
+    async def _run_pass(self) -> None:
+        context, cluster = self._context, self._get_cluster()
+        record = cluster.record
+        self.link.update_subscriptions(record)
+        if context.clock.is_stalled:
+            return self.schedule_pass(RETRY_INTERVAL)
+        observations = self.link.get_observations(record)
+        if not record.needs_adoption and self.link.send_orders(record, observations):
+            self.schedule_pass(RESEND_INTERVAL)
+        if self.link.get_pending_hosts():
+            return None
+        if self._has_unverified_version(observations):
+            observed_version = max(observation.accepted_version for observation in observations.values())
+            await context.cache.refresh_key(CLUSTER_PREFIX + self.name)
+            self._verified_version = observed_version
+            return self.schedule_pass()
+
+        now = time.time()
+        resources = RecordingResources(context.resources, now)
+        progress = advance_record(record, observations, now, resources)
+        self.awaits_host = resources.was_host_refused
+        self.ready_primary = None
+        if resources.has_requested_host and context.has_pending_host():
+            # A host of unknown reachability would either get an instance or distort the zone spread.
+            return self.schedule_pass(RETRY_INTERVAL)
+        if (until := progress.outcome.until) is not None:
+            self.schedule_pass(max(until - now, 0.001))
+        updated_cluster = replace(
+            cluster,
+            record=progress.record,
+            queued_clones=resources.get_queued_clones(progress.record),
+            blocked_code=progress.outcome.reason.code if isinstance(progress.outcome, Blocked) else None,
+        )
+        if updated_cluster == cluster:
+            self._assessment = assess_progress(record, observations, progress)
+            self.ready_primary = record.primary if self._assessment.state == "ready" else None
+            return None
+        events = _create_events(cluster, updated_cluster, progress)
+        if await commit_cluster(
+            context.cache, context.resources, updated_cluster, context.controller_name, events
+        ):
+            self._committed_at = time.monotonic()
+            for event in events:
+                logger.info(event.message, cluster=self.name, kind=event.kind)
+        else:
+            self.schedule_pass(CONFLICT_RETRY_INTERVAL * random.uniform(0.5, 1.5))
+        return None
+
+    def _has_unverified_version(self, observations: Mapping[str, Observation]) -> bool:
+        """Whether an agent is ahead of the cached record, which the planner would take for a restore."""
+        known_version = max(self._get_cluster().record.version, self._verified_version)
+        return any(observation.accepted_version > known_version for observation in observations.values())
+
+
+def _create_events(previous: StoredCluster, updated: StoredCluster, progress: Progress) -> list[NewEvent]:
+    events = [
+        NewEvent(step.kind, step.describe(), msgspec.to_builtins(step))
+        for step in progress.steps
+        if step.is_reported
+    ]
+    if updated.blocked_code and updated.blocked_code != previous.blocked_code:
+        reason = progress.outcome.reason
+        details = {"code": reason.code, "next_action": reason.next_action}
+        events.append(NewEvent("blocked", reason.describe(), details))
+    return events

@@ -1,0 +1,43 @@
+"""The transaction that stores a cluster's record together with its claims and events."""
+
+import secrets
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.event_log import create_event_batch
+from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster, create_put
+from ackctl.store.interface import ABSENT, Delete, Put
+
+
+async def commit_cluster(
+    cache: StoreCache,
+    resources: FleetResources,
+    cluster: StoredCluster,
+    actor: str,
+    events: Sequence[NewEvent],
+    created_keys: Mapping[str, bytes] | None = None,
+) -> bool:
+    """Replace the cached value of the cluster by `cluster`. Return False after a conflict.
+
+    The caller derives `cluster` from the cache and `resources` without yielding to the event loop before
+    this call. The transaction also creates `created_keys`, which must be absent.
+    """
+    name = cluster.record.name
+    held_claims = resources.ledger.get_claims(name)
+    claims = resources.choose_claims(cluster.record)
+    new_values = dict.fromkeys(claims - held_claims, name.encode()) | dict(created_keys or {})
+    expected_revisions = dict.fromkeys(new_values, ABSENT)
+    expected_revisions[CLUSTER_PREFIX + name] = cache.clusters.get_revision(name)
+    writes: list[Put | Delete] = [create_put(CLUSTER_PREFIX + name, replace(cluster, claims=claims))]
+    writes += (Put(key, value) for key, value in new_values.items())
+    writes += map(Delete, held_claims - claims)
+    event_batch = create_event_batch(name, actor, events) if events else None
+    reservation = f"{name}/{secrets.token_hex(8)}"
+    resources.ledger.set_claims(reservation, claims - held_claims)
+    try:
+        return await cache.commit_transaction(expected_revisions, writes, event_batch)
+    finally:
+        resources.ledger.set_claims(reservation, frozenset())

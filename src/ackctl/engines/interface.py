@@ -1,0 +1,207 @@
+"""The agent's interface to one database instance. It offers only what MySQL can do."""
+
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from enum import StrEnum
+from pathlib import Path
+
+from msgspec import Struct
+
+from ackctl.config.spec import EngineSettings
+from ackctl.protocol.gtid import GtidSet
+
+REPLICATION_TIMEOUT = 3.0
+"""A receiver that hears nothing for this many seconds treats the source as lost and reconnects."""
+
+
+class EngineError(Exception):
+    """The engine refused an operation, or the session with it ended."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class InstanceContext:
+    cluster: str
+    instance: str
+    data_directory: Path
+    """Everything that a restore or a disk failure replaces."""
+    runtime_directory: Path
+    """Option file, PID file and error log. The path can exceed the length limit of a Unix socket."""
+    bind_host: str
+    port: int
+    """Serves clients, replication and clones."""
+    settings: EngineSettings
+    cluster_secret: str
+    mysqld_path: str = "mysqld"
+    mysql_bootstrap_file: Path | None = None
+    """SQL that creates the initial databases and accounts on the first copy of a cluster."""
+
+
+class ProcessState(StrEnum):
+    RUNNING = "running"
+    SHUTTING_DOWN = "shutting_down"
+    """A graceful shutdown has begun. It can report success for commits that still wait."""
+    SHUT_DOWN = "shut_down"
+    """No process exists, and the last one began a graceful shutdown."""
+    EXITED = "exited"
+    """No process exists, and the last one, if any, crashed or was killed."""
+
+
+class EngineStatus(Struct, frozen=True, kw_only=True):
+    """Effective values, read from the running engine."""
+
+    incarnation: str
+    """The server UUID, which is random for each run."""
+    held_set: GtidSet
+    applied_set: GtidSet
+    purged_set: GtidSet
+    data_size: int
+    recovery_size: int = 0
+    is_gate_open: bool
+    is_read_only: bool
+    is_log_failed: bool
+    unsafe_settings: tuple[str, ...]
+    """Fixed settings that have drifted, such as the ack timeout, each as `name=value`."""
+
+    ack_count: int | None
+    """None when commits do not wait: semi-sync is disabled or has fallen back to async."""
+    fallback_count: int
+    """Rises whenever semi-sync falls back, even if it resumes between two reads."""
+    allowed_replicas: frozenset[str]
+    connected_replicas: frozenset[str]
+    connected_acker_count: int
+    has_waiting_commits: bool
+    ack_wait_count: int
+    ack_wait_seconds: float
+    """Cumulative with `ack_wait_count`; both count commit groups."""
+    retains_logs: bool
+    are_logins_blocked: bool = False
+    """A login waits for a lock that a waiting commit can hold, so no replica can attach to ack it."""
+
+    source_address: str | None
+    """None when the receiver is stopped, by order or by an error."""
+    is_source_connected: bool
+    is_acking: bool
+    """The running receiver acks, or will when it connects."""
+    is_applier_running: bool
+    replication_error: str | None
+    lag_seconds: float | None
+
+
+class CloneStatus(Struct, frozen=True, kw_only=True):
+    copied_bytes: int
+    total_bytes: int
+    is_complete: bool = False
+    """The data directory holds the whole copy. The process may have exited; the agent then starts it."""
+    error: str | None = None
+
+
+class Engine(ABC):
+    """Operations are idempotent and raise `EngineError`. The caller sets timeouts by cancellation.
+
+    A session never reconnects by itself: after the process changes, every operation fails until the next
+    `connect`, so an operation cannot reach an incarnation for which it was not meant. Only `write_marker`,
+    `set_read_only` and `set_ack_count` may block behind waiting commits. `read_status` and `set_gate` may be
+    called concurrently with any operation.
+    """
+
+    clone_rate_delay: float = 0.0
+    """Seconds that a clone needs to follow `set_clone_rate`."""
+    needs_catch_up_pacing: bool = False
+    """A source sends its log to a replica that is behind as fast as the connection accepts it."""
+
+    def __init__(self, context: InstanceContext) -> None:
+        self.context = context
+
+    @abstractmethod
+    def has_data_files(self) -> bool:
+        """Return whether the data directory is initialized."""
+
+    @abstractmethod
+    async def initialize(self, *, is_first_copy: bool) -> None:
+        """Fill an empty data directory: with the cluster's initial data, or as the recipient of a clone.
+
+        The GTID set of the first copy includes a purged transaction that stands for its initial data.
+        """
+
+    @abstractmethod
+    async def start(self) -> None:
+        """Start a process that outlives the agent, and return without waiting for its recovery.
+
+        It has a new UUID and is fenced: gate closed, read-only, no receiver, no acks, empty allow list.
+        """
+
+    @abstractmethod
+    def get_process_state(self) -> ProcessState:
+        """Work also for a process that an earlier agent started."""
+
+    def read_last_error(self) -> str:
+        """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""
+        return f"see its log in {self.context.runtime_directory}"
+
+    @abstractmethod
+    async def wait_for_exit(self) -> None: ...
+
+    @abstractmethod
+    async def connect(self) -> None:
+        """Open the admin sessions and end those of any earlier agent. Fail while the engine recovers."""
+
+    @abstractmethod
+    async def disconnect(self) -> None: ...
+
+    @abstractmethod
+    async def stop(self) -> None:
+        """End the process without reporting success for any waiting commit, also if it does not answer."""
+
+    @abstractmethod
+    async def read_status(self) -> EngineStatus: ...
+
+    @abstractmethod
+    async def set_gate(self, *, is_open: bool) -> None:
+        """Closing refuses clients, and returns only when no waiting commit can report success any more."""
+
+    @abstractmethod
+    async def set_read_only(self, *, is_read_only: bool) -> None: ...
+
+    @abstractmethod
+    async def set_ack_count(self, ack_count: int | None) -> None:
+        """Make commits wait for `ack_count` acks, without a timeout.
+
+        None disables semi-sync, which releases waiting commits as successes: close the gate first.
+        """
+
+    @abstractmethod
+    async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
+        """Admit exactly `instances`, and return only when every other replica is disconnected."""
+
+    @abstractmethod
+    async def set_source(self, address: str | None, *, acking: bool) -> None:
+        """Restart the receiver, or stop it for None. Run the applier and discard no received transaction."""
+
+    @abstractmethod
+    async def set_log_retention(self, *, retains_logs: bool) -> None: ...
+
+    @abstractmethod
+    async def restore_safe_settings(self) -> None:
+        """Reset everything that `EngineStatus.unsafe_settings` names. This may close a primary's gate."""
+
+    @abstractmethod
+    async def write_marker(self) -> GtidSet:
+        """Insert a new row on a session of its own, through a closed gate too, and wait for the commit.
+
+        Return a set that includes the marker and every transaction logged before it. Calls may overlap.
+        """
+
+    @abstractmethod
+    async def start_clone(self, donor_address: str, rate_limit: int) -> None:
+        """Begin to replace the data with a copy of the donor's. The clone outlives the agent."""
+
+    @abstractmethod
+    async def set_clone_rate(self, rate_limit: int) -> None: ...
+
+    @abstractmethod
+    async def read_clone_status(self) -> CloneStatus | None:
+        """Return None if no clone was started. After a completed clone this works in the next run too."""
+
+    @abstractmethod
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
+        """Write the logged transactions in `gtid_set` to a file and fsync it. The process need not run."""

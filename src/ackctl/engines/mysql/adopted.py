@@ -1,0 +1,60 @@
+"""What an adopted server keeps from its previous setup. A server that the agent created has no such file."""
+
+import contextlib
+import os
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import psutil
+from msgspec import Struct
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.takeover.messages import Account
+from ackctl.transport.files import sync_directory
+
+ADOPTED_FILE_NAME = "adopted.json"
+
+
+class AdoptedServer(Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    program: str
+    """The server's own mysqld. Another release would upgrade the data directory."""
+    options: dict[str, str]
+    """These override all other options."""
+    option_files: tuple[str, ...]
+    locked_accounts: frozenset[Account]
+    error_log_offset: int
+    """The original error log also has the shutdowns of earlier runs, before this offset."""
+    is_managed: bool = False
+    """The option files fence a restart. Until then, a restart must keep the server's UUID."""
+
+
+def load_adopted_server(runtime_directory: Path) -> AdoptedServer | None:
+    path = runtime_directory / ADOPTED_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=AdoptedServer)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        raise EngineError(f"cannot read {path}: {error}") from error
+
+
+def remove_server_uuid(data_directory: Path) -> None:
+    """Make the next start generate a UUID. A stored next UUID would be used again after a disk restore."""
+    try:
+        (data_directory / "auto.cnf").unlink(missing_ok=True)
+        sync_directory(data_directory)
+    except OSError as error:
+        raise EngineError(f"cannot remove auto.cnf from data_directory={data_directory}: {error}") from error
+
+
+def find_server_process(data_directory: Path) -> psutil.Process | None:
+    """Find a server that something else started. mysqld makes datadir its working directory."""
+    expected_directory = os.path.realpath(data_directory)
+    for pid in psutil.pids():
+        with contextlib.suppress(psutil.Error):
+            process = psutil.Process(pid)
+            if process.name() == "mysqld" and process.cwd() == expected_directory:
+                return process
+    return None

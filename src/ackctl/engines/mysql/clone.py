@@ -1,0 +1,92 @@
+"""The recipient's side of the clone plugin."""
+
+import asyncio
+
+from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
+from ackctl.engines.mysql.credentials import CLONE_USER, derive_password
+from ackctl.engines.mysql.sessions import Connector, Session, StatementError
+from ackctl.transport.addresses import parse_address
+
+RESTART_FAILED_ERROR = 3707
+"""The copy is complete, and the server shuts down because mysqld_safe does not supervise it."""
+
+MAX_RATE_MIB = 4095
+"""The plugin converts MiB/s to bytes in 32 bits."""
+
+START_POLL_INTERVAL = 0.02
+_STATUS_QUERIES = """
+    SELECT state, error_no, error_message FROM performance_schema.clone_status;
+    SELECT COALESCE(SUM(data), 0) AS copied, COALESCE(SUM(estimate), 0) AS total
+        FROM performance_schema.clone_progress
+"""
+
+
+async def set_clone_rate(session: Session, rate_limit: int) -> None:
+    """0 would mean unlimited, so the lowest limit is 1 MiB/s."""
+    rate_mib = min(max(rate_limit // 1024**2, 1), MAX_RATE_MIB)
+    await session.execute("SET GLOBAL clone_max_data_bandwidth = %s", rate_mib)
+
+
+class CloneRecipient:
+    def __init__(self, context: InstanceContext, connector: Connector) -> None:
+        self._context = context
+        self._connector = connector
+        self._statement: asyncio.Task[StatementError | None] | None = None
+        self._total_bytes = 0
+
+    async def start_clone(self, session: Session, donor_address: str, rate_limit: int) -> None:
+        """Return when the server reports the clone. The statement goes on if its session is closed."""
+        if await self.read_status(session) is not None:
+            return
+        if executed_set := await session.read_value("SELECT @@global.gtid_executed"):
+            raise EngineError(f"cannot clone over a copy that holds the transactions {executed_set}")
+        host, port = parse_address(donor_address)
+        await set_clone_rate(session, rate_limit)
+        await session.execute("SET GLOBAL clone_valid_donor_list = %s", donor_address)
+        self._statement = asyncio.create_task(
+            self._run_statement(await self._connector.open_session(CLONE_USER), host, port)
+        )
+        while not self._statement.done() and await self.read_status(session) is None:
+            await asyncio.sleep(START_POLL_INTERVAL)
+
+    def get_completed_status(self) -> CloneStatus | None:
+        """Use no session: after a complete copy the server closes them, and takes seconds to shut down."""
+        if (error := self._get_error()) is None or error.code != RESTART_FAILED_ERROR:
+            return None
+        return CloneStatus(copied_bytes=self._total_bytes, total_bytes=self._total_bytes, is_complete=True)
+
+    def _get_error(self) -> StatementError | None:
+        return self._statement.result() if self._statement and self._statement.done() else None
+
+    async def read_status(self, session: Session) -> CloneStatus | None:
+        error = self._get_error()
+        states, (progress,) = await session.execute_batch(_STATUS_QUERIES)
+        copied_bytes, total_bytes = int(progress["copied"]), int(progress["total"])
+        if not states or states[0]["state"] == "Not Started":
+            return CloneStatus(copied_bytes=0, total_bytes=0, error=str(error)) if error else None
+        state = states[0]
+        self._total_bytes = max(total_bytes, copied_bytes)
+        is_complete = state["state"] == "Completed" or state["error_no"] == RESTART_FAILED_ERROR
+        is_failed = state["state"] == "Failed" and not is_complete
+        return CloneStatus(
+            copied_bytes=copied_bytes,
+            total_bytes=self._total_bytes,
+            is_complete=is_complete,
+            error=f"error {state['error_no']}: {state['error_message']}" if is_failed else None,
+        )
+
+    def detach(self) -> None:
+        if self._statement:
+            self._statement.cancel()
+
+    async def _run_statement(self, session: Session, host: str, port: int) -> StatementError | None:
+        password = derive_password(self._context, CLONE_USER)
+        try:
+            await session.execute(
+                "CLONE INSTANCE FROM %s@%s:%s IDENTIFIED BY %s REQUIRE SSL", CLONE_USER, host, port, password
+            )
+        except StatementError as error:
+            return error
+        finally:
+            session.close()
+        return None

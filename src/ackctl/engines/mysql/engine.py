@@ -1,0 +1,326 @@
+"""`Engine` for MySQL. docs/mysql.md maps each operation to its statements."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from ackctl.engines.interface import (
+    CloneStatus,
+    Engine,
+    EngineError,
+    EngineStatus,
+    InstanceContext,
+    ProcessState,
+)
+from ackctl.engines.mysql import allow_list, clone, export, files, replication
+from ackctl.engines.mysql.adopted import load_adopted_server, remove_server_uuid
+from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
+from ackctl.engines.mysql.markers import MarkerWriter
+from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
+from ackctl.engines.mysql.process import ServerProcess
+from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
+from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
+from ackctl.protocol.gtid import GtidSet
+
+INCOMPLETE_MARKER_NAME = ".initializing"
+"""`mysqld --initialize` accepts a data directory that contains only dot files."""
+
+_COMMIT_STATES = (
+    "Waiting for semi-sync ACK from replica",
+    "Waiting for semi-sync ACK from slave",
+    "waiting for handler commit",
+)
+_INTERNAL_USERS = ("system user", "unauthenticated user", "event_scheduler", "mysql.session")
+_PRIVILEGED_USERS_QUERY = (
+    "SELECT user FROM mysql.user GROUP BY user HAVING MIN(account_locked = 'N' AND (super_priv = 'Y' "
+    "OR (user, host) IN (SELECT user, host FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN')))"
+)
+"""The user names of which every account may pass the gate without a role."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class _Connection:
+    """The state that is valid for one run of the server."""
+
+    connector: Connector
+    control: SerialSession
+    gate: SerialSession
+    status: SerialSession
+    status_reader: StatusReader
+    marker_writer: MarkerWriter
+    clone_recipient: clone.CloneRecipient
+
+
+@contextlib.asynccontextmanager
+async def suspend_super_read_only(session: Session) -> AsyncIterator[None]:
+    """Permit account statements, which super_read_only rejects. read_only still excludes clients.
+
+    After a cancellation the variable stays OFF; the status then reports it as an unsafe setting.
+    """
+    if not await session.read_value("SELECT @@global.super_read_only"):
+        yield
+        return
+    await replication.discard_partial_transaction(session)
+    await session.execute("SET GLOBAL super_read_only = OFF")
+    try:
+        yield
+    finally:
+        if session.is_open:
+            await session.execute("SET GLOBAL super_read_only = ON")
+
+
+async def _require_no_x_protocol_commit(session: Session) -> None:
+    """Neither offline_mode nor KILL closes an X Protocol socket. Only an adopted server can have one."""
+    # information_schema.processlist omits an X Protocol session that has been killed.
+    if session_count := await session.read_value(
+        "SELECT COUNT(*) FROM performance_schema.threads "
+        "WHERE name = 'thread/mysqlx/worker' AND processlist_info IS NOT NULL"
+    ):
+        raise EngineError(
+            f"cannot disable semi-sync: {session_count} X Protocol sessions could get a success without "
+            "acks; end mysqld with SIGKILL, and it restarts without the X plugin"
+        )
+
+
+class MysqlEngine(Engine):
+    clone_rate_delay = 1.0
+    needs_catch_up_pacing = True
+
+    def __init__(self, context: InstanceContext) -> None:
+        super().__init__(context)
+        self._adopted_server = load_adopted_server(context.runtime_directory)
+        self._process = ServerProcess(context, self._adopted_server)
+        self._current_connection: _Connection | None = None
+        self._is_empty_recipient = False
+        """True from the initialization for a clone until the next start, which only receives that clone."""
+
+    @property
+    def _connection(self) -> _Connection:
+        if self._current_connection is None:
+            raise EngineError(f"{self.context.instance} is not connected")
+        return self._current_connection
+
+    def has_data_files(self) -> bool:
+        directory = self.context.data_directory
+        # While a clone replaces the files, mysql.ibd can exist only under a name with a suffix.
+        return any(directory.glob("mysql.ibd*")) and not (directory / INCOMPLETE_MARKER_NAME).exists()
+
+    async def initialize(self, *, is_first_copy: bool) -> None:
+        if self.has_data_files():
+            return
+        directory = self.context.data_directory
+        marker_path = directory / INCOMPLETE_MARKER_NAME
+        await self._process.kill()
+        try:
+            if marker_path.exists():
+                await asyncio.to_thread(_remove_entries, directory, marker_path)
+            elif entry := next((path for path in directory.iterdir() if path.name != "lost+found"), None):
+                raise EngineError(f"cannot initialize data_directory={directory}: it contains {entry.name}")
+            marker_path.touch()
+            files.write_initialization_files(self.context, is_first_copy=is_first_copy)
+            child = self._process.spawn("--initialize-insecure")
+            try:
+                await self._process.wait_for_exit()
+            finally:
+                await self._process.kill()
+            if child.wait() != 0:
+                raise EngineError(f"mysqld --initialize-insecure failed: {self._process.read_errors()}")
+            marker_path.unlink()
+            self._is_empty_recipient = not is_first_copy
+        except OSError as error:
+            raise EngineError(f"cannot initialize data_directory={directory}: {error}") from error
+
+    async def start(self) -> None:
+        if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
+            return
+        is_empty_recipient, self._is_empty_recipient = self._is_empty_recipient, False
+        try:
+            files.renew_server_uuid(self.context)
+            files.write_option_files(self.context, is_empty_recipient=is_empty_recipient)
+            self._process.spawn()
+        except OSError as error:
+            raise EngineError(f"cannot start mysqld: {error}") from error
+
+    def get_process_state(self) -> ProcessState:
+        return self._process.get_state()
+
+    def read_last_error(self) -> str:
+        return self._process.read_errors()
+
+    async def wait_for_exit(self) -> None:
+        await self._process.wait_for_exit()
+
+    async def connect(self) -> None:
+        await self.disconnect()
+        if self.get_process_state() in (ProcessState.EXITED, ProcessState.SHUT_DOWN):
+            raise EngineError(f"mysqld is not running: {self._process.read_errors()}")
+        connector = Connector(self.context)
+
+        async def open_serial_session() -> SerialSession:
+            return SerialSession(connector, await connector.open_session(ADMIN_USER))
+
+        try:
+            session = await connector.open_session(ADMIN_USER)
+            await session.kill_threads(await session.list_threads("user = %s", MARKER_USER))
+            await session.end_threads(
+                await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
+            )
+            await replication.discard_cloned_channel(session, self.context)
+            if self._adopted_server and self._adopted_server.is_managed:
+                self._prepare_external_restart()
+            marker_writer = MarkerWriter(connector)
+            await marker_writer.open_sessions()
+            self._current_connection = _Connection(
+                connector=connector,
+                control=SerialSession(connector, session),
+                gate=await open_serial_session(),
+                status=await open_serial_session(),
+                status_reader=StatusReader(self.context),
+                marker_writer=marker_writer,
+                clone_recipient=clone.CloneRecipient(self.context, connector),
+            )
+        except BaseException:
+            connector.close()
+            raise
+
+    def _prepare_external_restart(self) -> None:
+        """The former service of an adopted server can start it too, with the same UUID and error log."""
+        self._process.ignore_earlier_runs()
+        remove_server_uuid(self.context.data_directory)
+
+    async def disconnect(self) -> None:
+        connection, self._current_connection = self._current_connection, None
+        if connection:
+            connection.clone_recipient.detach()
+            connection.connector.close()
+
+    async def stop(self) -> None:
+        await self._process.kill()
+        await self.disconnect()
+
+    async def read_status(self) -> EngineStatus:
+        connection = self._connection
+        async with connection.status.acquire() as session:
+            return await connection.status_reader.read_status(session)
+
+    async def set_gate(self, *, is_open: bool) -> None:
+        async with self._connection.gate.acquire() as session:
+            # Each assignment of ON kills the logins in progress, those of replicas too.
+            if bool(await session.read_value("SELECT @@global.offline_mode")) == is_open:
+                await session.execute("SET GLOBAL offline_mode = %s", int(not is_open))
+            if not is_open:
+                # offline_mode spares a session that had CONNECTION_ADMIN at its login, also after a REVOKE.
+                await session.kill_threads(
+                    await session.list_threads(
+                        "command != 'Killed' AND user NOT IN %s "
+                        f"AND (state IN %s OR user NOT IN ({_PRIVILEGED_USERS_QUERY}))",
+                        (ADMIN_USER, MARKER_USER, *_INTERNAL_USERS),
+                        _COMMIT_STATES,
+                    )
+                )
+
+    async def set_read_only(self, *, is_read_only: bool) -> None:
+        async with self._connection.control.acquire() as session:
+            await replication.discard_partial_transaction(session)
+            if not is_read_only:
+                await replication.prepare_channel(session, self.context)
+            # The first assignment also sets read_only, and the second also clears super_read_only.
+            await session.execute(
+                "SET GLOBAL super_read_only = ON" if is_read_only else "SET GLOBAL read_only = OFF"
+            )
+
+    async def set_ack_count(self, ack_count: int | None) -> None:
+        async with self._connection.control.acquire() as session:
+            status = await session.execute("SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_status'")
+            if ack_count is None and status[0]["Value"] == "ON":
+                await _require_no_x_protocol_commit(session)
+            # After a fallback nothing waits, and only enabling the plugin again ends the fallback at once.
+            if ack_count is None or status[0]["Value"] != "ON":
+                await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+            if ack_count is not None:
+                await session.execute(
+                    "SET GLOBAL rpl_semi_sync_source_timeout = %s; "
+                    "SET GLOBAL rpl_semi_sync_source_wait_for_replica_count = %s; "
+                    "SET GLOBAL rpl_semi_sync_source_enabled = ON",
+                    int(DURABILITY_OPTIONS["rpl_semi_sync_source_timeout"]),
+                    ack_count,
+                )
+
+    async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
+        users = {get_replica_user(self.context, instance) for instance in instances}
+        async with self._connection.control.acquire() as session:
+            unlocked_users = await allow_list.list_unlocked_users(session)
+            if users and not unlocked_users:
+                await replication.rotate_log_for_promotion(session)
+            if unlocked_users != users:
+                async with suspend_super_read_only(session):
+                    await allow_list.update_accounts(
+                        session,
+                        self.context,
+                        to_lock=unlocked_users - users,
+                        to_unlock=users - unlocked_users,
+                    )
+            await allow_list.disconnect_other_replicas(session, users)
+
+    async def set_source(self, address: str | None, *, acking: bool) -> None:
+        async with self._connection.control.acquire() as session:
+            await replication.set_source(session, self.context, address, acking=acking)
+
+    async def set_log_retention(self, *, retains_logs: bool) -> None:
+        async with self._connection.control.acquire() as session:
+            await session.execute("SET GLOBAL binlog_expire_logs_auto_purge = %s", int(not retains_logs))
+
+    async def restore_safe_settings(self) -> None:
+        status = await self.read_status()
+        async with self._connection.control.acquire() as session:
+            for name, _, _ in (setting.partition("=") for setting in status.unsafe_settings):
+                if name == "rpl_semi_sync_source_wait_point" and status.ack_count is not None:
+                    # A commit that is between the two wait points during the change waits at neither.
+                    await self.set_gate(is_open=False)
+                if name == "binlog_format":
+                    # The server refuses the change while an applier runs. `set_source` restarts it.
+                    await session.execute("STOP REPLICA SQL_THREAD")
+                await session.execute(f"SET GLOBAL {name} = {SAFE_SETTINGS[name]}")
+
+    async def write_marker(self) -> GtidSet:
+        return await self._connection.marker_writer.write_marker()
+
+    async def start_clone(self, donor_address: str, rate_limit: int) -> None:
+        connection = self._connection
+        async with connection.control.acquire() as session:
+            await connection.clone_recipient.start_clone(session, donor_address, rate_limit)
+
+    async def set_clone_rate(self, rate_limit: int) -> None:
+        async with self._connection.control.acquire() as session:
+            await clone.set_clone_rate(session, rate_limit)
+
+    async def read_clone_status(self) -> CloneStatus | None:
+        connection = self._connection
+        if status := connection.clone_recipient.get_completed_status():
+            return status
+        async with connection.status.acquire() as session:
+            return await connection.clone_recipient.read_status(session)
+
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
+        program = export.find_mysqlbinlog(self._process.find_program())
+        options = self._adopted_server.options if self._adopted_server else REPLICATION_OPTIONS
+        binary_log_base, relay_log_base = (
+            self.context.data_directory / options[name] for name in ("log_bin", "relay_log")
+        )
+        try:
+            await asyncio.to_thread(
+                export.export_transactions, program, binary_log_base, relay_log_base, gtid_set, output_path
+            )
+        except OSError as error:
+            raise EngineError(f"cannot export {gtid_set} to output_path={output_path}: {error}") from error
+
+
+def _remove_entries(directory: Path, retained_path: Path) -> None:
+    for path in set(directory.iterdir()) - {retained_path}:
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()

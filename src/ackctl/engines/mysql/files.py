@@ -1,0 +1,225 @@
+"""The option files, SQL scripts and certificate in an instance's runtime directory."""
+
+import os
+import uuid
+from collections.abc import Mapping
+from pathlib import Path
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
+from ackctl.engines.mysql.adopted import load_adopted_server
+from ackctl.engines.mysql.credentials import (
+    ADMIN_USER,
+    CLONE_USER,
+    MARKER_USER,
+    ROOT_USER,
+    derive_certificate,
+    derive_password,
+    get_instance_number,
+)
+from ackctl.engines.mysql.options import (
+    DURABILITY_OPTIONS,
+    FENCING_OPTIONS,
+    REPLICA_USER_PREFIX,
+    REPLICATION_OPTIONS,
+    SERVER_ID_OFFSET,
+    normalize_option_name,
+    validate_mysql_options,
+)
+from ackctl.transport.files import write_private_file
+
+OPTION_FILE_NAME = "my.cnf"
+ROOT_OPTION_FILE_NAME = "root.cnf"
+INIT_FILE_NAME = "init.sql"
+SOCKET_NAME = "mysqld.sock"
+ERROR_LOG_NAME = "error.log"
+CERTIFICATE_NAME = "cluster.pem"
+KEY_NAME = "cluster.key"
+
+DEFAULT_OPTIONS = {
+    # Workers commit in order, so their number bounds how many transactions share an fsync.
+    "replica_parallel_workers": "64",
+    # Each thread that a clone adds begins with a burst above the rate limit.
+    "clone_max_concurrency": "4",
+    "max_connections": "1000",
+    # A replica that connects cannot ack until the primary has scanned one log file from its start.
+    "max_binlog_size": "128M",
+    # The built-in default differs between distributions, and a clone requires equal values.
+    "character_set_server": "utf8mb4",
+    # Without a host cache, a load balancer's TCP checks never get its host blocked.
+    "host_cache_size": "0",
+    "skip_name_resolve": "ON",
+    # A clone copies the tables of these engines without their rows, but with the GTIDs that wrote them.
+    "disabled_storage_engines": "ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MyISAM",
+    "auto_generate_certs": "OFF",
+    "sha256_password_auto_generate_rsa_keys": "OFF",
+}
+"""The user's options override these."""
+
+_EMPTY_RECIPIENT_OPTIONS = {
+    "innodb_buffer_pool_size": "64M",
+    "innodb_log_buffer_size": "8M",
+    "innodb_redo_log_capacity": "32M",
+}
+"""These override the user's options until a clone has replaced the data. Allocation dominates a start."""
+
+_RECIPIENT_INITIALIZATION_OPTIONS = _EMPTY_RECIPIENT_OPTIONS | {
+    "innodb_doublewrite": "OFF",
+    "innodb_flush_log_at_trx_commit": "0",
+}
+"""The shutdown that ends an initialization syncs every file, and an interrupted one starts over."""
+
+PLUGIN_LIBRARIES = {
+    "rpl_semi_sync_source": "semisync_source.so",
+    "rpl_semi_sync_replica": "semisync_replica.so",
+    "clone": "mysql_clone.so",
+}
+_PLUGIN_OPTIONS = {
+    "plugin_load": ";".join(PLUGIN_LIBRARIES.values()),
+    **dict.fromkeys(PLUGIN_LIBRARIES, "FORCE_PLUS_PERMANENT"),
+}
+
+MARKER_TABLE_STATEMENTS = (
+    "CREATE DATABASE IF NOT EXISTS ackctl",
+    "CREATE TABLE IF NOT EXISTS ackctl.markers (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, "
+    "written_at DATETIME(6) NOT NULL) ENGINE = InnoDB",
+)
+
+_FENCING_SCRIPT = f"""\
+SET sql_log_bin = 0;
+UPDATE mysql.user SET account_locked = 'Y' WHERE user LIKE '{REPLICA_USER_PREFIX}%';
+FLUSH PRIVILEGES;
+"""
+"""mysqld runs `init_file` before it accepts a connection and before it enables `super_read_only`."""
+
+
+def _write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:
+    lines = [f"[{group}]"]
+    for name, value in options.items():
+        escaped_value = str(value).replace("\\", "\\\\").replace('"', '\\"')
+        lines.append(f'{name}="{escaped_value}"')
+    write_private_file(path, "\n".join(lines) + "\n")
+
+
+def _get_user_options(context: InstanceContext) -> dict[str, str]:
+    assert isinstance(context.settings, MysqlSettings)
+    try:
+        validate_mysql_options(context.settings.options)
+    except ValueError as error:
+        raise EngineError(str(error)) from None
+    return {normalize_option_name(name): value for name, value in context.settings.options.items()}
+
+
+def get_authority_path(context: InstanceContext) -> str:
+    """Return the certificate against which replicas and clone recipients verify their peer."""
+    default_path = context.runtime_directory.absolute() / CERTIFICATE_NAME
+    return _get_user_options(context).get("ssl_ca", str(default_path))
+
+
+def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
+    directory = context.runtime_directory.absolute()
+    certificate, key = derive_certificate(context)
+    write_private_file(directory / CERTIFICATE_NAME, certificate)
+    write_private_file(directory / KEY_NAME, key)
+    write_private_file(directory / INIT_FILE_NAME, script)
+    root_options = {
+        "user": ROOT_USER,
+        "password": derive_password(context, ROOT_USER),
+        "socket": directory / SOCKET_NAME,
+    }
+    _write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
+    tuning_options = DEFAULT_OPTIONS | _get_user_options(context)
+    if "plugin_load" not in fixed_options:
+        # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
+        tuning_options = {
+            f"loose_{name.removeprefix('loose_')}": value for name, value in tuning_options.items()
+        }
+    options = {
+        # plugin_load discards each plugin_load_add that precedes it.
+        **{name: value for name, value in fixed_options.items() if name == "plugin_load"},
+        "ssl_cert": directory / CERTIFICATE_NAME,
+        "ssl_key": directory / KEY_NAME,
+        **tuning_options,
+        **({"user": "root"} if os.geteuid() == 0 else {}),
+        "datadir": context.data_directory.absolute(),
+        "log_error": directory / ERROR_LOG_NAME,
+        "init_file": directory / INIT_FILE_NAME,
+        # mysqld resolves this against datadir. An absolute path could exceed the limit of sun_path.
+        "socket": os.path.relpath((directory / SOCKET_NAME).resolve(), context.data_directory.resolve()),
+        **fixed_options,
+    }
+    _write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
+
+
+def renew_server_uuid(context: InstanceContext) -> None:
+    """Give the next start a new UUID. The server's own UUID would depend on the clock."""
+    text = f"[auto]\nserver-uuid={uuid.uuid4()}\n"
+    write_private_file(context.data_directory / "auto.cnf", text, is_durable=True)
+
+
+def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = False) -> None:
+    """Prepare a fenced start."""
+    adopted_server = load_adopted_server(context.runtime_directory)
+    options = {
+        "bind_address": context.bind_host,
+        "port": context.port,
+        "pid_file": context.runtime_directory.absolute() / "server.pid",
+        "server_id": SERVER_ID_OFFSET + get_instance_number(context, context.instance),
+        "replica_net_timeout": round(REPLICATION_TIMEOUT),
+        "clone_ssl_ca": get_authority_path(context),
+    }
+    _write_server_files(
+        context,
+        _FENCING_SCRIPT,
+        {
+            **options,
+            **(_EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}),
+            **_PLUGIN_OPTIONS,
+            **DURABILITY_OPTIONS,
+            **REPLICATION_OPTIONS,
+            **FENCING_OPTIONS,
+            **(adopted_server.options if adopted_server else {}),
+        },
+    )
+
+
+def list_account_statements(context: InstanceContext) -> list[str]:
+    def identify(user: str) -> str:
+        return f"IDENTIFIED BY '{derive_password(context, user)}'"
+
+    return [
+        f"CREATE USER IF NOT EXISTS {ADMIN_USER}@localhost {identify(ADMIN_USER)}",
+        f"GRANT ALL ON *.* TO {ADMIN_USER}@localhost WITH GRANT OPTION",
+        # With an active role, privilege checks use a cache. Without one, SET offline_mode needs the ACL
+        # lock, which an account statement holds for as long as it waits for acks.
+        "CREATE ROLE IF NOT EXISTS ackctl_gate",
+        f"GRANT ackctl_gate TO {ADMIN_USER}@localhost",
+        f"SET DEFAULT ROLE ackctl_gate TO {ADMIN_USER}@localhost",
+        f"CREATE USER IF NOT EXISTS {MARKER_USER}@localhost {identify(MARKER_USER)}",
+        f"GRANT CONNECTION_ADMIN ON *.* TO {MARKER_USER}@localhost",
+        f"GRANT SELECT, INSERT, DELETE ON ackctl.* TO {MARKER_USER}@localhost",
+        # The recipient runs CLONE as the local account, and logs in at the donor with the remote one.
+        f"CREATE USER IF NOT EXISTS {CLONE_USER}@localhost {identify(CLONE_USER)}",
+        f"GRANT CLONE_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
+        f"CREATE USER IF NOT EXISTS {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
+        f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
+        f"ALTER USER {ADMIN_USER}@localhost, {MARKER_USER}@localhost, {CLONE_USER}@localhost, {CLONE_USER} "
+        "PASSWORD EXPIRE NEVER",
+    ]
+
+
+def write_initialization_files(context: InstanceContext, *, is_first_copy: bool) -> None:
+    """Prepare `mysqld --initialize-insecure`. A clone replaces everything that the script creates."""
+    statements = [
+        f"ALTER USER {ROOT_USER}@localhost IDENTIFIED BY '{derive_password(context, ROOT_USER)}'",
+        *list_account_statements(context),
+    ]
+    if is_first_copy:
+        statements += [
+            *MARKER_TABLE_STATEMENTS,
+            f"INSERT INTO mysql.gtid_executed VALUES ('{uuid.uuid4()}', 1, 1, '')",
+        ]
+    script = "".join(f"{statement};\n" for statement in statements)
+    if is_first_copy and context.mysql_bootstrap_file:
+        script += context.mysql_bootstrap_file.read_text()
+    _write_server_files(context, script, {} if is_first_copy else _RECIPIENT_INITIALIZATION_OPTIONS)

@@ -1,0 +1,150 @@
+"""The mysqld process, which outlives the agent that started it."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+
+from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
+from ackctl.engines.mysql.adopted import AdoptedServer, find_server_process
+from ackctl.engines.mysql.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
+
+PID_FILE_NAME = "mysqld.pid"
+
+_SHUTDOWN_PATTERN = re.compile(rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
+"""Received SHUTDOWN, received RESTART, normal shutdown, shutdown complete. No verbosity hides them."""
+_READY_PATTERN = re.compile(rb"\[System\] \[MY-010931\]")
+
+
+class ServerProcess:
+    def __init__(self, context: InstanceContext, adopted_server: AdoptedServer | None) -> None:
+        self._context = context
+        self._adopted_server = adopted_server
+        self._directory = context.runtime_directory.resolve()
+        self._option_file_argument = f"--defaults-file={self._directory / OPTION_FILE_NAME}"
+        self._error_log_path = self._directory / ERROR_LOG_NAME
+        has_original_log = adopted_server and self._error_log_path.is_symlink()
+        self._error_log_offset = adopted_server.error_log_offset if adopted_server and has_original_log else 0
+        self._has_begun_shutdown = False
+        self._process: psutil.Process | None = None
+
+    def find_program(self) -> str:
+        if self._adopted_server and shutil.which(self._adopted_server.program):
+            return self._adopted_server.program
+        if program := shutil.which(self._context.mysqld_path):
+            # mysqld finds its plugins relative to argv[0]. A link to a launcher must keep its name.
+            target = Path(program).resolve()
+            return str(target) if target.name.startswith("mysqld") else os.path.abspath(program)
+        raise EngineError(f"mysqld_path={self._context.mysqld_path!r} is not an executable file")
+
+    def spawn(self, *arguments: str) -> "subprocess.Popen[bytes]":
+        command = [self.find_program(), self._option_file_argument, *arguments]
+        with contextlib.suppress(FileNotFoundError):
+            self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
+        self._error_log_offset = 0
+        self._has_begun_shutdown = False
+        # mysqld refuses to start if the PID in a stale lock file has been reused.
+        Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
+        with self._error_log_path.open("ab") as error_log:
+            # The child writes the PID file, so an agent that crashes here leaves no unknown process.
+            child = subprocess.Popen(
+                ["/bin/sh", "-c", f'echo $$ > {PID_FILE_NAME} && exec "$@"', "sh", *command],
+                cwd=self._directory,
+                stdin=subprocess.DEVNULL,
+                stdout=error_log,
+                stderr=error_log,
+                start_new_session=True,
+            )
+        self._process = psutil.Process(child.pid)
+        threading.Thread(target=child.wait, name=f"wait-{child.pid}", daemon=True).start()
+        return child
+
+    def get_state(self) -> ProcessState:
+        # The log is read second: a process that exits in between has already logged its shutdown.
+        is_running = self._find_process() is not None
+        if self._read_shutdown_flag():
+            return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
+        return ProcessState.RUNNING if is_running else ProcessState.EXITED
+
+    def ignore_earlier_runs(self) -> None:
+        """Call when the server answers: a shutdown before its last start belongs to an earlier run."""
+        if self._read_shutdown_flag():
+            with contextlib.suppress(FileNotFoundError):
+                starts = [
+                    match.start() for match in _READY_PATTERN.finditer(self._error_log_path.read_bytes())
+                ]
+                if starts:
+                    self._error_log_offset, self._has_begun_shutdown = starts[-1], False
+
+    def read_errors(self) -> str:
+        """Return the first errors of the last run, which name the cause of a failed start."""
+        with contextlib.suppress(FileNotFoundError), self._error_log_path.open(errors="replace") as error_log:
+            errors = [line.split("] ", 3)[-1].strip() for line in error_log if "[ERROR]" in line]
+            return f"{' '.join(errors[:3])} (see {self._error_log_path})"
+        return "mysqld has not been started"
+
+    async def wait_for_exit(self) -> None:
+        loop = asyncio.get_running_loop()
+        has_exited = asyncio.Event()
+        with self._open_pidfd() as pidfd:
+            if pidfd is not None:
+                loop.add_reader(pidfd, has_exited.set)
+                try:
+                    await has_exited.wait()
+                finally:
+                    loop.remove_reader(pidfd)
+
+    async def kill(self) -> None:
+        """SIGKILL is the only safe signal: a graceful shutdown reports success for waiting commits."""
+        # An adopted server can have a second process, which its former service started.
+        while self._find_process():
+            with self._open_pidfd() as pidfd, contextlib.suppress(ProcessLookupError):
+                if pidfd is not None:
+                    signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+            await self.wait_for_exit()
+
+    @contextlib.contextmanager
+    def _open_pidfd(self) -> Iterator[int | None]:
+        pidfd = None
+        if process := self._find_process():
+            with contextlib.suppress(ProcessLookupError):
+                pidfd = os.pidfd_open(process.pid)
+        try:
+            yield pidfd
+        finally:
+            if pidfd is not None:
+                os.close(pidfd)
+
+    def _find_process(self) -> psutil.Process | None:
+        with contextlib.suppress(psutil.Error, FileNotFoundError, ValueError):
+            if self._process is None:
+                candidate = psutil.Process(int((self._directory / PID_FILE_NAME).read_text()))
+                if self._option_file_argument in candidate.cmdline():
+                    self._process = candidate
+            # The main thread becomes a zombie while the other threads still hold the files and the port.
+            if (
+                (process := self._process)
+                and process.is_running()
+                and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
+            ):
+                return process
+        self._process = find_server_process(self._context.data_directory) if self._adopted_server else None
+        return self._process
+
+    def _read_shutdown_flag(self) -> bool:
+        with contextlib.suppress(FileNotFoundError), self._error_log_path.open("rb") as error_log:
+            if os.fstat(error_log.fileno()).st_size < self._error_log_offset:
+                self._error_log_offset = 0
+            error_log.seek(self._error_log_offset)
+            new_text = error_log.read()
+            self._error_log_offset += new_text.rfind(b"\n") + 1
+            self._has_begun_shutdown |= _SHUTDOWN_PATTERN.search(new_text) is not None
+        return self._has_begun_shutdown

@@ -1,0 +1,159 @@
+"""The receiver and the applier of the default replication channel."""
+
+import asyncio
+
+from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
+from ackctl.engines.mysql.credentials import derive_password, get_replica_user
+from ackctl.engines.mysql.files import get_authority_path
+from ackctl.engines.mysql.options import REPLICA_USER_PREFIX
+from ackctl.engines.mysql.sessions import POLL_INTERVAL, Row, Session
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.transport.addresses import parse_address
+
+_MAX_RETRY_COUNT = 2**31 - 1
+_LOGIN_OPTIONS = (
+    "SOURCE_USER = %s, SOURCE_PASSWORD = %s, SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
+    "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s"
+)
+_IDLE_APPLIER_STATE = "has read all relay log"
+"""The subject is `Replica` or `Slave`, depending on terminology_use_previous."""
+_COORDINATOR_QUERY = (
+    "SELECT processlist_id, processing_transaction FROM performance_schema.threads "
+    "JOIN performance_schema.replication_applier_status_by_coordinator USING (thread_id)"
+)
+
+
+async def read_channel(session: Session) -> Row | None:
+    rows = await session.execute("SHOW REPLICA STATUS")
+    return rows[0] if rows else None
+
+
+def get_unapplied_set(channel: Row | None) -> GtidSet:
+    if channel is None:
+        return EMPTY_GTID_SET
+    return GtidSet.parse(channel["Retrieved_Gtid_Set"]) - GtidSet.parse(channel["Executed_Gtid_Set"])
+
+
+async def discard_cloned_channel(session: Session, context: InstanceContext) -> None:
+    """A clone copies the donor's channel without its relay log, so nothing received is lost."""
+    user = await session.read_value("SELECT user_name FROM mysql.slave_master_info") or ""
+    if user.startswith(REPLICA_USER_PREFIX) and user != get_replica_user(context, context.instance):
+        await session.execute("RESET REPLICA ALL")
+
+
+async def set_source(
+    session: Session, context: InstanceContext, address: str | None, *, acking: bool
+) -> None:
+    channel = await read_channel(session)
+    if channel is None:
+        await _create_channel(session, context)
+    elif channel["Replica_IO_Running"] != "No":
+        await session.execute("STOP REPLICA IO_THREAD")
+    # The receiver reads this variable only when it starts.
+    await session.execute(
+        "SET GLOBAL rpl_semi_sync_replica_enabled = %s", int(acking and address is not None)
+    )
+    if channel is None or channel["Replica_SQL_Running"] == "No":
+        await session.execute("START REPLICA SQL_THREAD")
+    if address is None:
+        return
+    host, port = parse_address(address)
+    authority_path = get_authority_path(context)
+    source = (host, port, authority_path)
+    if (
+        not channel
+        or (channel["Source_Host"], channel["Source_Port"], channel["Source_SSL_CA_File"]) != source
+    ):
+        await _require_working_applier(
+            session, was_running=not channel or channel["Replica_SQL_Running"] == "Yes"
+        )
+        await session.execute(
+            "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
+        )
+    await session.execute("START REPLICA IO_THREAD")
+
+
+async def prepare_channel(session: Session, context: InstanceContext) -> None:
+    """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
+    if await read_channel(session) is None:
+        await set_source(session, context, None, acking=False)
+
+
+async def rotate_log_for_promotion(session: Session) -> None:
+    """A dump thread scans a log file from its start, so the first acks would wait for the current file.
+
+    With semi-sync enabled the server is already a primary, where a waiting commit would block the rotation.
+    """
+    if not await session.read_value("SELECT @@global.rpl_semi_sync_source_enabled"):
+        await session.execute("FLUSH LOCAL BINARY LOGS")
+
+
+async def _create_channel(session: Session, context: InstanceContext) -> None:
+    """The applier starts only on a channel that has a source. This placeholder is never contacted."""
+    await session.execute(
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_AUTO_POSITION = 1, "
+        f"GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1, {_LOGIN_OPTIONS}",
+        context.bind_host,
+        context.port,
+        *_get_login_values(context),
+    )
+
+
+def _get_login_values(context: InstanceContext) -> tuple[object, ...]:
+    user = get_replica_user(context, context.instance)
+    return user, derive_password(context, user), _MAX_RETRY_COUNT, REPLICATION_TIMEOUT / 6
+
+
+async def change_account(session: Session, context: InstanceContext) -> None:
+    """Give the stopped receiver of an adopted server the instance's own account. The relay log stays.
+
+    Its earlier TLS and bind options are reset, because the test of the new login does not use them.
+    """
+    await _require_working_applier(session, was_running=True)
+    await session.execute(
+        f"CHANGE REPLICATION SOURCE TO {_LOGIN_OPTIONS}, SOURCE_SSL_VERIFY_SERVER_CERT = 0, "
+        "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = '', SOURCE_SSL_CAPATH = '', SOURCE_SSL_CRL = '', "
+        "SOURCE_SSL_CRLPATH = '', SOURCE_SSL_CIPHER = '', SOURCE_TLS_VERSION = '', "
+        "SOURCE_TLS_CIPHERSUITES = NULL, SOURCE_BIND = ''",
+        *_get_login_values(context),
+    )
+
+
+async def _require_working_applier(session: Session, *, was_running: bool) -> None:
+    """CHANGE REPLICATION SOURCE deletes the relay log unless the applier is running.
+
+    An applier that was just started may be about to fail again, so it must first apply a transaction.
+    """
+    initial_set = None
+    while (channel := await read_channel(session)) and (unapplied_set := get_unapplied_set(channel)):
+        if channel["Replica_SQL_Running"] == "No":
+            raise EngineError(
+                f"cannot change the source: that would discard {unapplied_set}, which the applier "
+                f"failed to apply: {channel['Last_SQL_Error']}"
+            )
+        initial_set = initial_set or unapplied_set
+        if was_running or unapplied_set != initial_set:
+            return
+        await asyncio.sleep(POLL_INTERVAL)
+
+
+async def discard_partial_transaction(session: Session) -> None:
+    """Roll back a transaction of which the stopped receiver got only a part. It was never acknowledged.
+
+    The applier would hold its locks until the rest arrives, and STOP REPLICA would wait 60 s for it.
+    """
+    while True:
+        channel = await read_channel(session)
+        if (
+            channel is None
+            or (channel["Replica_IO_Running"], channel["Replica_SQL_Running"]) != ("No", "Yes")
+            or get_unapplied_set(channel)
+        ):
+            return
+        if _IDLE_APPLIER_STATE in channel["Replica_SQL_Running_State"]:
+            break
+        await asyncio.sleep(POLL_INTERVAL)
+    for coordinator in await session.execute(_COORDINATOR_QUERY):
+        if coordinator["processing_transaction"]:
+            await session.end_threads([coordinator["processlist_id"]])
+            await session.execute("STOP REPLICA; RESET REPLICA ALL")

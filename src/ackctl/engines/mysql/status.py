@@ -1,0 +1,175 @@
+"""Reads `EngineStatus` from a running server."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import time
+from pathlib import Path
+
+from ackctl.engines.interface import EngineStatus, InstanceContext
+from ackctl.engines.mysql.allow_list import IS_DUMP_THREAD, UNLOCKED_USERS_QUERY
+from ackctl.engines.mysql.credentials import get_replica_instance
+from ackctl.engines.mysql.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.sessions import Row, Session
+from ackctl.protocol.gtid import GtidSet
+from ackctl.transport.addresses import format_address
+
+DATA_SIZE_INTERVAL = 5.0
+MIN_FREE_BYTES = 1024**2
+"""On a full disk mysqld blocks in the log write and reports nothing through SQL."""
+
+UNSAFE_LOG_NUMBERS = range(999_000, 1_001_000)
+"""Semi-sync in 8.4 compares file names as strings, so commits stop waiting after the file number 999999."""
+
+SAFE_SETTINGS = DURABILITY_OPTIONS | {"super_read_only": "ON"}
+"""super_read_only is expected only while read_only is ON."""
+
+_VARIABLE_NAMES = (
+    "server_uuid",
+    "gtid_executed",
+    "gtid_purged",
+    "log_bin_index",
+    "offline_mode",
+    "read_only",
+    "super_read_only",
+    "binlog_expire_logs_auto_purge",
+    "rpl_semi_sync_source_enabled",
+    "rpl_semi_sync_source_wait_for_replica_count",
+    "rpl_semi_sync_replica_enabled",
+    *DURABILITY_OPTIONS,
+)
+# A transaction moves from the retrieved and owned sets to gtid_executed, so that set is read last.
+_STATUS_QUERIES = f"""
+    SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync%';
+    {UNLOCKED_USERS_QUERY};
+    SELECT user AS user, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
+        WHERE {IS_DUMP_THREAD} OR (command = 'Connect' AND state = 'Waiting for acl cache lock');
+    SHOW REPLICA STATUS;
+    SELECT @@global.gtid_owned AS gtid_owned;
+    SELECT {", ".join(f"@@global.{name} AS {name}" for name in _VARIABLE_NAMES)}
+"""
+_OWNER_PATTERN = re.compile(r"#[0-9]+")
+_CONNECTION_ERROR_PREFIXES = ("Error connecting to", "Error reconnecting to")
+_BOOLEAN_VALUES = {"ON": "1", "OFF": "0"}
+
+
+def _measure_tablespaces(data_directory: Path) -> int:
+    """Return the size of the files that a clone copies."""
+    size = 0
+    for directory, _, names in os.walk(data_directory):
+        for name in names:
+            if name.endswith((".ibd", ".ibu")) or name.startswith(("ibdata", "undo_")):
+                with contextlib.suppress(FileNotFoundError):
+                    size += os.path.getsize(os.path.join(directory, name))
+    return size
+
+
+def find_log_number_error(index_path: str) -> str | None:
+    """Read the index file, because SHOW BINARY LOG STATUS blocks behind a pending rotation."""
+    with contextlib.suppress(OSError, ValueError), open(index_path, "rb") as index_file:
+        index_file.seek(max(os.fstat(index_file.fileno()).st_size - 32, 0))
+        if (number := int(index_file.read().rpartition(b".")[2])) in UNSAFE_LOG_NUMBERS:
+            return f"semi-sync fails when the binary log number {number} passes 999999; replace this instance"
+    return None
+
+
+def _get_replication_error(channel: Row) -> str | None:
+    receiver_error: str = channel.get("Last_IO_Error", "")
+    # The receiver retries a failed connection, so only STOP REPLICA can have ended it after such an error.
+    if channel.get("Replica_IO_Running") == "No" and receiver_error.startswith(_CONNECTION_ERROR_PREFIXES):
+        receiver_error = ""
+    return channel.get("Last_SQL_Error") or receiver_error or None
+
+
+def _list_unsafe_settings(variables: Row) -> tuple[str, ...]:
+    expected_values = SAFE_SETTINGS if variables["read_only"] else DURABILITY_OPTIONS
+    return tuple(
+        f"{name}={variables[name]}"
+        for name, expected in expected_values.items()
+        if str(variables[name]) != _BOOLEAN_VALUES.get(expected, expected)
+    )
+
+
+class StatusReader:
+    """Valid for one run of the server."""
+
+    def __init__(self, context: InstanceContext) -> None:
+        self._context = context
+        self._data_size = self._recovery_size = 0
+        self._data_size_expiry = 0.0
+        self._last_no_times = 0
+        self._fallback_count = 0
+
+    async def read_status(self, session: Session) -> EngineStatus:
+        if time.monotonic() >= self._data_size_expiry:
+            self._data_size = await asyncio.to_thread(_measure_tablespaces, self._context.data_directory)
+            rows = await session.execute("SHOW GLOBAL STATUS LIKE 'Innodb_redo_log_logical_size'")
+            self._recovery_size = int(rows[0]["Value"])
+            self._data_size_expiry = time.monotonic() + DATA_SIZE_INTERVAL
+        counter_rows, accounts, threads, channels, (owned,), (variables,) = await session.execute_batch(
+            _STATUS_QUERIES
+        )
+        counters = {row["Variable_name"].removeprefix("Rpl_semi_sync_"): row["Value"] for row in counter_rows}
+        channel = channels[0] if channels else {}
+        is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
+        is_semi_sync = variables["rpl_semi_sync_source_enabled"] and counters["source_status"] == "ON"
+        applied_set = GtidSet.parse(variables["gtid_executed"])
+        held_set = applied_set | GtidSet.parse(channel.get("Retrieved_Gtid_Set", ""))
+        if not variables["read_only"]:
+            # An applier also owns the GTID of a partial transaction, which the server does not hold.
+            owned_set = GtidSet.parse(_OWNER_PATTERN.sub("", owned["gtid_owned"]))
+            held_set |= owned_set - owned_set.exclude_uuid(variables["server_uuid"])
+        connected_replicas = self._get_instances([row for row in threads if row["is_dump_thread"]])
+        log_number_error = find_log_number_error(variables["log_bin_index"])
+        return EngineStatus(
+            incarnation=variables["server_uuid"],
+            held_set=held_set,
+            applied_set=applied_set,
+            purged_set=GtidSet.parse(variables["gtid_purged"]),
+            data_size=self._data_size,
+            recovery_size=self._recovery_size,
+            is_gate_open=not variables["offline_mode"],
+            is_read_only=bool(variables["read_only"]),
+            is_log_failed=self._is_disk_full() or log_number_error is not None,
+            unsafe_settings=_list_unsafe_settings(variables),
+            ack_count=variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None,
+            fallback_count=self._count_fallbacks(int(counters["source_no_times"])),
+            allowed_replicas=self._get_instances(accounts),
+            connected_replicas=connected_replicas,
+            connected_acker_count=min(int(counters["source_clients"]), len(connected_replicas)),
+            has_waiting_commits=int(counters["source_wait_sessions"]) > 0,
+            ack_wait_count=int(counters["source_tx_waits"]),
+            ack_wait_seconds=int(counters["source_tx_wait_time"]) / 1e6,
+            retains_logs=not variables["binlog_expire_logs_auto_purge"],
+            are_logins_blocked=any(not row["is_dump_thread"] for row in threads),
+            source_address=(
+                format_address(channel["Source_Host"], channel["Source_Port"])
+                if is_receiver_running
+                else None
+            ),
+            is_source_connected=channel.get("Replica_IO_Running") == "Yes",
+            is_acking=is_receiver_running
+            and (counters["replica_status"] == "ON" or bool(variables["rpl_semi_sync_replica_enabled"])),
+            is_applier_running=channel.get("Replica_SQL_Running") == "Yes",
+            replication_error=_get_replication_error(channel) or log_number_error,
+            lag_seconds=channel.get("Seconds_Behind_Source"),
+        )
+
+    def _get_instances(self, rows: list[Row]) -> frozenset[str]:
+        return frozenset(get_replica_instance(self._context, row["user"]) for row in rows)
+
+    def _is_disk_full(self) -> bool:
+        try:
+            return shutil.disk_usage(self._context.data_directory).free < MIN_FREE_BYTES
+        except OSError:
+            return True
+
+    def _count_fallbacks(self, no_times: int) -> int:
+        """Keep the count monotonic, although FLUSH STATUS resets the server's counter."""
+        self._fallback_count += (
+            no_times - self._last_no_times if no_times >= self._last_no_times else no_times
+        )
+        self._last_no_times = no_times
+        return self._fallback_count

@@ -1,0 +1,74 @@
+"""Maps an instance's directory onto the files of a foreign server, and fences that server's restarts."""
+
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql import files
+from ackctl.engines.mysql.adopted import (
+    ADOPTED_FILE_NAME,
+    AdoptedServer,
+    load_adopted_server,
+    remove_server_uuid,
+)
+from ackctl.engines.mysql.takeover.inspection import find_process
+from ackctl.engines.mysql.takeover.messages import ServerPlan
+from ackctl.transport.files import sync_directory, write_private_file
+
+
+def _store_server(context: InstanceContext, server: AdoptedServer) -> None:
+    path = context.runtime_directory / ADOPTED_FILE_NAME
+    write_private_file(path, msgspec.json.encode(server), is_durable=True)
+
+
+def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Mapping[str, str]) -> None:
+    """No file of the server moves. A repeated call keeps what only the first one could observe."""
+    directory, data_directory = context.runtime_directory, Path(plan.local_options["datadir"])
+    directory.parent.mkdir(mode=0o700, exist_ok=True)
+    directory.mkdir(exist_ok=True)
+    error_log_path = data_directory / variables["log_error"]
+    for link, target in (
+        (context.data_directory, data_directory),
+        (directory / files.SOCKET_NAME, data_directory / variables["socket"]),
+        (directory / files.ERROR_LOG_NAME, error_log_path),
+    ):
+        if not os.path.lexists(link):
+            link.symlink_to(target)
+        elif link.resolve() != target.resolve():
+            raise EngineError(
+                f"{link} exists and does not refer to {target}; adopt under another cluster name"
+            )
+    previous = load_adopted_server(directory)
+    server = AdoptedServer(
+        program=find_process(variables).exe(),
+        options=plan.local_options,
+        option_files=tuple(sorted({*plan.option_files, *(previous.option_files if previous else ())})),
+        locked_accounts=plan.locked_accounts.union(previous.locked_accounts if previous else ()),
+        error_log_offset=error_log_path.stat().st_size,
+    )
+    _store_server(context, server)
+    files.write_option_files(context)
+    for parent in (directory.parent, directory.parent.parent):
+        sync_directory(parent)
+
+
+def fence_option_files(context: InstanceContext, server: AdoptedServer) -> None:
+    """The last value of an option wins, so the original text stays, with its [client] groups."""
+    header = (
+        f"# ackctl manages this server as {context.instance}. The options below keep every start fenced.\n"
+    )
+    options = (context.runtime_directory / files.OPTION_FILE_NAME).read_text()
+    for path in map(Path, server.option_files):
+        with path.open("r+b") as file:
+            original_text, has_header, _ = file.read().partition(f"\n{header}".encode())
+            file.seek(len(original_text))
+            file.write(f"\n{header}{options}".encode())
+            if has_header:
+                file.truncate()
+            file.flush()
+            os.fsync(file.fileno())
+    remove_server_uuid(context.data_directory)
+    _store_server(context, msgspec.structs.replace(server, is_managed=True))

@@ -1,0 +1,94 @@
+"""What a controller and an agent exchange while they adopt a server. None holds the operator's login."""
+
+from msgspec import Struct
+
+from ackctl.engines.mysql.takeover.report import StepKind
+from ackctl.protocol.configuration import Configuration
+from ackctl.protocol.gtid import GtidSet
+
+INSPECTION_PATH = "/v1/adoption/inspect"
+STEP_PATH = "/v1/adoption/step"
+STEP_TIMEOUT = 60.0
+
+
+class Account(Struct, frozen=True, order=True):
+    user: str
+    host: str
+
+    def __str__(self) -> str:
+        return f"{self.user}@{self.host}"
+
+
+class AccountFacts(Struct, frozen=True):
+    account: Account
+    privileges: frozenset[str]
+    """At every level, also through roles."""
+    requires_certificate: bool = False
+
+
+class Channel(Struct, frozen=True, kw_only=True):
+    name: str
+    source_uuid: str
+    user: str
+    is_receiver_running: bool
+    is_applier_running: bool
+    has_auto_position: bool
+    delay_seconds: int
+    unapplied_set: GtidSet
+
+
+class DumpThread(Struct, frozen=True):
+    user: str
+    client_address: str
+    replica_uuid: str | None
+    is_acking: bool
+
+
+class ServerFacts(Struct, frozen=True, kw_only=True):
+    address: str
+    """Where the other members will reach the server."""
+    variables: dict[str, str]
+    configured_names: frozenset[str]
+    """The variables that do not have their built-in default."""
+    runtime_names: frozenset[str]
+    """Those among `configured_names` that SET GLOBAL has changed. Not each of them is also an option."""
+    command_line_names: frozenset[str]
+    option_files: tuple[str, ...]
+    held_set: GtidSet
+    channels: tuple[Channel, ...]
+    dump_threads: tuple[DumpThread, ...]
+    accounts: tuple[AccountFacts, ...]
+    """The unlocked accounts, except those of MySQL and ackctl."""
+    login: Account
+    filters: tuple[str, ...]
+    option_plugins: tuple[str, ...]
+    """The active plugin libraries that only an option loads."""
+    uncloned_tables: tuple[str, ...]
+    x_session_count: int
+    host_problems: tuple[str, ...]
+    """Why the agent could not manage the process or its files."""
+    applier_accounts: tuple[str, ...] = ()
+    """The PRIVILEGE_CHECKS_USER of each channel that has one."""
+
+
+class InspectionRequest(Struct, frozen=True):
+    login_file: str
+
+
+class ServerPlan(Struct, frozen=True, kw_only=True):
+    host: str
+    instance: str
+    address: str
+    server_uuid: str
+    local_options: dict[str, str]
+    """The options that stay with this server, such as its paths and its server_id."""
+    option_files: tuple[str, ...]
+    locked_accounts: frozenset[Account]
+    replaces_certificate: bool
+
+
+class StepRequest(Struct, frozen=True, kw_only=True):
+    kind: StepKind
+    login_file: str
+    server: ServerPlan
+    configuration: Configuration

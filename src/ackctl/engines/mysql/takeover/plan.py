@@ -1,0 +1,176 @@
+"""Derives the spec, the report and the ordered steps of an adoption from what the agents observe."""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+from ackctl.config.spec import ClusterSpec, MysqlSettings
+from ackctl.config.validation import ValidationError, validate_cluster
+from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICA_USER_PREFIX, SERVER_ID_OFFSET
+from ackctl.engines.mysql.takeover import checks, options
+from ackctl.engines.mysql.takeover.checks import REPLICATION_PRIVILEGE
+from ackctl.engines.mysql.takeover.messages import ServerFacts, ServerPlan
+from ackctl.engines.mysql.takeover.report import AdoptionReport, AdoptionStep, Finding, StepKind
+from ackctl.protocol.commands import CommandError
+
+_RESERVED_SERVER_IDS = range(SERVER_ID_OFFSET, SERVER_ID_OFFSET + 10**6)
+
+
+def find_primary_host(cluster: str, servers: Mapping[str, ServerFacts]) -> str:
+    hosts = [
+        host
+        for host, facts in servers.items()
+        if not any(channel.is_receiver_running for channel in facts.channels)
+    ]
+    if len(hosts) > 1:
+        hosts = [host for host in hosts if servers[host].dump_threads] or hosts
+    if len(hosts) != 1:
+        raise CommandError(
+            f"{cluster}: expected one server without a source, found {', '.join(hosts) or 'none'}; "
+            "list one primary and its running replicas"
+        )
+    return hosts[0]
+
+
+class AdoptionPlan:
+    """`instances` names every member by host, the primary first. `servers` omits those already taken over."""
+
+    def __init__(
+        self,
+        cluster: str,
+        instances: Mapping[str, str],
+        servers: Mapping[str, ServerFacts],
+        admin_accounts: Collection[str],
+    ) -> None:
+        self._instances, self._facts = instances, servers
+        self._primary_host = next(iter(instances))
+        self._primary = servers[self._primary_host]
+        self._replica_hosts = [host for host in instances if host in servers and host != self._primary_host]
+        users = {thread.user for facts in servers.values() for thread in facts.dump_threads}
+        users |= {channel.user for facts in servers.values() for channel in facts.channels}
+        self._shared_users = {user for user in users if not user.startswith(REPLICA_USER_PREFIX)}
+        self.servers = {host: self._plan_server(host) for host in instances if host in servers}
+        ack_count = int(self._primary.variables.get("rpl_semi_sync_source_wait_for_replica_count", 1))
+        spec = ClusterSpec(
+            engine="mysql",
+            replicas=len(instances) - 1,
+            ack_count=ack_count,
+            ack_floor=ack_count,
+            mysql=MysqlSettings(options.get_cluster_options(self._primary)),
+        )
+        self.report = AdoptionReport(
+            cluster=cluster,
+            spec=spec,
+            instances=dict(instances),
+            findings=tuple(self._iterate_findings(cluster, spec, admin_accounts)),
+            steps=tuple(self._iterate_steps(ack_count)),
+        )
+
+    def _get_number(self, host: str) -> int:
+        return int(self._instances[host].rpartition("-")[2])
+
+    def _list_hosts_with_same_id(self, host: str) -> list[str]:
+        server_id = self._facts[host].variables["server_id"]
+        return [
+            other
+            for other in self._facts
+            if other != host and self._facts[other].variables["server_id"] == server_id
+        ]
+
+    def _plan_server(self, host: str) -> ServerPlan:
+        facts = self._facts[host]
+        # The source counts acks by server_id, so a needless change could count one replica twice.
+        server_id = int(facts.variables["server_id"])
+        is_duplicate = host != self._primary_host and self._list_hosts_with_same_id(host)
+        if is_duplicate or server_id in _RESERVED_SERVER_IDS:
+            server_id = SERVER_ID_OFFSET + self._get_number(host)
+        return ServerPlan(
+            host=host,
+            instance=self._instances[host],
+            address=facts.address,
+            server_uuid=facts.variables["server_uuid"],
+            local_options=options.get_local_options(facts, server_id),
+            option_files=facts.option_files,
+            locked_accounts=frozenset(
+                entry.account
+                for entry in facts.accounts
+                if entry.account.user in self._shared_users and REPLICATION_PRIVILEGE in entry.privileges
+            ),
+            replaces_certificate=not options.has_own_certificate(facts),
+        )
+
+    def _iterate_findings(
+        self, cluster: str, spec: ClusterSpec, admin_accounts: Collection[str]
+    ) -> Iterator[Finding]:
+        try:
+            validate_cluster(cluster, spec)
+        except ValidationError as error:
+            yield from (Finding("blocker", "spec", self._primary_host, text) for text in error.problems)
+        for host, facts in self._facts.items():
+            yield from checks.check_server(host, facts, admin_accounts)
+        yield from checks.check_primary(self._primary_host, self._primary)
+        for host in self._replica_hosts:
+            facts = self._facts[host]
+            yield from checks.check_replica(host, facts, self._primary)
+            if others := self._list_hosts_with_same_id(host):
+                message = (
+                    f"server_id={facts.variables['server_id']} is also that of {', '.join(others)}: "
+                    "the primary counts their acks as one"
+                )
+                yield Finding("corrected", "duplicate_server_id", host, message)
+            if differences := options.get_cluster_options(facts).items() - spec.mysql.options.items():
+                values = ", ".join(f"{name}={value}" for name, value in sorted(differences))
+                message = f"its next start uses the primary's options instead of {values}"
+                yield Finding("warning", "options", host, message)
+        member_users = {f"{REPLICA_USER_PREFIX}{self._get_number(host)}" for host in self._instances}
+        yield from checks.check_replication_accounts(self._facts, member_users, self._shared_users)
+
+    def _iterate_steps(self, ack_count: int) -> Iterator[AdoptionStep]:
+        primary, replicas = self._primary_host, self._replica_hosts
+        barriers = [
+            AdoptionStep(StepKind.PASS_BARRIER, primary, (f"commit a marker with ack_count={ack_count}",))
+        ]
+        if self._instances.keys() - self.servers.keys():
+            # A replica that was taken over and has restarted stays fenced until the adoption is complete.
+            barriers = []
+        # Replicas go first, because they must have the marker table before the primary writes to it.
+        for host in (*replicas, primary):
+            yield AdoptionStep(StepKind.PREPARE, host, tuple(self._describe_preparation(host)))
+        for host in self._sort_by_acking(replicas):
+            yield AdoptionStep(StepKind.MOVE_REPLICA, host, tuple(self._describe_move(host)))
+            yield from barriers
+        for host in (primary, *replicas):
+            changes = [f"lock {account}" for account in sorted(self.servers[host].locked_accounts)]
+            yield AdoptionStep(StepKind.LOCK_ACCOUNTS, host, (*changes, "disconnect unlisted replicas"))
+        yield from barriers
+        for host in (*replicas, primary):
+            changes = [f"append the fenced options to {path}" for path in self.servers[host].option_files]
+            yield AdoptionStep(
+                StepKind.TAKE_OVER, host, (*changes, f"supervise it as {self._instances[host]}")
+            )
+
+    def _sort_by_acking(self, hosts: Sequence[str]) -> list[str]:
+        """A replica that does not ack yet goes first, and then stands in for the next one."""
+        acker_uuids = {thread.replica_uuid for thread in self._primary.dump_threads if thread.is_acking}
+        return sorted(hosts, key=lambda host: self.servers[host].server_uuid in acker_uuids)
+
+    def _describe_preparation(self, host: str) -> Iterator[str]:
+        variables = self._facts[host].variables
+        yield "create ackctl's accounts and the table ackctl.markers, and install missing plugins"
+        if self.servers[host].replaces_certificate:
+            yield "replace the generated TLS certificate with the cluster's"
+        for name, expected in DURABILITY_OPTIONS.items():
+            if variables.get(name, expected) != expected:
+                yield f"set {name}={expected}"
+        if host == self._primary_host:
+            yield "create one account for each replica"
+            if self._primary.channels:
+                yield "remove the stopped replication channel"
+        elif variables["super_read_only"] != "ON":
+            yield "set super_read_only=ON"
+
+    def _describe_move(self, host: str) -> Iterator[str]:
+        if (server_id := self.servers[host].local_options["server_id"]) != self._facts[host].variables[
+            "server_id"
+        ]:
+            yield f"set server_id={server_id}"
+        user = f"{REPLICA_USER_PREFIX}{self._get_number(host)}"
+        yield f"reconnect to {self._primary.address} as {user}, with TLS and acks"

@@ -1,0 +1,225 @@
+"""The driver of the simulated engine. It uses only the simulator's command line, files and admin protocol."""
+
+import asyncio
+import contextlib
+import hmac
+import os
+import signal
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from ackctl.config.spec import SimSettings
+from ackctl.engines.interface import (
+    REPLICATION_TIMEOUT,
+    CloneStatus,
+    Engine,
+    EngineError,
+    EngineStatus,
+    InstanceContext,
+    ProcessState,
+)
+from ackctl.engines.sim import process as sim_process
+from ackctl.engines.sim.session import AdminSession
+from ackctl.protocol.gtid import GtidSet
+from ackctl.transport.files import write_private_file
+
+EVIDENCE_DIRECTORY_VARIABLE = "ACKCTL_SIM_EVIDENCE_DIRECTORY"
+OPTIONS_FILE = "sim.json"
+ERROR_LOG_FILE = "sim.log"
+SHUTDOWN_FILE = "sim.shutdown"
+SNAPSHOT_FILE = "snapshot"
+CLONE_STATUS_FILES = ("clone.complete/clone.json", "clone.json")
+"""Before and after the next run has installed the clone."""
+CLONE_EXIT_TIMEOUT = 1.0
+
+_LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+
+
+class SimEngine(Engine):
+    def __init__(self, context: InstanceContext) -> None:
+        super().__init__(context)
+        self._runtime_directory = context.runtime_directory
+        self._session: AdminSession | None = None
+
+    def _derive_admin_password(self) -> str:
+        account = f"admin:{self.context.instance}"
+        return hmac.digest(self.context.cluster_secret.encode(), account.encode(), "sha256").hex()
+
+    def _write_options(self) -> None:
+        context, settings = self.context, self.context.settings
+        if not isinstance(settings, SimSettings):
+            raise EngineError(f"{context.instance}: expected SimSettings, got {type(settings).__name__}")
+        options = {
+            "format_version": 1,
+            "cluster": context.cluster,
+            "instance": context.instance,
+            "data_directory": str(context.data_directory.absolute()),
+            "bind_host": context.bind_host,
+            "port": context.port,
+            "admin_password": self._derive_admin_password(),
+            "cluster_secret": context.cluster_secret,
+            "ack_timeout": None,
+            "replication_timeout": REPLICATION_TIMEOUT,
+            "evidence_directory": os.environ.get(EVIDENCE_DIRECTORY_VARIABLE) or None,
+            **msgspec.structs.asdict(settings),
+        }
+        try:
+            self._runtime_directory.mkdir(parents=True, exist_ok=True)
+            write_private_file(self._runtime_directory / OPTIONS_FILE, msgspec.json.encode(options))
+        except OSError as error:
+            raise EngineError(f"{context.instance}: cannot write the option file: {error}") from error
+
+    def read_last_error(self) -> str:
+        with (
+            contextlib.suppress(OSError, IndexError),
+            (self._runtime_directory / ERROR_LOG_FILE).open("rb") as file,
+        ):
+            file.seek(max(0, file.seek(0, os.SEEK_END) - 1024))
+            return file.read().splitlines()[-1].decode(errors="replace")
+        return "the error log is empty"
+
+    async def _call_method(self, method: str, **arguments: object) -> Any:
+        if self._session is None:
+            raise EngineError(f"{self.context.instance}: {method} failed: not connected")
+        return await self._session.call_method(method, **arguments)
+
+    def has_data_files(self) -> bool:
+        return (self.context.data_directory / SNAPSHOT_FILE).exists()
+
+    async def initialize(self, *, is_first_copy: bool) -> None:
+        if self.has_data_files():
+            return
+        await self.stop()
+        self._write_options()
+        await sim_process.fork_process(
+            "initialize" if is_first_copy else "initialize-empty", self._runtime_directory
+        )
+        await self.wait_for_exit()
+        if not self.has_data_files():
+            raise EngineError(f"{self.context.instance}: cannot initialize: {self.read_last_error()}")
+
+    async def start(self) -> None:
+        if not sim_process.is_process_running(self._runtime_directory):
+            self._write_options()
+            await sim_process.fork_process("serve", self._runtime_directory)
+
+    def get_process_state(self) -> ProcessState:
+        is_running = sim_process.is_process_running(self._runtime_directory)
+        if (self._runtime_directory / SHUTDOWN_FILE).exists():
+            return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
+        return ProcessState.RUNNING if is_running else ProcessState.EXITED
+
+    async def wait_for_exit(self) -> None:
+        await sim_process.wait_for_exit(self._runtime_directory)
+
+    async def connect(self) -> None:
+        await self.disconnect()
+        context = self.context
+        host = _LOOPBACK_BY_WILDCARD.get(context.bind_host, context.bind_host)
+        session = AdminSession(context.instance, self._derive_admin_password())
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: session, host, context.port)
+            await session.call_method("read_status")
+        except OSError as error:
+            is_running = sim_process.is_process_running(self._runtime_directory)
+            cause = error if is_running else f"the process is not running: {self.read_last_error()}"
+            raise EngineError(
+                f"{context.instance}: cannot connect to port {context.port}: {cause}"
+            ) from error
+        except BaseException:
+            session.close_session()
+            raise
+        self._session = session
+
+    async def disconnect(self) -> None:
+        if self._session is not None:
+            self._session.close_session()
+            self._session = None
+
+    async def stop(self) -> None:
+        """SIGKILL answers no client, and recovery loses nothing that was logged."""
+        await self.disconnect()
+        while sim_process.is_process_running(self._runtime_directory):
+            if (pid := sim_process.find_pid(self._runtime_directory)) is None:
+                await asyncio.sleep(sim_process.EXIT_POLL_INTERVAL)
+                continue
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+            await self.wait_for_exit()
+
+    async def read_status(self) -> EngineStatus:
+        status = await self._call_method("read_status")
+        ack_timeout = status["ack_timeout"]
+        status["unsafe_settings"] = () if ack_timeout is None else (f"ack_timeout={ack_timeout}",)
+        return msgspec.convert(status, EngineStatus)
+
+    async def set_gate(self, *, is_open: bool) -> None:
+        await self._call_method("set_gate", is_open=is_open)
+
+    async def set_read_only(self, *, is_read_only: bool) -> None:
+        await self._call_method("set_read_only", is_read_only=is_read_only)
+
+    async def set_ack_count(self, ack_count: int | None) -> None:
+        await self._call_method("set_ack_count", ack_count=ack_count)
+
+    async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
+        await self._call_method("set_allowed_replicas", instances=instances)
+
+    async def set_source(self, address: str | None, *, acking: bool) -> None:
+        await self._call_method("set_source", address=address, acking=acking)
+
+    async def set_log_retention(self, *, retains_logs: bool) -> None:
+        await self._call_method("set_log_retention", retains_logs=retains_logs)
+
+    async def restore_safe_settings(self) -> None:
+        await self._call_method("set_ack_timeout", seconds=None)
+
+    async def write_marker(self) -> GtidSet:
+        return msgspec.convert(await self._call_method("write_marker"), GtidSet)
+
+    async def start_clone(self, donor_address: str, rate_limit: int) -> None:
+        await self._call_method("start_clone", donor_address=donor_address, rate_limit=rate_limit)
+
+    async def set_clone_rate(self, rate_limit: int) -> None:
+        await self._call_method("set_clone_rate", rate_limit=rate_limit)
+
+    async def read_clone_status(self) -> CloneStatus | None:
+        try:
+            status: CloneStatus | None = msgspec.convert(
+                await self._call_method("read_clone_status"), CloneStatus | None
+            )
+        except EngineError:
+            if (status := self._read_stored_clone_status()) is None:
+                raise
+            # The recipient's sockets close just before its exit is visible.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(CLONE_EXIT_TIMEOUT):
+                    await self.wait_for_exit()
+        return status
+
+    def _read_stored_clone_status(self) -> CloneStatus | None:
+        for name in CLONE_STATUS_FILES:
+            with contextlib.suppress(FileNotFoundError):
+                return msgspec.json.decode(
+                    (self.context.data_directory / name).read_bytes(), type=CloneStatus
+                )
+        return None
+
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
+        process = await asyncio.create_subprocess_exec(
+            *sim_process.SIMULATOR_COMMAND,
+            "export",
+            self.context.data_directory,
+            output_path,
+            stdin=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        try:
+            _, error_output = await process.communicate(str(gtid_set).encode())
+        finally:
+            if process.returncode is None:
+                process.kill()
+        if process.returncode:
+            raise EngineError(f"{self.context.instance}: {error_output.decode(errors='replace').strip()}")

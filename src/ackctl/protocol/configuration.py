@@ -1,0 +1,107 @@
+"""The whole desired state of one instance, as a controller records it and an agent applies it."""
+
+from enum import StrEnum
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from ackctl.config.spec import EngineSettings
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+
+
+class Version(NamedTuple):
+    """Orders the configurations of a cluster. Adopting a cluster starts a new epoch."""
+
+    epoch: int
+    number: int
+
+
+INITIAL_VERSION = Version(0, 0)
+
+
+class Lifecycle(StrEnum):
+    RUNNING = "running"
+    STOPPED = "stopped"
+    DELETED = "deleted"
+
+
+class Peer(Struct, frozen=True):
+    """Another instance of the cluster."""
+
+    instance: str
+    address: str
+    """The host:port that serves replication and clones."""
+    agent_address: str
+
+
+class Bootstrap(Struct, frozen=True, tag=True):
+    """Create the first copy of a new cluster."""
+
+
+class CloneOrder(Struct, frozen=True, tag=True):
+    """Copy `donor`. A higher `attempt` discards the partial copy; other changes leave the clone running."""
+
+    attempt: int
+    donor: Peer
+    primary: Peer
+    """The instance whose commit latency paces the clone."""
+    max_rate: int
+    stall_timeout: float
+
+
+class WriteMode(StrEnum):
+    WRITABLE = "writable"
+    """The gate is open while `ack_count` ackers respond. Heartbeats and barriers are written."""
+    GATED = "gated"
+    """The gate is closed and heartbeats are stopped. Barriers are written."""
+    READ_ONLY = "read_only"
+    """Nothing is written, no commit waits, and `ack_count` is not applied. The allowed replicas attach."""
+
+
+class PrimaryRole(Struct, frozen=True, tag=True):
+    """After it confirms a version with this role, the agent writes one barrier for that version."""
+
+    ack_count: int
+    commit_timeout: float
+    write_mode: WriteMode = WriteMode.WRITABLE
+    allowed_replicas: frozenset[str] = frozenset()
+    retains_logs: bool = False
+    """A replica that is not attached needs the log, so none of it is purged."""
+    is_donor: bool = False
+    """A clone reads from this primary; commits that wait without a quorum would block that clone."""
+    passed_barrier: Version = INITIAL_VERSION
+    """After a local release of waiting commits, the gate stays closed until this exceeds `released_at`."""
+
+
+class ReplicaRole(Struct, frozen=True, tag=True):
+    """Read-only, with an empty allow list. The applier runs, and received transactions are never discarded.
+
+    The default value is the fenced state: no receiver, no acks and no clients.
+    """
+
+    source: Peer | None = None
+    acking: bool = False
+    serving: bool = False
+    """Clients may read."""
+
+
+FENCED_ROLE = ReplicaRole()
+
+Role = PrimaryRole | ReplicaRole
+
+
+class Configuration(Struct, frozen=True, kw_only=True):
+    cluster: str
+    instance: str
+    version: Version
+    engine_settings: EngineSettings
+    cluster_secret: str
+    """The key from which drivers derive the passwords of the cluster's accounts. Never logged."""
+    lifecycle: Lifecycle = Lifecycle.RUNNING
+    provisioning: Bootstrap | CloneOrder | None = None
+    """How to obtain data. Ignored once the instance has had data: nothing overwrites a copy."""
+    incarnation: str | None = None
+    """The only incarnation to which `role` applies. None addresses any, and `role` is then fenced."""
+    role: Role = FENCED_ROLE
+    errant_set: GtidSet = EMPTY_GTID_SET
+    """Transactions that the agent exports before it stops or deletes the instance."""

@@ -1,0 +1,41 @@
+"""Messages on the WebSocket `/v1/stream` from a controller to an agent, one MessagePack value per frame."""
+
+from msgspec import Struct
+
+from ackctl.protocol.configuration import Configuration
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import Observation
+
+KEEPALIVE_INTERVAL = 0.5
+"""An agent sends a `Report`, empty if need be, at least this often."""
+
+
+class Subscribe(Struct, frozen=True, tag=True):
+    """Add and remove clusters. The agent at once reports every instance of the added ones."""
+
+    added_clusters: tuple[str, ...] = ()
+    removed_clusters: tuple[str, ...] = ()
+
+
+class Configure(Struct, frozen=True, tag=True):
+    """Idempotent. The agent answers with an observation, also when it rejects the configuration."""
+
+    configuration: Configuration
+
+
+class Watch(Struct, frozen=True, tag=True):
+    """A hint: report without delay when `instance` holds `gtid_set`, and again when it has applied it."""
+
+    instance: str
+    gtid_set: GtidSet
+
+
+class Report(Struct, frozen=True, tag=True):
+    """Each observation replaces the previous one of its instance and stays valid while the stream lives."""
+
+    observations: tuple[Observation, ...] = ()
+    subscribed_clusters: tuple[str, ...] = ()
+    """The clusters whose initial observations this report completes."""
+
+
+ControllerMessage = Subscribe | Configure | Watch

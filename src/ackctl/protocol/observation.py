@@ -1,0 +1,125 @@
+"""What an agent reports about one instance."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from ackctl.protocol.configuration import INITIAL_VERSION, Version
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+
+
+class InstanceState(StrEnum):
+    PROVISIONING = "provisioning"
+    """The instance has never had data."""
+    RUNNING = "running"
+    """The instance has data and its engine answers."""
+    UNRESPONSIVE = "unresponsive"
+    """The process exists but has stopped answering."""
+    DOWN = "down"
+    """The process has exited or is in recovery. The agent restarts it as a new incarnation."""
+    WIPED = "wiped"
+    """The data is gone, or the agent does not know the instance and has no order to provision it."""
+    STOPPED = "stopped"
+    DELETED = "deleted"
+
+
+class CloneProgress(Struct, frozen=True, kw_only=True):
+    attempt: int
+    copied_bytes: int = 0
+    total_bytes: int = 0
+    rate: float = 0.0
+    """Measured bytes per second."""
+    rate_limit: float = 0.0
+    error: str | None = None
+    """Set when this attempt has failed or stalled. The agent does not retry it."""
+
+
+class CloneTiming(Struct, frozen=True, kw_only=True):
+    """How long the clone that made an instance took. Only time estimates use it."""
+
+    setup_seconds: float
+    """From the order to the first copied byte."""
+    restart_seconds: float
+    """From the end of the copy to the connection to the primary."""
+    max_rate: int = 0
+    copy_rate: float = 0.0
+    """Bytes per second under the cap `max_rate`, or 0 if the copy was too short to tell."""
+    apply_rate: float = 0.0
+    """Transactions per second during the catch-up, or 0 if that was too short to tell."""
+
+
+class Exposure(Struct, frozen=True):
+    """The primary may have reported success without `ack_count` acks."""
+
+    version: Version
+    """The last version that was confirmed before the primary was safe again."""
+    cause: str
+    gtid_set: GtidSet = EMPTY_GTID_SET
+
+
+class Notice(Struct, frozen=True):
+    """An action that the agent took by itself, for the event log."""
+
+    sequence: int
+    """Rises for each instance, also across agent restarts."""
+    kind: str
+    message: str
+
+
+class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One consistent report: the sets were read from `incarnation` after `confirmed_version` took effect."""
+
+    cluster: str
+    instance: str
+    state: InstanceState
+    accepted_version: Version = INITIAL_VERSION
+    """The highest version that the agent has fsynced."""
+    confirmed_version: Version | None = None
+    """The version whose effect was read back. None after a restart, or while a setting has drifted."""
+    incarnation: str | None = None
+    """Set in the states `running` and `unresponsive`. It is the UUID of the GTIDs that this run writes."""
+    client_address: str = ""
+    peer_address: str = ""
+    held_set: GtidSet = EMPTY_GTID_SET
+    """Applied, received, and on a primary also waiting for acks."""
+    applied_set: GtidSet = EMPTY_GTID_SET
+    purged_set: GtidSet = EMPTY_GTID_SET
+    """Applied, but not available from this instance's log."""
+    data_size: int = 0
+    recovery_size: int = 0
+    """Bytes of log since the last checkpoint, which a clone of this instance copies and replays too."""
+    error: str | None = None
+    """Why the last attempt to provision, start or configure the instance failed."""
+    is_log_failed: bool = False
+    """The engine cannot write its log."""
+    clone: CloneProgress | None = None
+    clone_timing: CloneTiming | None = None
+    notices: tuple[Notice, ...] = ()
+    """The most recent ones, oldest first."""
+    exposure: Exposure | None = None
+    """The most recent one. It outlives the incarnation, and is reported no later than the exit."""
+
+    # Replica
+    is_source_connected: bool = False
+    """The receiver is connected and has heard from the source within the replication timeout."""
+    is_applier_failed: bool = False
+    """The applier has stopped with an error, or has work and has made no progress for several seconds."""
+    lag_seconds: float | None = None
+    apply_rate: float = 0.0
+    """Transactions per second. On a primary it is the commit rate."""
+
+    # Primary
+    barrier_set: GtidSet | None = None
+    """The GTID set up to a marker transaction that started after `confirmed_version` took effect."""
+    connected_replicas: frozenset[str] = frozenset()
+    connected_acker_count: int = 0
+    is_gate_open: bool = False
+    released_at: Version | None = None
+    """The confirmed version at which the agent last released waiting commits locally."""
+    commit_latency: float | None = None
+    """Recent mean duration of the wait for acks, in seconds."""
+
+
+STATISTIC_FIELDS = ("data_size", "recovery_size", "lag_seconds", "apply_rate", "commit_latency")
+POSITION_FIELDS = ("held_set", "applied_set", "purged_set")
+"""These and STATISTIC_FIELDS are the fields of an `Observation` that change while a cluster only commits."""

@@ -1,0 +1,194 @@
+"""The pure planner, which the reconciler, `ackctl plan` and the model checker share.
+
+Each operation is a generator of decisions. The first step in the order of `_iterate_decisions` is taken, and
+no generator resumes after it. One operation that waits therefore does not hold back the others.
+"""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from ackctl.protocol.configuration import Bootstrap, PrimaryRole, WriteMode
+from ackctl.protocol.guard import UnsafeStepError, check_transition
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.planner import (
+    acks,
+    cloning,
+    failover,
+    removal,
+    replication,
+    sizing,
+    switchover,
+    tracking,
+)
+from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.reasons import (
+    AdoptionRequired,
+    AwaitingBarrier,
+    AwaitingConfirmation,
+    Blocked,
+    CatchingUp,
+    Converged,
+    GateClosed,
+    InstanceUnhealthy,
+    Paused,
+    Provisioning,
+    Wait,
+)
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.resources import Resources
+from ackctl.protocol.steps import CompleteResize, DeleteInstance, DiscardInstance, Promote, Step
+from ackctl.protocol.view import ClusterView
+
+__all__ = ["Blocked", "Progress", "Step", "Wait", "advance_record", "plan_next_step"]
+
+MAX_STEPS_PER_ADVANCE = 1000
+
+
+class Progress(Struct, frozen=True):
+    record: ClusterRecord
+    steps: tuple[Step, ...]
+    outcome: Wait | Blocked
+
+
+def advance_record(
+    record: ClusterRecord, observations: Mapping[str, Observation], now: float, resources: Resources
+) -> Progress:
+    """Plan, guard and apply steps until the planner needs new evidence.
+
+    The steps can share one compare-and-swap, because no observation confirms a version before it is stored.
+    """
+    steps: list[Step] = []
+    while isinstance(decision := plan_next_step(record, observations, now, resources), Step):
+        successor = decision.apply(record, now)
+        try:
+            check_transition(record, successor, observations, now)
+        except UnsafeStepError as error:
+            raise UnsafeStepError(f"{record.name}: refused to {decision.describe()}: {error}") from None
+        record = successor
+        steps.append(decision)
+        if len(steps) > MAX_STEPS_PER_ADVANCE:
+            raise UnsafeStepError(f"{record.name}: the planner repeats {[step.kind for step in steps[-6:]]}")
+    return Progress(record, tuple(steps), decision)
+
+
+def plan_next_step(
+    record: ClusterRecord, observations: Mapping[str, Observation], now: float, resources: Resources
+) -> Step | Wait | Blocked:
+    """`observations` maps instance names to their latest reports, and omits unreachable instances."""
+    outcome: Wait | Blocked | None = None
+    deadlines = []
+    for decision in _iterate_decisions(ClusterView(record, observations, now), resources):
+        if isinstance(decision, Step):
+            if not (isinstance(decision, DeleteInstance) and isinstance(outcome, Blocked)):
+                return decision
+            continue
+        if decision.until is not None:
+            deadlines.append(decision.until)
+        if not isinstance(decision, Timer) and (outcome is None or isinstance(decision, Blocked)):
+            outcome = outcome if isinstance(outcome, Blocked) else decision
+    if outcome is None and record.completed_generation < record.generation:
+        return CompleteResize(record.generation)
+    outcome = outcome or Wait(Converged())
+    return type(outcome)(outcome.reason, min(deadlines, default=None))
+
+
+def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
+    record, primary = view.record, view.primary
+    if record.needs_adoption or _is_record_outdated(view):
+        yield Blocked(AdoptionRequired(record.name))
+        return
+    yield from tracking.plan_tracking(view)
+    if primary is None:
+        yield from _plan_creation(view, resources)
+    elif record.failover:
+        yield from failover.plan_failover(view, primary, record.failover)
+    elif decision := failover.plan_failure_detection(view, primary):
+        yield decision
+    elif record.primary_role and view.primary_observation:
+        yield from acks.plan_barrier(view, primary)
+        if record.switchover and record.switchover.target and record.switchover.gated_at is not None:
+            target, gated_at = record.switchover.target, record.switchover.gated_at
+            yield from switchover.plan_gated_switchover(view, primary, target, gated_at)
+        else:
+            yield from _plan_with_primary(
+                view, primary, record.primary_role, view.primary_observation, resources
+            )
+
+
+def _is_record_outdated(view: ClusterView) -> bool:
+    instances = view.record.instances
+    return any(
+        observation.accepted_version
+        > (instances[name].configuration.version if name in instances else view.record.version)
+        for name, observation in view.observations.items()
+    )
+
+
+def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:
+    for instance in view.instances:
+        if instance.member and not instance.is_defective and (evidence := view.get_evidence(instance)):
+            yield Promote(instance.member, evidence.held_set)
+        observation = view.get_current_observation(instance)
+        is_empty = observation is not None and observation.state is InstanceState.PROVISIONING
+        if is_empty and not instance.has_data and instance.configuration.provisioning != Bootstrap():
+            # An adoption can find clone recipients whose only donor is lost.
+            yield DiscardInstance(instance.name)
+    yield from sizing.plan_replacements(view, resources)
+    yield from sizing.plan_additions(view, resources)
+    yield from _explain_problems(view)
+    for instance in view.instances:
+        yield Wait(Provisioning(instance.name))
+
+
+def _plan_with_primary(
+    view: ClusterView,
+    primary: InstanceRecord,
+    role: PrimaryRole,
+    observation: Observation,
+    resources: Resources,
+) -> Decisions:
+    record = view.record
+    gate_wait = Wait(GateClosed(record.ack_count, view.count_available_ackers()))
+    is_read_only = role.write_mode is WriteMode.READ_ONLY
+    if is_read_only:
+        yield from acks.plan_write_enablement(view, primary)
+    elif not observation.is_gate_open and record.established_ack_count:
+        yield gate_wait
+    yield from replication.plan_purged_replicas(view, observation)
+    yield from acks.plan_ackers(view)
+    yield from replication.plan_attachment(view, primary, role)
+    yield from sizing.plan_replacements(view, resources)
+    if not record.is_paused:
+        yield from sizing.plan_additions(view, resources)
+        yield from removal.plan_surplus_discard(view)
+    yield from _explain_problems(view)
+    yield from cloning.plan_clones(view, primary, observation, resources)
+    yield from replication.plan_catch_up(view, observation)
+    yield from acks.plan_ack_count(view, primary)
+    if record.switchover and not is_read_only:
+        yield from switchover.plan_switchover_preparation(view, record.switchover)
+    if record.is_paused:
+        yield Wait(Paused(record.name))
+    else:
+        yield from removal.plan_removals(view, primary)
+        yield from removal.plan_deletions(view, primary, resources)
+    yield from replication.plan_settings(view, primary, role, observation)
+    if unconfirmed := tuple(instance.name for instance in view.instances if not view.get_evidence(instance)):
+        yield Wait(AwaitingConfirmation(unconfirmed))
+    if lagging := tuple(replica.name for replica in view.replicas if not view.is_ready(replica)):
+        yield Wait(CatchingUp(lagging))
+    if not view.has_barrier_passed():
+        yield Wait(AwaitingBarrier(record.ack_count))
+    if not observation.is_gate_open:
+        yield gate_wait
+
+
+def _explain_problems(view: ClusterView) -> Decisions:
+    for instance in view.replicas:
+        if (
+            not instance.is_defective
+            and view.is_past_grace_period(instance)
+            and (problem := view.get_problem(instance))
+        ):
+            yield Wait(InstanceUnhealthy(instance.name, instance.placement.host, problem))

@@ -1,0 +1,139 @@
+"""Rules 4 to 7 and 12: who acks, and how many acks a commit needs."""
+
+from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.planner.decisions import Decisions, Timer, check_lag
+from ackctl.protocol.reasons import AckRetryDelayed, AwaitingFloor, Blocked, TooFewCrossZoneReplicas, Wait
+from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.steps import (
+    ClearAckFailures,
+    DegradeAckCount,
+    EnableWrites,
+    LowerAckCount,
+    PassBarrier,
+    RaiseAckCount,
+    RequestBarrier,
+    RestoreAckCount,
+    StartAcking,
+    StopAcking,
+)
+from ackctl.protocol.view import ACK_RETRY_DELAYS, FAILURE_GRACE_PERIOD, ClusterView
+
+
+def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    if view.has_barrier_passed() or (barrier := view.get_barrier()) is None:
+        return
+    holder_count = sum(
+        view.is_acker(replica) and view.has_received(replica, barrier) for replica in view.replicas
+    )
+    if holder_count >= view.record.ack_count:
+        yield PassBarrier(primary.configuration.version, barrier)
+
+
+def plan_ackers(view: ClusterView) -> Decisions:
+    record = view.record
+    joining_replicas = [
+        replica
+        for replica in view.get_attachable_replicas()
+        if not view.is_acker(replica)
+        and view.is_ack_eligible(replica)
+        and (observation := view.get_live_observation(replica))
+        and not observation.is_log_failed
+    ]
+    # Right after a promotion the replicas have nearly no lag, so all ack at once and none counts as lost.
+    rejoin_deadline = record.promoted_at + FAILURE_GRACE_PERIOD
+    is_rejoining = view.now < rejoin_deadline
+    if is_rejoining:
+        yield Timer(rejoin_deadline)
+    yield from _plan_degradation(
+        view, view.working_acker_count + (len(joining_replicas) if is_rejoining else 0)
+    )
+
+    # Without a quorum no barrier commits, so a replica cannot catch up first; nor can it delay any write.
+    is_urgent = is_rejoining or not view.has_ack_quorum()
+    for replica in joining_replicas:
+        is_current = replica.is_caught_up and view.get_problem(replica) is None
+        if replica.member is None or view.get_evidence(replica) is None:
+            continue
+        # Clock skew can prolong the period for rejoining, so it exempts no failed acker from its delay.
+        if is_urgent and not (replica.ack_failure_count and view.has_ack_quorum()):
+            yield StartAcking(replica.member)
+        elif is_current:
+            yield _delay_ack_retry(view, replica) or StartAcking(replica.member)
+
+    has_eligible_quorum = len(view.get_ready_ackers()) >= record.ack_count
+    for replica in view.replicas:
+        if not view.is_acker(replica):
+            continue
+        if replica.ack_failure_count and _has_confirmed_acks(view, replica):
+            yield ClearAckFailures(replica.name)
+        # An acker that has yet to connect does not count, or two failed ones would displace each other.
+        if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
+            yield StopAcking(replica.name, view.get_problem(replica) or "it has failed", has_failed=True)
+        elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
+            yield StopAcking(replica.name, "it is in the primary's zone")
+        elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
+            # Each removal needs every acker to apply a barrier, also the one that frees a host for this one.
+            yield StopAcking(replica.name, "its applier makes no progress")
+
+
+def _delay_ack_retry(view: ClusterView, replica: InstanceRecord) -> Wait | None:
+    if replica.ack_failed_at is None:
+        return None
+    failure_count = replica.ack_failure_count
+    delay = ACK_RETRY_DELAYS[failure_count - 1]
+    reason = AckRetryDelayed(replica.name, replica.placement.host, failure_count, delay)
+    retry_at = replica.ack_failed_at + delay
+    return Wait(reason, retry_at) if delay and view.now < retry_at else None
+
+
+def _has_confirmed_acks(view: ClusterView, replica: InstanceRecord) -> bool:
+    role, evidence = replica.configuration.role, view.get_evidence(replica)
+    return isinstance(role, ReplicaRole) and role.acking and bool(evidence and evidence.is_source_connected)
+
+
+def _is_stalled_and_lost(view: ClusterView, replica: InstanceRecord) -> bool:
+    observation = view.get_live_observation(replica)
+    is_stalled = observation is not None and observation.is_applier_failed
+    return is_stalled and replica.replacement_cause is ReplacementCause.LOST
+
+
+def _plan_degradation(view: ClusterView, acker_count: int) -> Decisions:
+    record = view.record
+    reachable_count = max(acker_count, record.spec.ack_floor)
+    if record.established_ack_count and reachable_count < record.ack_count:
+        yield DegradeAckCount(reachable_count, acker_count)
+
+
+def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    record, spec = view.record, view.record.spec
+    if spec.ack_count < record.ack_count and not record.is_paused:
+        yield LowerAckCount(spec.ack_count)
+    ready_ackers = view.get_ready_ackers()
+    restored_count = min(record.established_ack_count, spec.ack_count, len(ready_ackers))
+    if restored_count > record.ack_count:
+        yield check_lag(view, ready_ackers, restored_count, spec.max_replica_lag) or RestoreAckCount(
+            restored_count
+        )
+
+    retained = view.get_retained_instances()
+    replicas = [instance for instance in retained if instance is not primary]
+    if len(retained) <= spec.replicas or record.is_paused:
+        return
+    eligible_count = sum(view.is_ack_eligible(replica) for replica in replicas)
+    # A switchover changes which zones may ack, but it needs a quorum under the current primary.
+    is_switchover_pending = primary.replacement_cause and view.has_ack_quorum()
+    if eligible_count < spec.ack_count and not is_switchover_pending:
+        yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
+    elif record.ack_count < spec.ack_count <= eligible_count and all(map(view.is_ready, replicas)):
+        # A barrier from before the declaration says nothing about a replica that was cut off in between.
+        is_barrier_current = record.barrier_generation == record.generation
+        step = RaiseAckCount(spec.ack_count) if is_barrier_current else RequestBarrier()
+        yield check_lag(view, replicas, len(replicas), spec.max_replica_lag) or step
+
+
+def plan_write_enablement(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    """Rule 12, for a primary that is read-only outside a switchover."""
+    record, caught_up_count = view.record, view.count_synchronized_replicas()
+    if record.ack_count == record.durability.min_ack_count or caught_up_count >= record.ack_count:
+        yield EnableWrites(record.ack_count)
+    yield Wait(AwaitingFloor(primary.name, record.ack_count, caught_up_count))

@@ -1,0 +1,112 @@
+"""Choose donors and supervise clones. Each finished clone is a donor at once, so copies double per wave."""
+
+from ackctl.protocol.configuration import CloneOrder
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.decisions import Decision, Decisions
+from ackctl.protocol.reasons import CloneQueued, Cloning, Wait, WaitingForDonor
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.resources import Resources
+from ackctl.protocol.steps import FailClone, StartClone, UpdateClone
+from ackctl.protocol.view import ClusterView, get_peer
+
+
+def plan_clones(
+    view: ClusterView, primary: InstanceRecord, observation: Observation, resources: Resources
+) -> Decisions:
+    recipients = [replica for replica in view.replicas if not replica.has_data]
+    for recipient in recipients:
+        if order := recipient.clone_order:
+            yield _supervise_clone(view, primary, recipient, order)
+    for recipient in recipients:
+        if not recipient.clone_order and not recipient.replacement_cause and not view.record.is_paused:
+            yield _plan_clone_start(view, primary, observation, recipient, resources)
+
+
+def _build_order(
+    view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord, donor: InstanceRecord
+) -> CloneOrder:
+    spec = view.record.spec
+    attempt = len(recipient.failed_donors) + 1
+    return CloneOrder(
+        attempt, get_peer(donor), get_peer(primary), spec.max_clone_rate, spec.clone_stall_timeout
+    )
+
+
+def _supervise_clone(
+    view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord, order: CloneOrder
+) -> Decision:
+    observation = view.observations.get(recipient.name)
+    progress = observation.clone if observation else None
+    if progress and progress.attempt == order.attempt and progress.error:
+        return FailClone(recipient.name, order.donor.instance, progress.error)
+    donor = view.record.instances.get(order.donor.instance)
+    if donor is None or donor.is_defective or donor.is_removed:
+        return FailClone(recipient.name, order.donor.instance, "the donor is no longer a valid copy")
+    if (desired_order := _build_order(view, primary, recipient, donor)) != order:
+        return UpdateClone(recipient.name, desired_order)
+    return Wait(Cloning(recipient.name, donor.name))
+
+
+def _plan_clone_start(
+    view: ClusterView,
+    primary: InstanceRecord,
+    observation: Observation,
+    recipient: InstanceRecord,
+    resources: Resources,
+) -> Decision:
+    if recipient.failed_donors:
+        retry_at = recipient.clone_failed_at + 2 ** (len(recipient.failed_donors) - 1) - 1
+        if view.now < retry_at:
+            return Wait(WaitingForDonor(recipient.name), retry_at)
+    positions = []
+    if not view.is_past_grace_period(recipient):
+        is_urgent = _is_needed_for_writes(view, recipient)
+        for donor in _rank_donors(view, primary, observation, recipient):
+            if (
+                position := resources.get_clone_queue_position(view.record, recipient, donor, is_urgent)
+            ) == 0:
+                return StartClone(recipient.name, _build_order(view, primary, recipient, donor))
+            positions.append(position)
+    return Wait(CloneQueued(recipient.name, min(positions)) if positions else WaitingForDonor(recipient.name))
+
+
+def _is_needed_for_writes(view: ClusterView, recipient: InstanceRecord) -> bool:
+    """Return whether a cluster in service lacks K ackers, also after its running clones have finished."""
+    pending_count = sum(
+        view.is_ack_eligible(replica) and not view.is_past_grace_period(replica)
+        for replica in view.replicas
+        if replica.clone_order
+    )
+    is_short = view.working_acker_count + pending_count < view.record.ack_count
+    return is_short and view.record.established_ack_count > 0 and view.is_ack_eligible(recipient)
+
+
+def _rank_donors(
+    view: ClusterView, primary: InstanceRecord, primary_observation: Observation, recipient: InstanceRecord
+) -> list[InstanceRecord]:
+    """Return the free donors, starting with those that commits need least."""
+    replicas = [
+        replica
+        for replica in view.get_attachable_replicas()
+        if (observation := view.get_live_observation(replica))
+        and primary_observation.purged_set <= observation.applied_set
+        and not view.is_past_grace_period(replica)
+    ]
+    # Every commit crosses the primary's link, so waiting for a busy replica is better unless no write runs.
+    uses_primary = not replicas or recipient.failed_donors or not view.record.established_ack_count
+    donors = [*replicas, primary] if uses_primary else replicas
+    min_failure_count = min(recipient.failed_donors.count(donor.name) for donor in donors)
+    busy_donors = view.get_donor_names()
+    return sorted(
+        (
+            donor
+            for donor in donors
+            if donor.name not in busy_donors
+            and recipient.failed_donors.count(donor.name) == min_failure_count
+        ),
+        key=lambda donor: (
+            donor is primary,
+            view.is_acker(donor),
+            donor.placement.zone != recipient.placement.zone,
+        ),
+    )

@@ -1,0 +1,245 @@
+"""Rule 9: detect a failed primary, fence the members, and promote one that holds every acknowledged write."""
+
+from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
+from ackctl.protocol.reasons import (
+    AwaitingApply,
+    AwaitingConfirmation,
+    AwaitingPrimaryRestart,
+    Blocked,
+    CandidateCannotApply,
+    FailoverUnsafe,
+    PrimaryUnreachable,
+    Wait,
+)
+from ackctl.protocol.record import Failover, InstanceRecord, Member
+from ackctl.protocol.steps import (
+    AbortFailover,
+    FenceInstance,
+    Promote,
+    PromoteWithDataLoss,
+    ResumePrimary,
+    StartFailover,
+)
+from ackctl.protocol.view import ClusterView
+
+FENCE_TIMEOUT = 1.0
+"""Seconds to wait for reachable replicas beyond the quorum; one that is passed over may need a rebuild."""
+FAILOVER_TIMEOUT = 5.0
+"""Seconds after which a failover reports `blocked`, or passes over a candidate that cannot apply."""
+HOST_RETURN_TIMEOUT = 10.0
+RECOVERY_TIMEOUT = 300.0
+"""Seconds to wait for a primary that the floor needs: if its host is silent, and if it is recovering."""
+
+
+def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decision | None:
+    """Return None while the primary is healthy."""
+    if view.primary_observation and not primary.is_defective:
+        is_log_failed = view.primary_observation.is_log_failed
+        return StartFailover(f"{primary.name} cannot write its log") if is_log_failed else None
+    observation = view.get_current_observation(primary)
+    if view.record.primary_role is None or (observation and observation.state is InstanceState.DOWN):
+        return StartFailover(f"the process of {primary.name} has exited")
+    replicas = [(replica, live) for replica in view.replicas if (live := view.get_live_observation(replica))]
+    is_connected = any(live.is_source_connected for _, live in replicas)
+    # A replica that was never attached, or has been detached, is disconnected from a healthy primary too.
+    has_attached_replica = any(
+        replica.is_caught_up or view.is_past_grace_period(primary) for replica, _ in replicas
+    )
+    if has_attached_replica and not is_connected:
+        return StartFailover(f"the controller and the replicas have lost {primary.name}")
+    cause = (
+        "replicas are still connected to it" if is_connected else "no attached replica is reachable either"
+    )
+    reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
+    return Wait(reason) if is_connected or not view.is_past_grace_period(primary) else Blocked(reason)
+
+
+def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Decisions:
+    observation = view.primary_observation
+    is_primary_healthy = (
+        observation is not None and not observation.is_log_failed and not primary.is_defective
+    )
+    if is_primary_healthy and not failover.is_ordered:
+        yield AbortFailover(primary.name, "the same incarnation is healthy again")
+    # An unreachable primary keeps its role, so that it is undisturbed if it returns in time.
+    if observation and primary.configuration.role != FENCED_ROLE:
+        yield FenceInstance(primary.name)
+    # The replicas receive until a reachable primary stops, or its last commits would make it errant.
+    if observation and not view.get_evidence(primary) and view.now < failover.started_at + FENCE_TIMEOUT:
+        yield Wait(AwaitingConfirmation((primary.name,)), failover.started_at + FENCE_TIMEOUT)
+        return
+    for replica in view.replicas:
+        if replica.configuration.role != FENCED_ROLE:
+            yield FenceInstance(replica.name)
+    for timeout in (FENCE_TIMEOUT, FAILOVER_TIMEOUT, HOST_RETURN_TIMEOUT, RECOVERY_TIMEOUT):
+        if view.now < failover.started_at + timeout:
+            yield Timer(failover.started_at + timeout)
+    decision = _Election(view, primary, failover).decide()
+    is_overdue = view.now >= failover.started_at + FAILOVER_TIMEOUT
+    if is_primary_healthy and is_overdue and not isinstance(decision, Promote):
+        yield AbortFailover(primary.name, "no replica could be promoted in time")
+    yield decision
+
+
+class _Election:
+    """Chooses the member to promote from the evidence of the fenced instances."""
+
+    def __init__(self, view: ClusterView, primary: InstanceRecord, failover: Failover) -> None:
+        self.view, self.primary, self.failover = view, primary, failover
+        self.durability = view.record.durability
+        self.fenced: dict[str, Observation] = {
+            instance.name: evidence
+            for instance in view.instances
+            if instance.configuration.role == FENCED_ROLE and (evidence := view.get_evidence(instance))
+        }
+        self.fenced_ackers = [
+            replica
+            for replica in view.replicas
+            if replica.member in self.durability.ack_set and replica.name in self.fenced
+        ]
+        self.usable_replicas = [
+            replica for replica in view.replicas if replica.has_data and not replica.is_defective
+        ]
+
+    def decide(self) -> Decision:
+        unconfirmed = tuple(
+            replica.name
+            for replica in self.usable_replicas
+            if replica.name not in self.fenced and self.view.get_live_observation(replica)
+        )
+        if unconfirmed and not self._has_elapsed(FENCE_TIMEOUT):
+            return Wait(AwaitingConfirmation(unconfirmed))
+        decision = self._plan_promotion() or self._plan_resumption()
+        if decision is None or isinstance(decision, Blocked):
+            decision = self._plan_lossy_promotion() or decision
+        if decision:
+            return decision
+        reason = FailoverUnsafe(self.view.record.name, self._get_missing_instances())
+        return Blocked(reason) if self._has_elapsed(FAILOVER_TIMEOUT) else Wait(reason)
+
+    def _has_elapsed(self, timeout: float) -> bool:
+        return self.view.now >= self.failover.started_at + timeout
+
+    def _is_working(self, instance: InstanceRecord) -> bool:
+        evidence = self.fenced[instance.name]
+        return not (instance.is_defective or evidence.is_applier_failed or evidence.is_log_failed)
+
+    def _get_required_set(self, instances: list[InstanceRecord]) -> GtidSet:
+        required_set = self.durability.checkpoint
+        for instance in instances:
+            evidence = self.fenced[instance.name]
+            required_set |= evidence.held_set - self.view.get_errant_set(evidence)
+        return required_set
+
+    def _get_holders(self, instances: list[InstanceRecord], required_set: GtidSet) -> list[InstanceRecord]:
+        return [
+            instance
+            for instance in instances
+            if instance.name in self.fenced
+            and not instance.is_defective
+            and not self.fenced[instance.name].is_log_failed
+            and required_set <= self.fenced[instance.name].held_set
+        ]
+
+    def _get_primary_candidates(self, required_set: GtidSet) -> list[InstanceRecord]:
+        """Return the primary's instance if it has restarted, holds `required_set` and can write."""
+        has_restarted = self.primary.member != self.view.record.primary
+        return self._get_holders([self.primary], required_set) if has_restarted else []
+
+    def _plan_promotion(self) -> Decision | None:
+        quorum_size = len(self.durability.ack_set) + 1 - self.durability.min_ack_count
+        ackers = self.fenced_ackers
+        if len(ackers) < quorum_size:
+            return None
+        # Any quorum holds every acknowledged write, so a broken acker that is ahead of one can be left out.
+        working_ackers = list(filter(self._is_working, ackers))
+        if len(working_ackers) >= quorum_size and self._has_elapsed(FAILOVER_TIMEOUT):
+            ackers = working_ackers
+        if self.durability.is_exposed and self.primary.name not in self.fenced:
+            return None
+        sources = [*self.fenced_ackers, self.primary] if self.durability.is_exposed else ackers
+        required_set = self._get_required_set(sources)
+        candidates = self._get_holders(self.usable_replicas, required_set)
+        fenced_count = sum(replica.name in self.fenced for replica in self.usable_replicas)
+        if not any(map(self._is_working, candidates)):
+            candidates += self._get_primary_candidates(required_set)
+        elif fenced_count - 1 < self.view.record.spec.ack_floor and not self.failover.is_ordered:
+            # The old primary may hold unacknowledged commits. As a replica it would then need a rebuild.
+            if self._is_primary_expected():
+                return Wait(AwaitingPrimaryRestart(self.primary.name))
+            candidates += self._get_primary_candidates(required_set)
+        if not candidates:
+            return None
+        member, evidence = self._choose_candidate(candidates)
+        return self._await_apply(evidence) or Promote(member, evidence.held_set)
+
+    def _is_primary_expected(self) -> bool:
+        if self.primary.name in self.fenced or self.primary.is_defective or self.view.primary_observation:
+            return False
+        observation = self.view.observations.get(self.primary.name)
+        is_recovering = observation and observation.state is InstanceState.DOWN and not observation.error
+        is_restarted = observation and observation.state is InstanceState.RUNNING and not observation.error
+        return not self._has_elapsed(
+            RECOVERY_TIMEOUT if is_recovering or is_restarted else HOST_RETURN_TIMEOUT
+        )
+
+    def _plan_resumption(self) -> Decision | None:
+        possible_holders = self.view.get_possible_holders()
+        if any(replica.name not in self.fenced for replica in possible_holders):
+            return None
+        candidates = self._get_primary_candidates(self._get_required_set(possible_holders))
+        if not candidates:
+            return None
+        member, evidence = self._choose_candidate(candidates)
+        return self._await_apply(evidence) or ResumePrimary(member, evidence.held_set)
+
+    def _plan_lossy_promotion(self) -> Decision | None:
+        if not self.failover.accepts_data_loss:
+            return None
+        candidates = self._get_holders(self.usable_replicas, EMPTY_GTID_SET)
+        candidates += self._get_primary_candidates(EMPTY_GTID_SET)
+        if not candidates and self._has_elapsed(FAILOVER_TIMEOUT):
+            # An errant or outdated copy is the last one left.
+            candidates = [
+                replica
+                for replica in self.view.replicas
+                if replica.is_defective and replica.name in self.fenced
+            ]
+        if not candidates:
+            return None
+        member, evidence = self._choose_candidate(candidates)
+        lost_set = self._get_required_set(self.fenced_ackers) - evidence.held_set
+        step = PromoteWithDataLoss(member, evidence.held_set, self._get_missing_instances(), lost_set)
+        return self._await_apply(evidence) or step
+
+    def _choose_candidate(self, candidates: list[InstanceRecord]) -> tuple[Member, Observation]:
+        def get_rank(instance: InstanceRecord) -> tuple[bool, int, bool, bool, bool, int]:
+            evidence = self.fenced[instance.name]
+            is_working = self._is_working(instance)
+            return (
+                is_working or not self._has_elapsed(FAILOVER_TIMEOUT),
+                len(evidence.held_set),
+                is_working,
+                instance is self.primary,
+                not instance.is_leaving and not instance.replacement_cause,
+                len(evidence.applied_set),
+            )
+
+        evidence = self.fenced[max(candidates, key=get_rank).name]
+        return Member(evidence.instance, str(evidence.incarnation)), evidence
+
+    def _await_apply(self, evidence: Observation) -> Wait | Blocked | None:
+        backlog = evidence.held_set - evidence.applied_set
+        if backlog and evidence.is_applier_failed and self._has_elapsed(FAILOVER_TIMEOUT):
+            return Blocked(CandidateCannotApply(self.view.record.name, evidence.instance, len(backlog)))
+        return Wait(AwaitingApply(evidence.instance, len(backlog))) if backlog else None
+
+    def _get_missing_instances(self) -> tuple[str, ...]:
+        missing = {member.instance for member in self.durability.ack_set}
+        missing -= {replica.name for replica in self.fenced_ackers}
+        missing |= {replica.name for replica in self.usable_replicas if replica.name not in self.fenced}
+        missing |= {name for name, evidence in self.fenced.items() if evidence.is_log_failed}
+        return (self.primary.name, *sorted(missing - {self.primary.name}))

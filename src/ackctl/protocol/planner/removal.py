@@ -1,0 +1,131 @@
+"""Rules 5 and 10: detach an instance, prove that the others hold its transactions, stop it, delete it."""
+
+from collections import Counter
+
+from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
+from ackctl.protocol.planner.sizing import get_desired_size
+from ackctl.protocol.planner.switchover import get_switchover_targets
+from ackctl.protocol.reasons import AwaitingBarrier, AwaitingConfirmation, CatchingUp, RemovalHeld, Wait
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.resources import Resources
+from ackctl.protocol.steps import (
+    BeginRemoval,
+    DeleteInstance,
+    DiscardInstance,
+    ForgetInstance,
+    RemovalProof,
+    RequestBarrier,
+    StartSwitchover,
+    Step,
+    StopInstance,
+)
+from ackctl.protocol.view import ClusterView
+
+
+def plan_surplus_discard(view: ClusterView) -> Decisions:
+    """Drop a surplus instance that has no data before a clone starts for it."""
+    if (surplus := _choose_surplus_replica(view)) and not surplus.has_data:
+        yield DiscardInstance(surplus.name)
+
+
+def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    replica_count = view.record.spec.replicas
+    ready_count = sum(map(view.is_ready, view.replicas))
+    replaced = [replica for replica in view.replicas if replica.replacement_cause and not replica.is_leaving]
+    for replica in sorted(replaced, key=view.is_ready):
+        has_successor = ready_count - view.is_ready(replica) >= replica_count
+        yield _plan_detachment(view, replica) if has_successor else Wait(RemovalHeld(replica.name))
+    if surplus := _choose_surplus_replica(view):
+        yield _plan_detachment(view, surplus)
+    if primary.replacement_cause and not view.record.switchover:
+        has_target = any(not target.replacement_cause for target in get_switchover_targets(view))
+        yield (
+            StartSwitchover()
+            if has_target and ready_count > replica_count
+            else Wait(RemovalHeld(primary.name))
+        )
+    for replica in view.replicas:
+        if replica.is_leaving:
+            yield _plan_with_proof(view, primary, replica, StopInstance)
+
+
+def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
+    """Choose the least useful replica: least data, least healthy, in the fullest zone, newest."""
+    retained = view.get_retained_instances()
+    if len(retained) <= get_desired_size(view):
+        return None
+    zone_sizes = Counter(instance.placement.zone for instance in retained)
+    switchover_target = view.record.switchover.target if view.record.switchover else None
+
+    def get_retention_priority(replica: InstanceRecord) -> tuple[int | bool, ...]:
+        observation = view.observations.get(replica.name)
+        return (
+            replica.has_data,
+            replica.clone_order is not None,
+            observation.clone.copied_bytes
+            if observation and observation.clone and not replica.has_data
+            else 0,
+            replica.is_caught_up and view.get_problem(replica) is None,
+            replica.name == switchover_target,
+            view.is_ack_eligible(replica),
+            -zone_sizes[replica.placement.zone],
+        )
+
+    return min(
+        (instance for instance in reversed(retained) if instance is not view.primary),
+        key=get_retention_priority,
+    )
+
+
+def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
+    spec = view.record.spec
+    required_count = max(view.record.ack_count, spec.ack_count)
+    remaining_ackers = [acker for acker in view.get_ready_ackers() if acker is not replica]
+    if len(remaining_ackers) < required_count or replica.name in view.get_donor_names():
+        return Wait(RemovalHeld(replica.name))
+    return check_lag(view, remaining_ackers, required_count, spec.max_replica_lag) or BeginRemoval(
+        replica.name
+    )
+
+
+def _plan_with_proof(
+    view: ClusterView,
+    primary: InstanceRecord,
+    instance: InstanceRecord,
+    step_type: type[StopInstance | DeleteInstance],
+) -> Step | Wait:
+    record = view.record
+    if any(member.instance == instance.name for member in record.durability.ack_set):
+        return Wait(AwaitingBarrier(record.ack_count))
+    if instance.required_barrier is None:
+        return RequestBarrier(instance.name)
+    barrier = view.get_barrier()
+    if barrier is None or not view.has_barrier_passed():
+        return Wait(AwaitingBarrier(record.ack_count))
+    holders = [primary, *filter(view.is_acker, view.replicas)]
+    if lagging := tuple(holder.name for holder in holders if not view.has_applied(holder, barrier)):
+        return Wait(CatchingUp(lagging))
+    if view.now - record.barrier_requested_at > record.spec.max_replica_lag:
+        return RequestBarrier(instance.name)
+    return step_type(instance.name, RemovalProof(barrier, tuple(holder.name for holder in holders)))
+
+
+def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resources) -> Decisions:
+    """Delete stopped instances after `removal_retention`. An unreachable one waits for its host."""
+    for name, instance in view.record.instances.items():
+        if not instance.is_removed:
+            continue
+        observation = view.get_current_observation(instance)
+        state = observation.state if observation else None
+        if state is InstanceState.DELETED or not resources.is_host_registered(instance.placement.host):
+            yield ForgetInstance(name)
+        elif instance.configuration.lifecycle is Lifecycle.DELETED or name not in view.observations:
+            continue
+        elif state not in (InstanceState.STOPPED, InstanceState.WIPED):
+            yield Wait(AwaitingConfirmation((name,)))
+        elif view.now < (deadline := (instance.stopped_at or 0.0) + view.record.spec.removal_retention):
+            yield Timer(deadline)
+        else:
+            yield _plan_with_proof(view, primary, instance, DeleteInstance)

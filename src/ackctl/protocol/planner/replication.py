@@ -1,0 +1,104 @@
+"""Rule 8: admit replicas, attach them to the primary, and follow their catch-up."""
+
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
+from ackctl.protocol.reasons import CatchUpDiverging, Wait
+from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.steps import (
+    AllowReplica,
+    ConfigurePrimary,
+    ConfigureReplica,
+    MarkCaughtUp,
+    RequestBarrier,
+    ScheduleReplacement,
+    UpdateEngineSettings,
+)
+from ackctl.protocol.view import ClusterView, get_peer
+
+DIVERGENCE_TIMEOUT = 10.0
+"""Seconds for which a barrier must be outstanding before apply and commit rates are compared."""
+
+
+def plan_purged_replicas(view: ClusterView, primary_observation: Observation) -> Decisions:
+    for replica in view.get_attachable_replicas():
+        evidence = view.get_evidence(replica)
+        # A replica that may be receiving has a set that is older than the primary's purged set.
+        is_static = replica.configuration.role == FENCED_ROLE or view.is_past_grace_period(replica)
+        if evidence is None or not is_static or evidence.is_source_connected:
+            continue
+        if not primary_observation.purged_set <= evidence.held_set:
+            yield ScheduleReplacement(replica.name, ReplacementCause.LOG_PURGED)
+
+
+def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: PrimaryRole) -> Decisions:
+    source = get_peer(primary)
+    for replica in view.get_attachable_replicas():
+        role = replica.configuration.role
+        if replica.name in primary_role.allowed_replicas:
+            is_attached = isinstance(role, ReplicaRole) and role.source == source
+            desired_role = ReplicaRole(source, view.is_acker(replica), replica.is_caught_up)
+            # A receiver that the primary refuses retries only after a delay, so the primary goes first.
+            if role != desired_role and (is_attached or view.get_evidence(primary)):
+                yield ConfigureReplica(replica.name, desired_role)
+        elif role != FENCED_ROLE:
+            yield ConfigureReplica(replica.name, FENCED_ROLE)
+        elif view.get_evidence(replica):
+            yield AllowReplica(replica.name)
+
+
+def plan_catch_up(view: ClusterView, primary_observation: Observation) -> Decisions:
+    for replica in view.get_attachable_replicas():
+        evidence, role = view.get_evidence(replica), replica.configuration.role
+        if (
+            replica.is_caught_up
+            or evidence is None
+            or role == FENCED_ROLE
+            or not evidence.is_source_connected
+        ):
+            continue
+        if replica.required_barrier is None:
+            yield RequestBarrier(replica.name)
+        decision = check_lag(view, [replica], 1, view.record.spec.max_replica_lag) or MarkCaughtUp(
+            replica.name
+        )
+        yield _explain_divergence(view, evidence, primary_observation, decision)
+
+
+def _explain_divergence(
+    view: ClusterView, replica: Observation, primary: Observation, decision: Decision
+) -> Decision:
+    is_overdue = view.now - view.record.barrier_requested_at > DIVERGENCE_TIMEOUT
+    if isinstance(decision, Wait) and is_overdue and 0 < replica.apply_rate <= primary.apply_rate:
+        return Wait(CatchUpDiverging(replica.instance, replica.apply_rate, primary.apply_rate))
+    return decision
+
+
+def plan_settings(
+    view: ClusterView, primary: InstanceRecord, role: PrimaryRole, observation: Observation
+) -> Decisions:
+    record = view.record
+    for instance in view.instances:
+        if instance.configuration.engine_settings != record.spec.engine_settings:
+            yield UpdateEngineSettings(instance.name)
+    passed_barrier = role.passed_barrier
+    if observation.released_at is not None and observation.released_at >= passed_barrier:
+        if record.durability.passed_barrier > observation.released_at:
+            passed_barrier = record.durability.passed_barrier
+        elif primary.configuration.version == observation.released_at:
+            yield RequestBarrier()
+    desired_role = replace(
+        role,
+        commit_timeout=record.spec.commit_timeout,
+        retains_logs=any(
+            not replica.is_caught_up or view.is_past_grace_period(replica)
+            for replica in view.replicas
+            if not replica.is_leaving and not replica.is_defective
+        ),
+        is_donor=primary.name in view.get_donor_names(),
+        passed_barrier=passed_barrier,
+    )
+    if desired_role != role:
+        yield ConfigurePrimary(desired_role)

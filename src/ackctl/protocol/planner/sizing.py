@@ -1,0 +1,118 @@
+"""Decide which instances need a replacement, and add instances until the declared size is reached."""
+
+from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.reasons import Blocked, HostUnavailable, NoCapacity, ProvisioningFailed
+from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.resources import Resources
+from ackctl.protocol.steps import (
+    AddInstance,
+    CancelRemoval,
+    CancelReplacement,
+    DiscardInstance,
+    ScheduleReplacement,
+)
+from ackctl.protocol.view import ClusterView
+
+URGENT_REPLACEMENT_TIMEOUT = 10.0
+"""Replaces `replace_after` while writes are stopped, and for an instance that cannot be created."""
+MIN_RECOVERY_TIMEOUT = 300.0
+MAX_CLONE_ATTEMPTS = 5
+MAX_PROVISIONING_FAILURES = 3
+"""After this many in sequence the cause is unlikely to be one host, so an operator must look."""
+
+VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAINED})
+
+
+def get_desired_size(view: ClusterView) -> int:
+    """Return the instance count, the primary included. Replicas are added once a primary exists."""
+    return view.record.spec.replicas + 1 if view.primary else 1
+
+
+def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
+    retained = view.get_retained_instances()
+    is_short = len(retained) < get_desired_size(view)
+    # A started clone is kept, so a replica that fails and returns repeatedly costs at most one.
+    can_cancel = is_short or any(not instance.has_data and not instance.clone_order for instance in retained)
+    for instance in view.instances:
+        cause, is_draining = instance.replacement_cause, resources.is_draining(instance.placement.host)
+        has_returned = instance is view.primary or view.is_ready(instance)
+        if instance.is_leaving:
+            is_usable = not instance.is_defective and view.get_live_observation(instance)
+            if is_usable and (not view.has_ack_quorum() or (is_short and cause is None)):
+                yield CancelRemoval(instance.name)
+        elif cause is None and is_draining:
+            yield ScheduleReplacement(instance.name, ReplacementCause.DRAINED)
+        elif cause is None and instance is not view.primary:
+            yield from _plan_loss(view, instance, resources)
+        elif (cause is ReplacementCause.DRAINED and not is_draining) or (
+            cause is ReplacementCause.LOST and has_returned and can_cancel
+        ):
+            yield CancelReplacement(instance.name)
+
+
+def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources) -> Decisions:
+    if not instance.has_data and len(instance.failed_donors) >= MAX_CLONE_ATTEMPTS:
+        yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED)
+    if instance.unhealthy_since is None:
+        return
+    timeout = view.record.spec.replace_after
+    failure_count = view.record.provisioning_failure_count
+    if not instance.has_data and (observation := view.observations.get(instance.name)):
+        is_urgent = observation.error is not None
+        if observation.error is None:
+            # The finished copy is in its first recovery. Its successor would need as long, so it gets longer.
+            timeout = max(timeout, MIN_RECOVERY_TIMEOUT) * 2 ** min(failure_count, MAX_PROVISIONING_FAILURES)
+        elif failure_count >= MAX_PROVISIONING_FAILURES:
+            host = instance.placement.host
+            yield Blocked(ProvisioningFailed(instance.name, host, failure_count, observation.error))
+            is_urgent = view.record.established_ack_count > 0 and not view.has_ack_quorum()
+    else:
+        is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
+    if is_urgent:
+        deadline = instance.unhealthy_since + min(timeout, URGENT_REPLACEMENT_TIMEOUT)
+    else:
+        deadline = max(
+            instance.unhealthy_since + timeout, resources.get_rebuild_hold(instance.placement.host) or 0.0
+        )
+    if view.now < deadline:
+        yield Timer(deadline)
+    else:
+        cause = ReplacementCause.LOST if instance.has_data else ReplacementCause.PROVISIONING_FAILED
+        yield ScheduleReplacement(instance.name, cause)
+
+
+def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
+    record = view.record
+    if (missing_count := get_desired_size(view) - len(view.get_retained_instances())) > 0:
+        requested_host = next(filter(None, (instance.replacement_host for instance in view.instances)), None)
+        if placement := resources.choose_host(record, requested_host):
+            causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}
+            yield AddInstance(
+                f"{record.name}-{record.last_instance_number + 1}", placement, not causes <= VOLUNTARY_CAUSES
+            )
+        elif not _is_slot_pending(view):
+            yield Blocked(
+                HostUnavailable(record.name, requested_host) if requested_host else NoCapacity(missing_count)
+            )
+    # This follows the addition, so that the replacement avoids the host on which the creation failed.
+    for instance in view.instances:
+        if instance.replacement_cause and not instance.has_data:
+            yield DiscardInstance(instance.name)
+
+
+def _is_slot_pending(view: ClusterView) -> bool:
+    """Return whether a replacement in progress will free a host, as when several share one spare host."""
+    slot_holders = [instance for instance in view.instances if instance.holds_slot]
+    eligible_replicas = [
+        replica
+        for replica in view.replicas
+        if replica.holds_slot
+        and replica.replacement_cause is not ReplacementCause.LOST
+        and view.is_ack_eligible(replica)
+    ]
+    is_replacing = any(
+        instance.replacement_cause is ReplacementCause.REQUESTED
+        and sum(replica is not instance for replica in eligible_replicas) >= view.record.spec.ack_count
+        for instance in view.instances
+    )
+    return is_replacing and len(slot_holders) > get_desired_size(view)

@@ -1,0 +1,64 @@
+"""Bring the record up to date with what the agents report. This runs in every phase."""
+
+from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.record import InstanceRecord, Member, ReplacementCause
+from ackctl.protocol.steps import (
+    FinishProvisioning,
+    MarkErrant,
+    MarkExposed,
+    RecordNotice,
+    RegisterIncarnation,
+    ScheduleReplacement,
+    UpdateHealth,
+)
+from ackctl.protocol.view import FAILURE_GRACE_PERIOD, ClusterView
+
+
+def plan_tracking(view: ClusterView) -> Decisions:
+    for name, instance in view.record.instances.items():
+        if observation := view.observations.get(name):
+            yield from _plan_reports(view, instance, observation)
+    for instance in view.instances:
+        if observation := view.get_current_observation(instance):
+            yield from _plan_incarnation(instance, observation)
+        is_healthy = view.get_problem(instance) is None
+        if is_healthy != (instance.unhealthy_since is None):
+            yield UpdateHealth(instance.name, is_healthy)
+        elif instance.unhealthy_since is not None and not view.is_past_grace_period(instance):
+            yield Timer(instance.unhealthy_since + FAILURE_GRACE_PERIOD)
+
+
+def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Observation) -> Decisions:
+    for notice in observation.notices:
+        if notice.sequence > instance.notice_sequence:
+            yield RecordNotice(instance.name, notice)
+    durability, exposure = view.record.durability, observation.exposure
+    if instance is view.primary and exposure and exposure.version >= durability.passed_barrier:
+        # Another controller may still have the barrier from before this exposure, so a new version voids it.
+        follows_barrier = view.record.primary_role and exposure.version >= instance.configuration.version
+        if follows_barrier or not durability.is_exposed:
+            yield MarkExposed(instance.name, exposure)
+    is_serving_primary = instance.member is not None and instance.member == view.record.primary
+    if (
+        instance.has_data
+        and not is_serving_primary
+        and instance.configuration.lifecycle is not Lifecycle.DELETED
+    ):
+        known_set = instance.configuration.errant_set
+        if not (errant_set := view.get_errant_set(observation)) <= known_set:
+            yield MarkErrant(instance.name, known_set | errant_set)
+
+
+def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Decisions:
+    incarnation = observation.incarnation
+    # A deletion that a restored store has forgotten can arrive after the adoption.
+    if observation.state in (InstanceState.WIPED, InstanceState.DELETED) and not instance.is_defective:
+        yield ScheduleReplacement(instance.name, ReplacementCause.WIPED)
+    elif observation.state is InstanceState.RUNNING and incarnation not in (
+        None,
+        instance.configuration.incarnation,
+    ):
+        step_type = RegisterIncarnation if instance.has_data else FinishProvisioning
+        yield step_type(Member(instance.name, str(incarnation)), observation.peer_address)

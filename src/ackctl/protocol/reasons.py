@@ -1,0 +1,227 @@
+"""Why the planner has no step to take."""
+
+from typing import ClassVar
+
+from msgspec import Struct
+from msgspec.structs import asdict
+
+from ackctl.protocol.names import convert_to_snake_case
+
+
+class Reason(Struct, frozen=True):
+    message_template: ClassVar[str]
+    action_template: ClassVar[str | None] = None
+
+    @property
+    def code(self) -> str:
+        return convert_to_snake_case(type(self).__name__)
+
+    @property
+    def next_action(self) -> str | None:
+        """What an operator can do, or None if waiting is enough."""
+        return self.action_template and self._format(self.action_template)
+
+    def describe(self) -> str:
+        return self._format(self.message_template)
+
+    def _format(self, template: str) -> str:
+        fields = asdict(self).items()
+        return template.format(
+            **{key: ", ".join(value) if isinstance(value, tuple) else value for key, value in fields}
+        )
+
+
+class Converged(Reason, frozen=True):
+    message_template = "the cluster matches its spec"
+
+
+class Paused(Reason, frozen=True):
+    message_template = "resize steps, new clones and deletions are paused"
+    action_template = "run `ackctl resume {cluster}`"
+    cluster: str
+
+
+class AdoptionRequired(Reason, frozen=True):
+    message_template = "the record is older than the state of the agents, as after a restore of the store"
+    action_template = "run `ackctl adopt {cluster}`"
+    cluster: str
+
+
+class NoCapacity(Reason, frozen=True):
+    message_template = "no reachable host has a free slot for {instance_count} more instances of this cluster"
+    action_template = "add or uncordon a host that has no member of this cluster, or declare fewer replicas"
+    instance_count: int
+
+
+class HostUnavailable(Reason, frozen=True):
+    message_template = "the requested host {host} is unreachable, cordoned or full, or has a member already"
+    action_template = "repeat `ackctl replace` with another host, or run `ackctl cancel {cluster}`"
+    cluster: str
+    host: str
+
+
+class ProvisioningFailed(Reason, frozen=True):
+    message_template = "{instance} cannot be created on {host}, nor could {failure_count} before it: {error}"
+    action_template = "correct the cause on the hosts or in the cluster's settings, or cancel the resize"
+    instance: str
+    host: str
+    failure_count: int
+    error: str
+
+
+class TooFewCrossZoneReplicas(Reason, frozen=True):
+    message_template = "ack_count={ack_count}, but only {replica_count} replicas are outside zone {zone}"
+    action_template = "replace a replica with one in another zone, add replicas, or lower ack_count"
+    ack_count: int
+    replica_count: int
+    zone: str
+
+
+class Provisioning(Reason, frozen=True):
+    message_template = "creating {instance}"
+    instance: str
+
+
+class Cloning(Reason, frozen=True):
+    message_template = "cloning {instance} from {donor}"
+    instance: str
+    donor: str
+
+
+class WaitingForDonor(Reason, frozen=True):
+    message_template = "{instance} waits for a free donor"
+    instance: str
+
+
+class CloneQueued(Reason, frozen=True):
+    message_template = "the clone of {instance} waits for a clone budget, at queue position {position}"
+    instance: str
+    position: int
+
+
+class CatchingUp(Reason, frozen=True):
+    message_template = "waiting for {instances} to apply a barrier"
+    instances: tuple[str, ...]
+
+
+class CatchUpDiverging(Reason, frozen=True):
+    message_template = (
+        "{instance} cannot catch up: it applies {apply_rate:.0f} transactions/s "
+        "while the primary commits {commit_rate:.0f}/s"
+    )
+    action_template = "reduce the write load, or replace {instance} with an instance on a faster host"
+    instance: str
+    apply_rate: float
+    commit_rate: float
+
+
+class AwaitingConfirmation(Reason, frozen=True):
+    message_template = "waiting for {instances} to confirm the recorded configuration"
+    instances: tuple[str, ...]
+
+
+class AwaitingBarrier(Reason, frozen=True):
+    message_template = "waiting for {ack_count} ackers to hold a barrier"
+    ack_count: int
+
+
+class InstanceUnhealthy(Reason, frozen=True):
+    message_template = "{instance} is unhealthy: {problem}"
+    action_template = "repair host {host}; otherwise the instance is replaced after replace_after"
+    instance: str
+    host: str
+    problem: str
+
+
+class AckRetryDelayed(Reason, frozen=True):
+    message_template = (
+        "{instance} has failed as an acker {failure_count} times, and retries after {delay:g} s"
+    )
+    action_template = "read the error of {instance} in the status, and the agent's log on host {host}"
+    instance: str
+    host: str
+    failure_count: int
+    delay: float
+
+
+class GateClosed(Reason, frozen=True):
+    message_template = "the write gate is closed: {required_count} acks required, {available_count} available"
+    action_template = "check the replicas and their network; writes resume when enough replicas ack"
+    required_count: int
+    available_count: int
+
+    def describe(self) -> str:
+        suffix = "; it opens when a heartbeat commits" if self.available_count >= self.required_count else ""
+        return super().describe() + suffix
+
+
+class RemovalHeld(Reason, frozen=True):
+    message_template = "{instance} stays until enough other replicas are caught up and acking"
+    instance: str
+
+
+class PrimaryUnreachable(Reason, frozen=True):
+    message_template = "the controller has lost primary {instance}, but no failover starts: {cause}"
+    action_template = "check the agent on host {host}, or run `ackctl failover {cluster}`"
+    cluster: str
+    instance: str
+    host: str
+    cause: str
+
+
+class AwaitingPrimaryRestart(Reason, frozen=True):
+    message_template = "waiting for {instance} to restart: without it fewer than ack_floor replicas remain"
+    instance: str
+
+
+class AwaitingApply(Reason, frozen=True):
+    message_template = "{instance} must apply {transaction_count} more transactions before its promotion"
+    instance: str
+    transaction_count: int
+
+
+class AwaitingFloor(Reason, frozen=True):
+    message_template = (
+        "writes are refused until {required_count} replicas have caught up with {instance}, because a "
+        "failover interrupted the raise to ack_count={required_count}; {caught_up_count} have caught up"
+    )
+    action_template = "check the replicas, or lower ack_count and ack_floor"
+    instance: str
+    required_count: int
+    caught_up_count: int
+
+
+class CandidateCannotApply(Reason, frozen=True):
+    message_template = "only {instance} can be promoted, and it cannot apply {transaction_count} transactions"
+    action_template = "repair {instance}, or run `ackctl failover {cluster} --accept-data-loss`"
+    cluster: str
+    instance: str
+    transaction_count: int
+
+
+class FailoverUnsafe(Reason, frozen=True):
+    message_template = "no promotion is provably safe: acknowledged writes may exist only on {instances}"
+    action_template = (
+        "bring back any of {instances} that is away; if all are back or their data is lost, "
+        "run `ackctl failover {cluster} --accept-data-loss`"
+    )
+    cluster: str
+    instances: tuple[str, ...]
+
+
+class NoSwitchoverTarget(Reason, frozen=True):
+    message_template = "the switchover waits for a healthy, caught-up target and a full quorum"
+
+
+class Wait(Struct, frozen=True):
+    """The cluster proceeds by itself. `until` is the latest time at which to plan again."""
+
+    reason: Reason
+    until: float | None = None
+
+
+class Blocked(Struct, frozen=True):
+    """The cluster is safe, and proceeds only after a change that may need an operator."""
+
+    reason: Reason
+    until: float | None = None

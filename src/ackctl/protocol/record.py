@@ -1,0 +1,178 @@
+"""The stored state of one cluster. Every change replaces the whole record by compare-and-swap."""
+
+from enum import StrEnum
+from typing import NamedTuple
+
+from msgspec import Struct, field
+
+from ackctl.config.spec import ClusterSpec
+from ackctl.protocol.configuration import (
+    INITIAL_VERSION,
+    CloneOrder,
+    Configuration,
+    Lifecycle,
+    PrimaryRole,
+    Version,
+)
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+
+RECORD_FORMAT_VERSION = 1
+UNKNOWN_INCARNATION = "unknown"
+
+
+class Member(NamedTuple):
+    instance: str
+    incarnation: str
+
+
+class Placement(Struct, frozen=True):
+    host: str
+    zone: str
+    agent_address: str
+
+
+class ReplacementCause(StrEnum):
+    REQUESTED = "requested"
+    DRAINED = "drained"
+    LOST = "lost"
+    PROVISIONING_FAILED = "provisioning_failed"
+    ERRANT = "errant"
+    WIPED = "wiped"
+    LOG_PURGED = "log_purged"
+
+
+DEFECTS = frozenset({ReplacementCause.ERRANT, ReplacementCause.WIPED, ReplacementCause.LOG_PURGED})
+"""An instance with one of these causes is never again an acker, a donor or a candidate."""
+
+
+class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    placement: Placement
+    configuration: Configuration
+    is_repair: bool = False
+    """The instance replaces a failed one, so its clone precedes planned clones."""
+    has_data: bool = False
+    peer_address: str = ""
+    failed_donors: tuple[str, ...] = ()
+    """The donor of each failed clone attempt."""
+    clone_failed_at: float = 0.0
+    is_caught_up: bool = False
+    """The configured incarnation has applied, in time, a barrier written after it attached."""
+    required_barrier: Version | None = None
+    """The lowest barrier version that counts as evidence for this instance's next step."""
+    unhealthy_since: float | None = None
+    ack_failure_count: int = 0
+    """How often the configured incarnation has failed as an acker since it last confirmed that it acks."""
+    ack_failed_at: float | None = None
+    replacement_cause: ReplacementCause | None = None
+    replacement_host: str | None = None
+    is_leaving: bool = False
+    """The removal has begun: the instance is detached and does not ack again."""
+    stopped_at: float | None = None
+    notice_sequence: int = 0
+
+    @property
+    def name(self) -> str:
+        return self.configuration.instance
+
+    @property
+    def member(self) -> Member | None:
+        incarnation = self.configuration.incarnation
+        return Member(self.name, incarnation) if incarnation else None
+
+    @property
+    def clone_order(self) -> CloneOrder | None:
+        """The clone that holds a claim on the clone budgets."""
+        provisioning = self.configuration.provisioning
+        return provisioning if isinstance(provisioning, CloneOrder) else None
+
+    @property
+    def is_removed(self) -> bool:
+        return self.configuration.lifecycle is not Lifecycle.RUNNING
+
+    @property
+    def is_defective(self) -> bool:
+        return self.replacement_cause in DEFECTS
+
+    @property
+    def holds_slot(self) -> bool:
+        """A defective instance holds no slot, so that its rebuild can use the same host."""
+        return not self.is_removed and not self.is_defective
+
+
+class Durability(Struct, frozen=True, kw_only=True):
+    """Every acknowledged transaction is in `checkpoint`, or reached `min_ack_count` members of `ack_set`."""
+
+    ack_set: frozenset[Member] = frozenset()
+    min_ack_count: int
+    checkpoint: GtidSet = EMPTY_GTID_SET
+    retiring: frozenset[Member] = frozenset()
+    """The members of `ack_set` that cannot ack once the primary confirms its recorded configuration."""
+    passed_barrier: Version = INITIAL_VERSION
+    is_exposed: bool = False
+    """The invariant may not hold: until a barrier passes, only the primary's log is known complete."""
+
+    @property
+    def active_members(self) -> frozenset[Member]:
+        return self.ack_set - self.retiring
+
+
+class Failover(Struct, frozen=True, kw_only=True):
+    started_at: float
+    cause: str
+    is_ordered: bool = False
+    accepts_data_loss: bool = False
+
+
+class Switchover(Struct, frozen=True, kw_only=True):
+    requested_at: float
+    target: str | None = None
+    """None leaves the choice to the planner."""
+    gated_at: float | None = None
+
+
+class ClusterRecord(Struct, frozen=True, kw_only=True):
+    format_version: int = RECORD_FORMAT_VERSION
+    name: str
+    spec: ClusterSpec
+    previous_spec: ClusterSpec | None = None
+    generation: int = 1
+    completed_generation: int = 0
+    is_paused: bool = False
+    cluster_secret: str
+    version: Version = Version(1, 0)
+    """The highest version given to any configuration."""
+    last_instance_number: int = field(default=0, name="instance_count")
+    provisioning_failure_count: int = 0
+    """The instances that were replaced before they had data, since one last received its data."""
+    instances: dict[str, InstanceRecord] = {}
+    primary: Member | None = None
+    promoted_at: float = 0.0
+    ack_count: int
+    """K in the primary's recorded configuration."""
+    established_ack_count: int
+    """The K to restore after a fall, without waiting for a resize. 0 until the first barrier passes."""
+    durability: Durability
+    barrier_requested_at: float = 0.0
+    """When the primary's configuration last changed."""
+    barrier_generation: int = 0
+    """The current barrier was requested in this generation or a later one."""
+    failover: Failover | None = None
+    switchover: Switchover | None = None
+    needs_adoption: bool = False
+    """The record comes from a backup. The planner takes no step until the cluster is adopted again."""
+    is_restored: bool = False
+    """No `apply` has named the cluster since a restore, so the store may lack some of its hosts."""
+    adoption_hosts: tuple[str, ...] = ()
+    """While a foreign cluster is being adopted: its hosts by instance number, the primary first."""
+    is_adopted: bool = False
+    """ackctl did not create the cluster."""
+
+    @property
+    def primary_instance(self) -> InstanceRecord | None:
+        return self.instances[self.primary.instance] if self.primary else None
+
+    @property
+    def primary_role(self) -> PrimaryRole | None:
+        """None before the first promotion, and while a failover has fenced the primary."""
+        role = instance.configuration.role if (instance := self.primary_instance) else None
+        return role if isinstance(role, PrimaryRole) else None

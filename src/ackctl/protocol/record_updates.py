@@ -1,0 +1,63 @@
+"""Copying edits of a record. `configure_instance` is the only way in which a configuration changes."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import FENCED_ROLE, Version
+from ackctl.protocol.record import ClusterRecord
+
+
+def issue_version(record: ClusterRecord) -> ClusterRecord:
+    return replace(record, version=Version(record.version.epoch, record.version.number + 1))
+
+
+def update_instance(record: ClusterRecord, name: str, **changes: Any) -> ClusterRecord:
+    return replace(record, instances={**record.instances, name: replace(record.instances[name], **changes)})
+
+
+def clear_ack_failures(record: ClusterRecord, name: str) -> ClusterRecord:
+    return update_instance(record, name, ack_failure_count=0, ack_failed_at=None)
+
+
+def update_durability(record: ClusterRecord, **changes: Any) -> ClusterRecord:
+    return replace(record, durability=replace(record.durability, **changes))
+
+
+def configure_instance(record: ClusterRecord, name: str, **changes: Any) -> ClusterRecord:
+    record = issue_version(record)
+    configuration = replace(record.instances[name].configuration, version=record.version, **changes)
+    return update_instance(record, name, configuration=configuration)
+
+
+def configure_primary(record: ClusterRecord, now: float, **role_changes: Any) -> ClusterRecord:
+    """Give the primary a new version, which voids the current barrier and requests another."""
+    if record.primary is None or record.primary_role is None:
+        return record
+    role = replace(record.primary_role, **role_changes)
+    record = configure_instance(record, record.primary.instance, role=role)
+    return replace(record, barrier_requested_at=now, barrier_generation=record.generation)
+
+
+def fence_instance(record: ClusterRecord, name: str) -> ClusterRecord:
+    if record.instances[name].configuration.role == FENCED_ROLE:
+        return record
+    return configure_instance(record, name, role=FENCED_ROLE)
+
+
+def allow_replica(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
+    role = record.primary_role
+    if role is None or name in role.allowed_replicas:
+        return record
+    return configure_primary(record, now, allowed_replicas=role.allowed_replicas | {name})
+
+
+def detach_instance(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
+    """Fence the instance and deny it at the primary. Its members stay in `ack_set` until a barrier passes."""
+    record = update_instance(fence_instance(record, name), name, is_caught_up=False, required_barrier=None)
+    members = {member for member in record.durability.ack_set if member.instance == name}
+    record = update_durability(record, retiring=record.durability.retiring | members)
+    role = record.primary_role
+    if role and name in role.allowed_replicas:
+        return configure_primary(record, now, allowed_replicas=role.allowed_replicas - {name})
+    return record

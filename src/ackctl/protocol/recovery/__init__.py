@@ -1,0 +1,1 @@
+"""Recovery of cluster records after a loss or restore of the store."""

@@ -1,0 +1,43 @@
+"""What the agents hold of a cluster, whatever the store says."""
+
+from collections.abc import Collection, Mapping
+
+from msgspec import Struct
+
+from ackctl.protocol.configuration import Configuration, Lifecycle, ReplicaRole
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.record import Placement
+
+
+class InventoryEntry(Struct, frozen=True):
+    """What an agent holds for one instance, also a deleted one. It includes the cluster's secret."""
+
+    configuration: Configuration
+    observation: Observation
+
+    @property
+    def is_running(self) -> bool:
+        return self.observation.state is InstanceState.RUNNING
+
+    @property
+    def is_starting(self) -> bool:
+        is_expected_to_run = self.configuration.lifecycle is Lifecycle.RUNNING
+        return is_expected_to_run and self.observation.state is InstanceState.DOWN
+
+    @property
+    def is_role_in_effect(self) -> bool:
+        return self.is_running and self.observation.incarnation == self.configuration.incarnation
+
+    @property
+    def source_name(self) -> str | None:
+        role = self.configuration.role
+        return role.source.instance if isinstance(role, ReplicaRole) and role.source else None
+
+
+class Inventory(Struct, frozen=True):
+    placements: Mapping[str, Placement]
+    """Every registered host."""
+    entries: Mapping[str, Collection[InventoryEntry]]
+    """The cluster's instances on each host that answered."""
+    lost_hosts: Collection[str] = ()
+    """The hosts that an operator has given up, together with the writes that only they hold."""

@@ -1,0 +1,31 @@
+"""The planner's read-only questions about what clusters share."""
+
+from typing import Protocol
+
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
+
+
+class Resources(Protocol):
+    """Answers from a snapshot, without I/O. The store transaction that saves the record makes the claims."""
+
+    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
+        """Return a reachable, uncordoned host with a free slot, or None.
+
+        No instance of `record` that holds a slot is on that host. The choice spreads over zones the
+        instances that have no `replacement_cause`.
+        """
+
+    def is_draining(self, host: str) -> bool: ...
+
+    def is_host_registered(self, host: str) -> bool: ...
+
+    def get_rebuild_hold(self, host: str) -> float | None:
+        """Return the time before which a mass failure that includes `host` must cause no rebuild."""
+
+    def get_clone_queue_position(
+        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
+    ) -> int:
+        """Return 0 if the budgets admit this clone beside those in `record`, else a position from 1.
+
+        `is_urgent` means that the cluster refuses writes for lack of this copy.
+        """

@@ -1,0 +1,80 @@
+"""The states that operators see."""
+
+from collections.abc import Mapping
+from enum import StrEnum
+
+from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.reasons import Blocked, Converged, Wait
+from ackctl.protocol.record import ClusterRecord, ReplacementCause
+from ackctl.protocol.view import ClusterView
+
+
+class ClusterState(StrEnum):
+    READY = "ready"
+    RESIZING = "resizing"
+    DEGRADED = "degraded"
+    BLOCKED = "blocked"
+    PAUSED = "paused"
+
+
+def get_cluster_state(
+    record: ClusterRecord, observations: Mapping[str, Observation], outcome: Wait | Blocked
+) -> ClusterState:
+    """`outcome` is the planner's result for `record` and `observations`."""
+    if isinstance(outcome, Blocked):
+        return ClusterState.BLOCKED
+    if isinstance(outcome.reason, Converged):
+        return ClusterState.READY
+    if record.established_ack_count and _is_degraded(ClusterView(record, observations, now=0.0)):
+        return ClusterState.DEGRADED
+    return ClusterState.PAUSED if record.is_paused else ClusterState.RESIZING
+
+
+def _is_degraded(view: ClusterView) -> bool:
+    record, primary = view.record, view.primary_observation
+    if record.failover or primary is None or not (primary.is_gate_open or record.switchover):
+        return True
+    if record.ack_count < min(record.established_ack_count, record.spec.ack_count):
+        return True
+    # A replica that a resize adds is disconnected until it attaches, which is no degradation.
+    is_resizing = record.completed_generation < record.generation
+    return any(
+        replica.is_defective
+        or replica.replacement_cause is ReplacementCause.LOST
+        or replica.ack_failure_count
+        or view.get_live_observation(replica) is None
+        or (view.get_problem(replica) is not None and (view.is_acker(replica) or not is_resizing))
+        for replica in view.replicas
+        if replica.has_data and not replica.is_leaving
+    )
+
+
+def get_instance_state(
+    record: ClusterRecord, instance_name: str, observations: Mapping[str, Observation]
+) -> str:
+    instance, observation = record.instances[instance_name], observations.get(instance_name)
+    if instance.is_removed:
+        return instance.configuration.lifecycle.value
+    if instance.is_defective:
+        return str(instance.replacement_cause)
+    if instance.is_leaving:
+        return "removing"
+    if observation is None:
+        return "unreachable" if instance.has_data else "provisioning"
+    if not instance.has_data:
+        return "cloning" if instance.clone_order else "provisioning"
+    if observation.state is not InstanceState.RUNNING:
+        return observation.state.value
+    if (
+        instance.configuration.role == FENCED_ROLE
+        or observation.incarnation != instance.configuration.incarnation
+    ):
+        return "fenced"
+    if instance.member == record.primary:
+        return "serving" if observation.is_gate_open else "gated"
+    if observation.is_applier_failed or observation.is_log_failed:
+        return "stalled"
+    if not observation.is_source_connected:
+        return "disconnected"
+    return "serving" if instance.is_caught_up else "catching_up"

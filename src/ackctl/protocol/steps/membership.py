@@ -1,0 +1,187 @@
+"""Steps that create, clone, replace and remove instances."""
+
+from typing import ClassVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from ackctl.protocol import record_updates
+from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.record import DEFECTS, ClusterRecord, InstanceRecord, Placement, ReplacementCause
+from ackctl.protocol.steps.base import Step
+
+
+class AddInstance(Step, frozen=True):
+    instance: str
+    placement: Placement
+    is_repair: bool = False
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        for name, instance in record.instances.items():
+            if instance.replacement_host == self.placement.host:
+                record = record_updates.update_instance(record, name, replacement_host=None)
+        record = record_updates.issue_version(record)
+        configuration = Configuration(
+            cluster=record.name,
+            instance=self.instance,
+            version=record.version,
+            engine_settings=record.spec.engine_settings,
+            cluster_secret=record.cluster_secret,
+            provisioning=None if record.primary else Bootstrap(),
+        )
+        added = InstanceRecord(
+            placement=self.placement, configuration=configuration, is_repair=self.is_repair
+        )
+        return replace(
+            record,
+            instances={**record.instances, self.instance: added},
+            last_instance_number=record.last_instance_number + 1,
+        )
+
+    def describe(self) -> str:
+        return f"create {self.instance} on {self.placement.host}"
+
+
+class StartClone(Step, frozen=True):
+    instance: str
+    order: CloneOrder
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(record, self.instance, provisioning=self.order)
+
+    def describe(self) -> str:
+        return f"clone {self.instance} from {self.order.donor.instance}"
+
+
+class UpdateClone(StartClone, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    def describe(self) -> str:
+        return f"update the rate limit and the latency source of the clone of {self.instance}"
+
+
+class FailClone(Step, frozen=True):
+    instance: str
+    donor: str
+    error: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        failed_donors = (*record.instances[self.instance].failed_donors, self.donor)
+        record = record_updates.update_instance(
+            record, self.instance, failed_donors=failed_donors, clone_failed_at=now
+        )
+        return record_updates.configure_instance(record, self.instance, provisioning=None)
+
+    def describe(self) -> str:
+        return f"the clone of {self.instance} from {self.donor} failed: {self.error}"
+
+
+class ScheduleReplacement(Step, frozen=True):
+    instance: str
+    cause: ReplacementCause
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if self.cause in DEFECTS:
+            record = record_updates.detach_instance(record, self.instance, now)
+        if self.cause is ReplacementCause.PROVISIONING_FAILED:
+            record = replace(record, provisioning_failure_count=record.provisioning_failure_count + 1)
+        return record_updates.update_instance(record, self.instance, replacement_cause=self.cause)
+
+    def describe(self) -> str:
+        return f"replace {self.instance}: {self.cause.replace('_', ' ')}"
+
+
+class CancelReplacement(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(
+            record, self.instance, replacement_cause=None, replacement_host=None
+        )
+
+    def describe(self) -> str:
+        return f"keep {self.instance}: the cause of its replacement has ended"
+
+
+class BeginRemoval(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.detach_instance(record, self.instance, now)
+        return record_updates.update_instance(record, self.instance, is_leaving=True)
+
+    def describe(self) -> str:
+        return f"stop the acks of {self.instance} and detach it"
+
+
+class CancelRemoval(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(record, self.instance, is_leaving=False, required_barrier=None)
+
+    def describe(self) -> str:
+        return f"attach {self.instance} again: the cluster needs it"
+
+
+class RemovalProof(Struct, frozen=True):
+    """Rule 10: a barrier later than the instance's last ack, and the instances that have applied it."""
+
+    barrier: GtidSet
+    holders: tuple[str, ...]
+
+    def describe(self) -> str:
+        return f"barrier {self.barrier} is applied on {', '.join(self.holders)}"
+
+
+class StopInstance(Step, frozen=True):
+    instance: str
+    proof: RemovalProof
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.update_instance(record, self.instance, stopped_at=now, required_barrier=None)
+        return record_updates.configure_instance(record, self.instance, lifecycle=Lifecycle.STOPPED)
+
+    def describe(self) -> str:
+        return f"stop {self.instance}: {self.proof.describe()}"
+
+
+class DeleteInstance(Step, frozen=True):
+    instance: str
+    proof: RemovalProof
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(record, self.instance, lifecycle=Lifecycle.DELETED)
+
+    def describe(self) -> str:
+        return f"delete the data of {self.instance}: {self.proof.describe()}"
+
+
+class DiscardInstance(Step, frozen=True):
+    """Delete an instance that was never a member."""
+
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(
+            record, self.instance, lifecycle=Lifecycle.DELETED, provisioning=None
+        )
+
+    def describe(self) -> str:
+        return f"discard {self.instance}, which never joined"
+
+
+class ForgetInstance(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(
+            record,
+            instances={name: value for name, value in record.instances.items() if name != self.instance},
+        )
+
+    def describe(self) -> str:
+        return f"drop {self.instance} from the record"

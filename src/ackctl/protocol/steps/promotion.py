@@ -1,0 +1,174 @@
+"""Steps of failovers and switchovers."""
+
+from msgspec.structs import replace
+
+from ackctl.protocol import record_updates
+from ackctl.protocol.configuration import PrimaryRole, WriteMode
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.record import ClusterRecord, Durability, Failover, Member, Switchover
+from ackctl.protocol.steps.base import Step
+
+
+def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
+    """End a failover or switchover. A raise of K that no barrier has confirmed is taken again later.
+
+    That raise may have been in effect, so K stays at a floor that it has reached. It may also not have been,
+    so the primary is then read-only until `EnableWrites` (rule 12).
+    """
+    confirmed_ack_count = record.durability.min_ack_count
+    ack_count = max(confirmed_ack_count, min(record.ack_count, record.spec.ack_floor))
+    role = PrimaryRole(
+        ack_count=ack_count,
+        commit_timeout=record.spec.commit_timeout,
+        write_mode=WriteMode.READ_ONLY if ack_count > confirmed_ack_count else WriteMode.WRITABLE,
+        allowed_replicas=frozenset(member.instance for member in record.durability.active_members),
+        retains_logs=True,
+        passed_barrier=record.durability.passed_barrier,
+    )
+    record = record_updates.configure_instance(record, name, role=role)
+    return replace(record, ack_count=ack_count, barrier_requested_at=now, failover=None, switchover=None)
+
+
+class StartFailover(Step, frozen=True):
+    cause: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, failover=Failover(started_at=now, cause=self.cause))
+
+    def describe(self) -> str:
+        return f"failover starts: {self.cause}"
+
+
+class FenceInstance(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.fence_instance(record, self.instance)
+
+    def describe(self) -> str:
+        return f"fence {self.instance}"
+
+
+class AbortFailover(Step, frozen=True):
+    """Continue with the same primary incarnation and the same `ack_set`."""
+
+    instance: str
+    cause: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        for name, instance in record.instances.items():
+            if instance.member in record.durability.active_members:
+                record = record_updates.update_instance(record, name, unhealthy_since=None)
+            elif name != self.instance:
+                record = record_updates.detach_instance(record, name, now)
+        return _assign_primary_role(record, self.instance, now)
+
+    def describe(self) -> str:
+        return f"failover ends and {self.instance} stays primary: {self.cause}"
+
+
+class Promote(Step, frozen=True):
+    """The end of rules 9 and 11. `ack_set` and the allow list start empty."""
+
+    member: Member
+    held_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if record.primary:
+            record = record_updates.fence_instance(record, record.primary.instance)
+        for name in record.instances:
+            record = record_updates.update_instance(record, name, is_caught_up=False, required_barrier=None)
+            record = record_updates.clear_ack_failures(record, name)
+        record = record_updates.update_instance(
+            record, self.member.instance, is_leaving=False, unhealthy_since=None
+        )
+        record = record_updates.issue_version(record)
+        durability = Durability(
+            min_ack_count=record.durability.min_ack_count,
+            checkpoint=self.held_set,
+            passed_barrier=record.version,
+        )
+        record = replace(record, primary=self.member, promoted_at=now, durability=durability)
+        return _assign_primary_role(record, self.member.instance, now)
+
+    def describe(self) -> str:
+        return f"promote {self.member.instance}, which holds {self.held_set}"
+
+
+class ResumePrimary(Promote, frozen=True):
+    """Too few ackers survived for rule 9, but every instance is back and none is ahead of the primary."""
+
+    def describe(self) -> str:
+        return (
+            f"{self.member.instance} resumes as primary: every instance is reachable, "
+            f"and it holds the checkpoint and all that the others hold"
+        )
+
+
+class PromoteWithDataLoss(Promote, frozen=True):
+    missing_instances: tuple[str, ...]
+    lost_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if record.instances[name := self.member.instance].is_defective:
+            record = record_updates.update_instance(record, name, replacement_cause=None)
+            record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
+        return super().apply(record, now)
+
+    def describe(self) -> str:
+        return (
+            f"promote {self.member.instance} with accepted data loss: "
+            f"it lacks {self.lost_set or 'no known GTID'}, and transactions after {self.held_set} "
+            f"that only {', '.join(self.missing_instances)} received are at risk"
+        )
+
+
+class EnableWrites(Step, frozen=True):
+    """The end of rule 12."""
+
+    ack_count: int
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_primary(record, now, write_mode=WriteMode.WRITABLE)
+
+    def describe(self) -> str:
+        return f"make the primary writable at ack_count={self.ack_count}"
+
+
+class StartSwitchover(Step, frozen=True):
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, switchover=Switchover(requested_at=now))
+
+    def describe(self) -> str:
+        return "switchover starts, because the primary is being replaced"
+
+
+class GateWrites(Step, frozen=True):
+    target: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = replace(record, switchover=Switchover(requested_at=now, target=self.target, gated_at=now))
+        return record_updates.configure_primary(record, now, write_mode=WriteMode.GATED)
+
+    def describe(self) -> str:
+        return f"close the write gate for the switchover to {self.target}"
+
+
+class MakePrimaryReadOnly(Step, frozen=True):
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_primary(record, now, write_mode=WriteMode.READ_ONLY)
+
+    def describe(self) -> str:
+        return "the target has applied the final barrier; make the primary read-only"
+
+
+class AbortSwitchover(Step, frozen=True):
+    cause: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_primary(
+            replace(record, switchover=None), now, write_mode=WriteMode.WRITABLE
+        )
+
+    def describe(self) -> str:
+        return f"switchover is rolled back: {self.cause}"

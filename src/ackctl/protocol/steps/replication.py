@@ -1,0 +1,172 @@
+"""Steps that record what instances report, and that attach replicas to the primary."""
+
+from typing import ClassVar
+
+from msgspec.structs import replace
+
+from ackctl.protocol import record_updates
+from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import Notice
+from ackctl.protocol.record import ClusterRecord, Member, ReplacementCause
+from ackctl.protocol.steps.base import Step
+
+
+class RecordNotice(Step, frozen=True):
+    instance: str
+    notice: Notice
+
+    @property
+    def kind(self) -> str:
+        return self.notice.kind
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(record, self.instance, notice_sequence=self.notice.sequence)
+
+    def describe(self) -> str:
+        return f"{self.instance}: {self.notice.message}"
+
+
+class RegisterIncarnation(Step, frozen=True):
+    """Rule 3. The predecessor becomes a failed copy, and the new incarnation is fenced."""
+
+    member: Member
+    peer_address: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        name = self.member.instance
+        record = record_updates.clear_ack_failures(record_updates.detach_instance(record, name, now), name)
+        record = record_updates.update_instance(record, name, has_data=True, peer_address=self.peer_address)
+        return record_updates.configure_instance(
+            record, name, incarnation=self.member.incarnation, provisioning=None
+        )
+
+    def describe(self) -> str:
+        return f"{self.member.instance} has restarted fenced, as incarnation {self.member.incarnation}"
+
+
+class FinishProvisioning(RegisterIncarnation, frozen=True):
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.update_instance(record, self.member.instance, unhealthy_since=None)
+        return super().apply(replace(record, provisioning_failure_count=0), now)
+
+    def describe(self) -> str:
+        return f"{self.member.instance} has its data"
+
+
+class MarkErrant(Step, frozen=True):
+    instance: str
+    errant_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.detach_instance(record, self.instance, now)
+        record = record_updates.update_instance(
+            record, self.instance, replacement_cause=ReplacementCause.ERRANT
+        )
+        return record_updates.configure_instance(record, self.instance, errant_set=self.errant_set)
+
+    def describe(self) -> str:
+        return f"{self.instance} is errant: the primary does not hold {self.errant_set}"
+
+
+class UpdateHealth(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    is_healthy: bool
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(
+            record, self.instance, unhealthy_since=None if self.is_healthy else now
+        )
+
+    def describe(self) -> str:
+        return f"{self.instance} is {'healthy' if self.is_healthy else 'unhealthy'}"
+
+
+class AllowReplica(Step, frozen=True):
+    """Rule 8, for a replica that is confirmed as not acking."""
+
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.allow_replica(record, self.instance, now)
+
+    def describe(self) -> str:
+        return f"admit {self.instance} without acks"
+
+
+class ConfigureReplica(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    role: ReplicaRole
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        instance = record.instances[self.instance]
+        if instance.configuration.role == FENCED_ROLE and instance.unhealthy_since is not None:
+            # The grace period for connecting starts when the replica is given a source.
+            record = record_updates.update_instance(record, self.instance, unhealthy_since=now)
+        return record_updates.configure_instance(record, self.instance, role=self.role)
+
+    def describe(self) -> str:
+        if self.role.source is None:
+            return f"fence {self.instance}"
+        return f"{self.instance} replicates from {self.role.source.instance} with acking={self.role.acking}"
+
+
+class MarkCaughtUp(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(record, self.instance, is_caught_up=True, required_barrier=None)
+
+    def describe(self) -> str:
+        return f"{self.instance} has caught up"
+
+
+class ConfigurePrimary(Step, frozen=True):
+    """Change the settings of the primary on which the invariant does not depend."""
+
+    is_reported: ClassVar[bool] = False
+
+    role: PrimaryRole
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_primary(
+            record,
+            now,
+            commit_timeout=self.role.commit_timeout,
+            retains_logs=self.role.retains_logs,
+            is_donor=self.role.is_donor,
+            passed_barrier=self.role.passed_barrier,
+        )
+
+    def describe(self) -> str:
+        return "update the primary's settings"
+
+
+class UpdateEngineSettings(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(
+            record, self.instance, engine_settings=record.spec.engine_settings
+        )
+
+    def describe(self) -> str:
+        return f"update the engine settings of {self.instance}"
+
+
+class CompleteResize(Step, frozen=True):
+    generation: int
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, completed_generation=self.generation)
+
+    def describe(self) -> str:
+        return f"generation {self.generation} is complete"

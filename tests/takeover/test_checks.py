@@ -1,0 +1,54 @@
+"""Findings about a server's process and X Protocol clients, which need no running server."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.engines.mysql.takeover.checks import check_server
+from ackctl.engines.mysql.takeover.messages import Account, AccountFacts, ServerFacts
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+
+LOGIN = Account("admin", "localhost")
+VARIABLES = {"version": "8.4.8", "relay_log_recovery": "OFF", "ssl_cert": "server-cert.pem", "ssl_ca": ""}
+SAFE_FACTS = ServerFacts(
+    address="db-01:3306",
+    variables=VARIABLES,
+    configured_names=frozenset(),
+    runtime_names=frozenset(),
+    command_line_names=frozenset({"defaults_file", "log_bin"}),
+    option_files=("/etc/my.cnf",),
+    held_set=EMPTY_GTID_SET,
+    channels=(),
+    dump_threads=(),
+    accounts=(AccountFacts(LOGIN, frozenset({"SUPER", "GRANT OPTION"})),),
+    login=LOGIN,
+    filters=(),
+    option_plugins=(),
+    uncloned_tables=(),
+    x_session_count=0,
+    host_problems=(),
+)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_findings"),
+    [
+        ({}, []),
+        ({"option_files": ()}, [("blocker", "option_file")]),
+        ({"command_line_names": frozenset({"read_only"})}, [("blocker", "command_line")]),
+        ({"option_plugins": ("audit_log.so",)}, [("blocker", "plugin")]),
+        ({"host_problems": ("the error log is not a file",)}, [("blocker", "host")]),
+        ({"accounts": (AccountFacts(LOGIN, frozenset({"SUPER"})),)}, [("blocker", "login")]),
+        ({"x_session_count": 1}, [("blocker", "x_protocol")]),
+        ({"variables": VARIABLES | {"mysqlx_port": "33060"}}, [("warning", "x_protocol")]),
+        ({"variables": VARIABLES | {"version": "8.0.40"}}, [("blocker", "version")]),
+        ({"variables": VARIABLES | {"rpl_semi_sync_master_enabled": "ON"}}, [("blocker", "plugin")]),
+        ({"variables": VARIABLES | {"ssl_cert": "/etc/tls/db.pem"}}, [("blocker", "tls")]),
+        ({"variables": VARIABLES | {"ssl_cipher": "ECDHE-RSA-AES256-GCM-SHA384"}}, [("blocker", "tls")]),
+        ({"variables": VARIABLES | {"ssl_cipher": "ECDHE-ECDSA-AES256-GCM-SHA384"}}, []),
+        ({"variables": VARIABLES | {"performance_schema": "OFF"}}, [("blocker", "performance_schema")]),
+        ({"variables": VARIABLES | {"socket": "/run/mysqld/s.sock"}}, [("warning", "runtime_directory")]),
+    ],
+)
+def test_server_findings(changes, expected_findings):
+    findings = check_server("db-01", replace(SAFE_FACTS, **changes), ())
+    assert [(finding.severity, finding.code) for finding in findings] == expected_findings

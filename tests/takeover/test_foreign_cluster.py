@@ -1,0 +1,471 @@
+"""`ackctl adopt --server` on MySQL servers that the tests set up by hand."""
+
+import json
+import shutil
+import signal
+import subprocess
+import tomllib
+
+import pytest
+
+from ackctl.engines.mysql.options import DURABILITY_OPTIONS
+from ackctl.lab.fleet import LocalFleet
+from ackctl.lab.local.processes import kill_processes
+from ackctl.lab.waiting import wait_until
+from ackctl.transport.certificates import create_authority, issue_certificate
+from tests.support.foreign_cluster import (
+    ROOT_PASSWORD,
+    SHARED_PASSWORD,
+    TIMEOUT,
+    ForeignServer,
+    read_row_ids,
+    run_write_load,
+)
+
+pytestmark = pytest.mark.mysql
+
+
+def run_adopt(fleet: LocalFleet, servers: list[ForeignServer], *options: str) -> subprocess.CompletedProcess:
+    arguments = [f"--server={server.directory.name}={server.login_file}" for server in servers]
+    return fleet.run_command("adopt", "payments", *arguments, *options, check=False)
+
+
+def adopt_servers(fleet: LocalFleet, servers: list[ForeignServer]) -> str:
+    result = run_adopt(fleet, servers, "--wait")
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def read_findings(result: subprocess.CompletedProcess) -> set[tuple[str, str, str]]:
+    assert result.stdout, result.stderr
+    findings = json.loads(result.stdout)["report"]["findings"]
+    return {(finding["severity"], finding["code"], finding["host"]) for finding in findings}
+
+
+def read_server_state(server: ForeignServer) -> tuple:
+    return (
+        server.execute("SHOW GLOBAL VARIABLES WHERE variable_name NOT LIKE 'gtid%'"),
+        server.execute("SELECT user, host, account_locked FROM mysql.user"),
+        server.execute("SELECT name FROM mysql.plugin"),
+        server.execute("SHOW DATABASES"),
+        server.option_file.read_text(),
+    )
+
+
+def read_event_text(fleet: LocalFleet) -> str:
+    return "\n".join(event.message for event in fleet.get_events("payments"))
+
+
+def get_addresses(fleet: LocalFleet) -> dict[str, str]:
+    return {
+        instance.name: instance.address
+        for instance in fleet.get_status("payments").instances
+        if instance.address
+    }
+
+
+def apply_reported_spec(fleet: LocalFleet, report: str, settings: str) -> None:
+    text = report.partition("For the fleet file:\n")[2].partition("\n\n")[0]
+    assert tomllib.loads(text)["clusters"]["payments"]["mysql"]["options"]["max_allowed_packet"] == str(
+        32 * 1024**2
+    )
+    (path := fleet.directory / "fleet.toml").write_text(
+        text.replace('engine = "mysql"', f'engine = "mysql"\n{settings}')
+    )
+    fleet.run_command("apply", str(path), "--wait")
+
+
+def test_report_names_each_unsafe_finding_and_changes_nothing(fleet, start_servers):
+    *members, outsider = servers = start_servers(1, 2, 2, 4)
+    primary, replica, errant_replica = members
+    primary.enable_source(ack_count=1)
+    for server in servers[1:]:
+        server.follow_source(primary)
+    primary.execute(
+        "CREATE ROLE operations; GRANT CONNECTION_ADMIN ON *.* TO operations; GRANT operations TO app; "
+        "CREATE USER dba; GRANT SUPER ON *.* TO dba; CREATE USER cdc; GRANT REPLICATION SLAVE ON *.* TO cdc; "
+        "CREATE TABLE app.legacy (id INT) ENGINE = MyISAM"
+    )
+    errant_replica.execute("INSERT INTO app.writes VALUES (-1)")
+    with run_write_load([primary.address]) as load:
+        for server in members:
+            wait_until(lambda server=server: read_row_ids(server.address) - {-1}, "replication", TIMEOUT)
+        states = list(map(read_server_state, members))
+        result = run_adopt(fleet, members, "--dry-run", "--json", "--admin-account", "dba@%")
+        assert result.returncode == 1
+        assert read_findings(result) >= {
+            ("corrected", "rpl_semi_sync_source_timeout", "host-1"),
+            ("corrected", "rpl_semi_sync_source_wait_point", "host-1"),
+            ("corrected", "sync_binlog", "host-1"),
+            ("corrected", "relay_log_recovery", "host-2"),
+            ("corrected", "super_read_only", "host-2"),
+            ("corrected", "duplicate_server_id", "host-2"),
+            ("corrected", "duplicate_server_id", "host-3"),
+            ("corrected", "unknown_acker", "host-1"),
+            ("blocker", "gate_bypass", "host-1"),
+            ("blocker", "errant_gtids", "host-3"),
+            ("warning", "replication_account", "host-1"),
+            ("blocker", "storage_engine", "host-1"),
+        }
+        assert ("blocker", "errant_gtids", "host-2") not in read_findings(result)
+        assert "app@% has CONNECTION_ADMIN" in result.stdout
+        assert "dba@% has" not in result.stdout
+
+        result = run_adopt(fleet, members)
+        assert result.returncode == 1
+        assert "dba@% has SUPER" in result.stdout
+        assert "nothing was changed" in result.stderr
+
+        primary.execute("DROP TABLE app.legacy; REVOKE operations FROM app; DROP USER dba")
+        wait_until(
+            lambda: not replica.execute("SELECT 1 FROM mysql.user WHERE user = 'dba'"), "DROP USER", TIMEOUT
+        )
+        assert [state[0] for state in map(read_server_state, members)] == [state[0] for state in states]
+        states = list(map(read_server_state, members[:2]))
+        result = run_adopt(fleet, members[:2], "--dry-run")
+        assert result.returncode == 0, result.stdout + result.stderr
+        assert "lock repl@%" in result.stdout
+        assert f"append the fenced options to {primary.option_file}" in result.stdout
+        assert list(map(read_server_state, members[:2])) == states
+    assert not load.errors
+    assert not fleet.get_statuses()
+    assert not list(fleet.directory.glob("**/instances/*"))
+    assert outsider.read_channel()["Replica_IO_Running"] == "Yes"
+
+
+def test_adopted_cluster_resizes_restarts_and_fails_over(fleet, start_servers):
+    *members, outsider = servers = start_servers(1, 2, 2, 4)
+    primary, replica, async_replica = members
+    primary.enable_source(ack_count=1)
+    for server in servers[1:]:
+        server.follow_source(primary, acking=server is not async_replica)
+    processes = [server.find_process() for server in members]
+    with run_write_load([primary.address]) as load:
+        report = adopt_servers(fleet, [replica, primary, async_replica])
+        load.wait_for_writes()
+        assert not load.errors
+        print(f"adoption: longest_latency={load.longest_latency:.3f}s, writes={len(load.acknowledged_ids)}")
+        assert [server.find_process() for server in members] == processes
+        status = fleet.get_status("payments")
+        assert (status.primary, status.ack_count, status.connected_acker_count) == ("payments-1", 1, 2)
+        assert [server.read_channel()["Source_User"] for server in members[1:]] == [
+            "ackctl_replica_2",
+            "ackctl_replica_3",
+        ]
+        assert len({server.read_variable("server_id") for server in members}) == 3
+        for server in members:
+            assert server.execute("SELECT 1 FROM mysql.user WHERE user = 'repl' AND account_locked = 'Y'")
+            for name in ("rpl_semi_sync_source_timeout", "rpl_semi_sync_source_wait_point", "sync_binlog"):
+                assert str(server.read_variable(name)) == DURABILITY_OPTIONS[name]
+        wait_until(lambda: "locked" in outsider.read_channel()["Last_IO_Error"], "the refusal", TIMEOUT)
+        outsider.kill()
+        assert "adopted" in adopt_servers(fleet, members)
+
+        apply_reported_spec(fleet, report, 'removal_retention = "0s"')
+        fleet.run_command("resize", "payments", "--replicas", "3", "--ack-count", "2", "--wait")
+        assert not load.errors
+        load.addresses = list(get_addresses(fleet).values())
+
+        # The server's former service restarts it, twice, while no agent runs.
+        for _ in range(2):
+            kill_processes([fleet.find_process("host-2")])
+            server_uuid = replica.read_variable("server_uuid")
+            replica.execute("SHUTDOWN")
+            wait_until(lambda: not replica.find_process(), "the shutdown", TIMEOUT)
+            replica.start()
+            replica.wait_until_running()
+            names = ("offline_mode", "super_read_only", "rpl_semi_sync_replica_enabled", "relay_log_recovery")
+            assert list(map(replica.read_variable, names)) == [1, 1, 0, 0]
+            assert replica.read_channel()["Replica_IO_Running"] == "No"
+            assert replica.read_variable("server_uuid") != server_uuid
+            process = replica.find_process()
+            fleet.start_process("host-2")
+            wait_until(lambda: not replica.read_variable("offline_mode"), "the replica to serve", TIMEOUT)
+            fleet.wait_until_ready("payments")
+            assert replica.find_process() == process
+
+        # The agent restarts a server that has crashed.
+        kill_processes([async_replica.find_process()])
+        async_replica.wait_until_running()
+        wait_until(lambda: not async_replica.read_variable("offline_mode"), "the replica to serve", TIMEOUT)
+        fleet.wait_until_ready("payments")
+        assert not load.errors
+
+        kill_processes([fleet.find_process("host-1")])
+        primary.kill()
+        fleet.wait_for_status(
+            "payments", lambda status: status.primary != "payments-1" and status.is_gate_open
+        )
+        load.wait_for_writes()
+        fleet.start_process("host-1")
+        fleet.wait_until_ready("payments")
+
+        status = fleet.get_status("payments")
+        removed_name = "payments-3" if status.primary == "payments-2" else "payments-2"
+        fleet.run_command("resize", "payments", "--remove", removed_name, "--wait")
+        removed_directory = members[int(removed_name[-1]) - 1].data_directory
+        wait_until(lambda: not any(removed_directory.iterdir()), "the deletion", TIMEOUT)
+        load.wait_for_writes()
+    for address in get_addresses(fleet).values():
+        wait_until(
+            lambda address=address: read_row_ids(address) >= set(load.acknowledged_ids), address, TIMEOUT
+        )
+    own_files = [*fleet.directory.glob("**/*.log"), *fleet.directory.glob("**/*.json")]
+    texts = [report, str(fleet.get_events()), *(path.read_text(errors="replace") for path in own_files)]
+    assert not any(password in text for text in texts for password in (ROOT_PASSWORD, SHARED_PASSWORD))
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_no_write_fails_when_every_replica_must_ack(fleet, start_servers, replica_count):
+    primary, *replicas = servers = start_servers(*range(1, replica_count + 2))
+    primary.enable_source(ack_count=replica_count)
+    for replica in replicas:
+        replica.follow_source(primary)
+    for server in servers:
+        server.execute("INSTALL COMPONENT 'file://component_validate_password'")
+    for replica in replicas:
+        replica.execute("SET GLOBAL super_read_only = ON")
+    with run_write_load([primary.address], client_count=1) as load:
+        adopt_servers(fleet, servers)
+        load.wait_for_writes()
+        assert not load.errors
+        print(f"adoption: longest_latency={load.longest_latency:.3f}s, writes={len(load.acknowledged_ids)}")
+        assert fleet.get_status("payments").ack_count == replica_count
+        assert primary.execute("SHOW STATUS LIKE 'Rpl_semi_sync_source_no_tx'")[0]["Value"] == "0"
+
+        load.addresses = [server.address for server in servers]
+        fleet.run_command("switchover", "payments", "--to", "payments-2", "--wait")
+        load.wait_for_writes()
+    wait_until(lambda: read_row_ids(primary.address) >= set(load.acknowledged_ids), "replication", TIMEOUT)
+    assert primary.read_channel()["Source_User"] == "ackctl_replica_1"
+
+
+@pytest.mark.parametrize("progress", ["one_replica_moved", "one_replica_taken_over"])
+def test_interrupted_adoption_resumes(fleet, start_servers, progress):
+    primary, *replicas = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=1)
+    for replica in replicas:
+        replica.follow_source(primary)
+    # Each obstacle passes the inspection, and fails one step on the last replica.
+    directory = (
+        fleet.launcher.get_data_directory(fleet.layout.get_node("host-3")) / "instances" / "payments-3"
+    )
+    if progress == "one_replica_moved":
+        primary.execute(
+            "SET sql_log_bin = OFF; CREATE USER ackctl_replica_3 IDENTIFIED BY 'another password'"
+        )
+    else:
+        (directory / "state.json.tmp").mkdir(parents=True)
+    with run_write_load([primary.address]) as load:
+        result = run_adopt(fleet, servers)
+        assert result.returncode == 1
+        assert (
+            f"{'move_replica' if progress == 'one_replica_moved' else 'take_over'} failed on host-3"
+            in result.stderr
+        )
+        assert replicas[0].read_channel()["Source_User"] == "ackctl_replica_2"
+        assert fleet.get_status("payments").state == "blocked"
+        assert "--server" in fleet.run_command("adopt", "payments", check=False).stderr
+
+        if progress == "one_replica_moved":
+            primary.execute("SET sql_log_bin = OFF; DROP USER ackctl_replica_3")
+        else:
+            (directory / "state.json.tmp").rmdir()
+        kill_processes([fleet.find_process("controller-1")])
+        fleet.start_process("controller-1")
+        adopt_servers(fleet, servers[::-1])
+        load.wait_for_writes()
+    assert not load.errors
+    assert get_addresses(fleet) == {
+        f"payments-{number}": server.address for number, server in enumerate(servers, start=1)
+    }
+    for server in servers:
+        assert server.execute("SELECT 1 FROM mysql.user WHERE user = 'repl' AND account_locked = 'Y'")
+        assert server.option_file.read_text().count("# ackctl manages") == 1
+
+
+@pytest.mark.parametrize(
+    ("text", "mode", "expected_error"),
+    [
+        (None, 0, "is not the absolute path of a file"),
+        ("[client]\nuser=root\npassword=Secret-1\n", 0o600, "lacks socket"),
+        ("password=Secret-1\n", 0o600, "is not a MySQL option file"),
+        ("[client]\nuser=root\npassword=Secret-1\nsocket={directory}/none\n", 0o644, "chmod 600"),
+        ("[client]\nuser=root\npassword=Secret-1\nsocket={directory}/none\n", 0o600, "login with login_file"),
+    ],
+)
+def test_invalid_login_file_is_reported_without_its_content(fleet, tmp_path, text, mode, expected_error):
+    path = tmp_path / "login.cnf"
+    if text:
+        path.write_text(text.format(directory=tmp_path))
+        path.chmod(mode)
+    result = fleet.run_command("adopt", "payments", f"--server=host-1={path}", check=False)
+    assert result.returncode == 1
+    assert expected_error in result.stderr
+    assert "Secret-1" not in result.stderr
+
+
+def test_unsupported_setups_block_the_adoption(fleet, start_servers):
+    primary, delayed_replica, chained_replica = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=3)
+    delayed_replica.follow_source(primary)
+    chained_replica.follow_source(delayed_replica)
+    delayed_replica.execute(
+        "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (app); "
+        "CHANGE REPLICATION SOURCE TO SOURCE_DELAY = 60; START REPLICA"
+    )
+    primary.execute(
+        "SET sql_log_bin = OFF; GRANT INSERT ON app.* TO repl; SET GLOBAL rpl_semi_sync_source_enabled = OFF"
+    )
+    chained_replica.execute("SET GLOBAL replica_exec_mode = IDEMPOTENT")
+    result = run_adopt(fleet, servers, "--json")
+    assert result.returncode == 1
+    assert {finding[1:] for finding in read_findings(result) if finding[0] == "blocker"} == {
+        ("spec", "host-1"),
+        ("semi_sync", "host-1"),
+        ("shared_account", "host-1"),
+        ("filter", "host-2"),
+        ("channel", "host-2"),
+        ("channel", "host-3"),
+        ("replica_exec_mode", "host-3"),
+    }
+    assert not fleet.get_statuses()
+    assert "expected one server without a source" in run_adopt(fleet, servers[1:]).stderr
+
+
+def test_setups_that_would_refuse_clients_or_stop_an_applier_block_the_adoption(
+    fleet, start_servers, tmp_path
+):
+    create_authority(tmp_path / "tls")
+    tls = issue_certificate(tmp_path / "tls", "database", hosts=["localhost"])
+    primary, checked_replica, certified_replica = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=1)
+    for replica in servers[1:]:
+        replica.follow_source(primary)
+    primary.execute("SET sql_log_bin = OFF; ALTER USER app REQUIRE X509")
+    checked_replica.execute(
+        "SET sql_log_bin = OFF; CREATE USER applier; GRANT REPLICATION_APPLIER ON *.* TO applier; "
+        "STOP REPLICA; CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier, REQUIRE_ROW_FORMAT = 1; "
+        "START REPLICA"
+    )
+    shutil.copy(tls.certificate_file, certified_replica.data_directory / "server-cert.pem")
+    result = run_adopt(fleet, servers, "--json")
+    assert result.returncode == 1
+    assert {finding[1:] for finding in read_findings(result) if finding[0] == "blocker"} == {
+        ("tls", "host-1"),
+        ("applier_account", "host-2"),
+        ("host", "host-3"),
+    }
+    assert "MySQL did not generate" in result.stdout
+
+
+def test_replica_whose_channel_permits_only_rsa_ciphers_is_moved(fleet, start_servers):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.execute(
+        "CHANGE REPLICATION SOURCE TO SOURCE_SSL = 1, SOURCE_TLS_VERSION = 'TLSv1.2', "
+        "SOURCE_SSL_CIPHER = 'ECDHE-RSA-AES256-GCM-SHA384'"
+    )
+    replica.follow_source(primary)
+    with run_write_load([primary.address]) as load:
+        adopt_servers(fleet, servers)
+        load.wait_for_writes()
+    assert not load.errors
+
+
+@pytest.mark.parametrize("is_restart_complete", [True, False])
+def test_adoption_resumes_after_a_restart_of_a_replica_that_was_taken_over(
+    fleet, start_servers, is_restart_complete
+):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    agent_directory = fleet.launcher.get_data_directory(fleet.layout.get_node("host-1"))
+    (blocking_directory := agent_directory / "instances/payments-1/state.json.tmp").mkdir(parents=True)
+    with run_write_load([server.address for server in servers]) as load:
+        assert "take_over failed on host-1" in run_adopt(fleet, servers).stderr
+        blocking_directory.rmdir()
+        replica.kill()
+        if is_restart_complete:
+            replica.wait_until_running()
+        adopt_servers(fleet, servers)
+        load.wait_for_writes()
+    wait_until(lambda: read_row_ids(replica.address) >= set(load.acknowledged_ids), "replication", TIMEOUT)
+
+
+def test_each_start_from_one_disk_snapshot_has_a_new_uuid(fleet, start_servers, tmp_path):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    adopt_servers(fleet, servers)
+    # This start is the agent's, which stores a UUID. The later ones are those of the former service.
+    replica.kill()
+    replica.wait_until_running()
+    wait_until(lambda: not replica.read_variable("offline_mode"), "the replica to serve", TIMEOUT)
+    server_uuids = {replica.read_variable("server_uuid")}
+    kill_processes([fleet.find_process("host-2")])
+    replica.kill()
+    snapshot_directory = shutil.move(replica.data_directory, tmp_path / "snapshot")
+    for _ in range(2):
+        shutil.copytree(snapshot_directory, replica.data_directory)
+        replica.start()
+        replica.wait_until_running()
+        server_uuids.add(replica.read_variable("server_uuid"))
+        replica.kill()
+        shutil.rmtree(replica.data_directory)
+    assert len(server_uuids) == 3
+
+
+def test_own_certificate_is_kept(fleet, start_servers, tmp_path):
+    create_authority(tmp_path / "tls")
+    tls = issue_certificate(tmp_path / "tls", "database", hosts=["localhost"])
+    primary, replica = servers = start_servers(1, 2)
+    for server in servers:
+        server.execute(
+            "SET PERSIST ssl_ca = %s, PERSIST ssl_cert = %s, PERSIST ssl_key = %s; ALTER INSTANCE RELOAD TLS",
+            *map(str, (tls.ca_file, tls.certificate_file, tls.key_file)),
+        )
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    adopt_servers(fleet, servers)
+    assert replica.read_channel()["Source_SSL_CA_File"] == str(tls.ca_file)
+    primary.kill()
+    primary.wait_until_running()
+    assert primary.read_variable("ssl_cert") == str(tls.certificate_file)
+    fleet.wait_for_status("payments", lambda status: status.state == "ready" and status.is_gate_open)
+
+
+@pytest.mark.parametrize(("signal_number", "is_exposed"), [(signal.SIGKILL, False), (signal.SIGTERM, True)])
+def test_only_a_shutdown_after_the_adoption_is_an_exposure(fleet, start_servers, signal_number, is_exposed):
+    primary, replica = servers = start_servers(1, 2)
+    primary.execute("SHUTDOWN")
+    wait_until(lambda: not primary.find_process(), "the shutdown", TIMEOUT)
+    primary.start()
+    primary.wait_until_running()
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    adopt_servers(fleet, servers)
+    with run_write_load([server.address for server in servers]) as load:
+        primary.find_process().send_signal(signal_number)
+        wait_until(lambda: load.errors, "a failed write", TIMEOUT)
+        wait_until(lambda: "restarting it fenced" in read_event_text(fleet), "the restart", TIMEOUT)
+        load.wait_for_writes()
+    assert ("a shutdown that the agent did not order" in read_event_text(fleet)) == is_exposed
+    status = fleet.wait_for_status("payments", lambda status: status.is_gate_open)
+    assert read_row_ids(get_addresses(fleet)[status.primary]) >= set(load.acknowledged_ids)
+
+
+def test_errant_transaction_is_exported_from_the_original_log(fleet, start_servers):
+    primary, replica, errant_replica = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=1)
+    for server in (replica, errant_replica):
+        server.follow_source(primary)
+    adopt_servers(fleet, servers)
+    errant_replica.execute(
+        "SET GLOBAL super_read_only = OFF; INSERT INTO app.writes VALUES (-424242); "
+        "SET GLOBAL super_read_only = ON"
+    )
+    directory = fleet.get_instance("payments-3").directory
+    wait_until(lambda: "exported errant transactions" in read_event_text(fleet), "the export", TIMEOUT)
+    (export_path,) = directory.glob("errant-transactions-*")
+    assert "@1=-424242" in export_path.read_text()
