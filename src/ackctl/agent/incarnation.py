@@ -4,6 +4,7 @@ import asyncio
 import time
 from typing import Any
 
+from ackctl.agent.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.roles import (
     apply_role,
@@ -52,6 +53,7 @@ class IncarnationMonitor:
         self._error: str | None = None
         self._unresponsive_timer: asyncio.TimerHandle | None = None
         self._replication_backoff = Backoff(0.5, 5.0)
+        self._activity_tracker = ActivityTracker()
         self._apply_meter = RateMeter()
         self._applier_progress_at = time.monotonic()
         self._safe_applied_set: GtidSet | None = None
@@ -218,6 +220,7 @@ class IncarnationMonitor:
         ):
             self._applier_progress_at = now
         self._apply_meter.add_sample(now, len(status.applied_set))
+        activities = self._activity_tracker.add_samples(status.activities, now)
         is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
         role_fields: dict[str, Any]
         if isinstance(self._role, PrimaryRole):
@@ -252,6 +255,7 @@ class IncarnationMonitor:
             data_size=status.data_size,
             recovery_size=status.recovery_size,
             error=self._error or self._gate.error or status.replication_error,
+            activities=select_reported_activities(activities),
             is_log_failed=status.is_log_failed,
             apply_rate=round(self._apply_meter.rate, 1),
             **role_fields,

@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
+from ackctl.protocol.activity import ActivityKind, ActivitySample
 from ackctl.protocol.gtid import GtidSet
 
 REPLICATION_TIMEOUT = 3.0
@@ -56,6 +57,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     purged_set: GtidSet
     data_size: int
     recovery_size: int = 0
+    activities: dict[ActivityKind, ActivitySample] = {}
+    """The activities that have pending work."""
     is_gate_open: bool
     is_read_only: bool
     is_log_failed: bool

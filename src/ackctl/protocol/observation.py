@@ -4,6 +4,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from ackctl.protocol.activity import Activity, ActivityKind
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
@@ -90,6 +91,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Bytes of log since the last checkpoint, which a clone of this instance copies and replays too."""
     error: str | None = None
     """Why the last attempt to provision, start or configure the instance failed."""
+    activities: dict[ActivityKind, Activity] = {}
+    """Omits idle activities, and those that progress without a detail."""
     is_log_failed: bool = False
     """The engine cannot write its log."""
     clone: CloneProgress | None = None
