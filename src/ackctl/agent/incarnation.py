@@ -249,6 +249,7 @@ class IncarnationMonitor:
             is_urgent=is_urgent,
             confirmed_version=self._get_confirmed_version(status),
             incarnation=status.incarnation,
+            engine_version=status.engine_version,
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,

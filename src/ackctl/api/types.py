@@ -154,6 +154,8 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     zone: str
     address: str
     """The client port. Empty while the instance is unreachable."""
+    engine_version: str = ""
+    """The release of the running MySQL server. Empty if it is unknown, and for the simulator."""
     lag_seconds: float | None = None
     apply_rate: float = 0.0
     data_size: int = 0

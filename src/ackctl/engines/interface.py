@@ -52,6 +52,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
 
     incarnation: str
     """The server UUID, which is random for each run."""
+    engine_version: str = ""
+    """The release of the running process, such as `8.4.2`. The simulator has none."""
     held_set: GtidSet
     applied_set: GtidSet
     purged_set: GtidSet

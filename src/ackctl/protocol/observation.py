@@ -79,6 +79,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The version whose effect was read back. None after a restart, or while a setting has drifted."""
     incarnation: str | None = None
     """Set in the states `running` and `unresponsive`. It is the UUID of the GTIDs that this run writes."""
+    engine_version: str = ""
+    """The release of the running process, such as `8.4.2`. Empty if it is unknown."""
     client_address: str = ""
     peer_address: str = ""
     held_set: GtidSet = EMPTY_GTID_SET

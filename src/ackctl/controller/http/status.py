@@ -100,6 +100,7 @@ def _create_instance_status(
         host=instance.placement.host,
         zone=instance.placement.zone,
         address=observation.client_address,
+        engine_version=observation.engine_version,
         lag_seconds=observation.lag_seconds,
         apply_rate=observation.apply_rate,
         data_size=observation.data_size,

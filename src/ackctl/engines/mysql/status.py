@@ -28,6 +28,7 @@ SAFE_SETTINGS = DURABILITY_OPTIONS | {"super_read_only": "ON"}
 
 _VARIABLE_NAMES = (
     "server_uuid",
+    "version",
     "gtid_executed",
     "gtid_purged",
     "log_bin_index",
@@ -125,6 +126,7 @@ class StatusReader:
         log_number_error = find_log_number_error(variables["log_bin_index"])
         return EngineStatus(
             incarnation=variables["server_uuid"],
+            engine_version=variables["version"].partition("-")[0],
             held_set=held_set,
             applied_set=applied_set,
             purged_set=GtidSet.parse(variables["gtid_purged"]),
