@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.api import types as api
-from ackctl.controller.http.edits import create_cluster_edits, get_record_change
+from ackctl.controller.http.commands.clusters import handle_resize
+from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.idempotency import IdempotentRequest
 from ackctl.controller.state import retention
 from ackctl.controller.state.cache import StoreCache
@@ -34,7 +35,7 @@ async def cache(store):
 async def validate_request(cache):
     """Return the function that commits REQUEST."""
     transaction = IdempotentRequest(cache, create_resources(""), REQUEST, "tester", api.RESIZE.path)
-    edits = create_cluster_edits(cache, "resize", REQUEST, get_record_change(cache, "resize", REQUEST))
+    edits = await handle_resize(CommandContext(cache, agents=None), REQUEST)
     await transaction.validate_edits(edits)
     return lambda: transaction.commit_edits(edits)
 

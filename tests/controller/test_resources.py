@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.protocol.record import Member, ReplacementCause
+from ackctl.protocol.record import Member, ReplacementCause, RequestedReplacement
 from ackctl.protocol.record_updates import configure_instance, update_instance
 from tests.support.controller_records import SPEC, create_placed_record, create_resources, start_clone
 
@@ -25,7 +25,7 @@ def test_placement_prefers_the_emptiest_zone_and_then_the_emptiest_host():
 def test_replacement_stays_in_the_zone_of_the_replaced_instance():
     resources = create_resources("a1 a2 b1 b2 c1 c2")
     record = create_placed_record("pay", "a1 b1 c1")
-    record = update_instance(record, "pay-2", replacement_cause=ReplacementCause.REQUESTED)
+    record = update_instance(record, "pay-2", request=RequestedReplacement())
     assert resources.choose_host(record, None).host == "b2"
 
 
@@ -49,7 +49,7 @@ def test_rebuild_can_use_the_slot_of_a_defective_instance():
     resources = create_resources("a1 a2", slots=1)
     record = create_placed_record("pay", "a1 a2")
     resources.put_record(record)
-    record = update_instance(record, "pay-2", replacement_cause=ReplacementCause.WIPED)
+    record = update_instance(record, "pay-2", detected_cause=ReplacementCause.WIPED)
     assert resources.choose_host(record, None).host == "a2"
 
 

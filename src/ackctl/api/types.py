@@ -15,10 +15,14 @@ from ackctl.engines.mysql.takeover.report import AdoptionReport
 
 MAX_REQUEST_SIZE = 8 * 1024**2
 MAX_POLL_TIMEOUT = 60.0
+MAX_NAME_COUNT = 20_000
 
 ClusterStateName = Literal["ready", "resizing", "degraded", "blocked", "paused"]
 ErrorCode = Literal["invalid", "unauthorized", "forbidden", "not_found", "conflict", "unavailable"]
 IdempotencyKey = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,128}\Z")]
+Name = Annotated[str, Meta(max_length=253)]
+Names = Annotated[tuple[Name, ...], Meta(max_length=MAX_NAME_COUNT)]
+Labels = Annotated[tuple[Name, ...], Meta(max_length=64)]
 PollTimeout = Annotated[float, Meta(ge=0, le=MAX_POLL_TIMEOUT)]
 
 ERROR_STATUSES: dict[ErrorCode, int] = {
@@ -41,14 +45,14 @@ class ErrorResponse(Struct, frozen=True):
 # Requests
 
 
-class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """A request without fields, and the base of all others."""
 
 
 class Selection(Request, frozen=True, kw_only=True):
-    clusters: tuple[str, ...] = ()
+    clusters: Names = ()
     """Names or shell patterns. Without `clusters` and `labels`, a query selects every cluster."""
-    labels: tuple[str, ...] = ()
+    labels: Labels = ()
     """`key=value` pairs, all of which must match."""
 
 
@@ -57,7 +61,7 @@ class WaitRequest(Selection, frozen=True, kw_only=True):
 
 
 class EventsRequest(Request, frozen=True, kw_only=True):
-    cluster: str | None = None
+    cluster: Name | None = None
     after: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     """The `cursor` of the previous response. None returns the most recent `limit` events."""
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 1000
@@ -71,22 +75,38 @@ class Change(Request, frozen=True, kw_only=True):
 
 
 class ApplyRequest(Change, frozen=True, kw_only=True):
-    hosts: dict[str, HostSpec] = {}
-    clusters: dict[str, ClusterSpec] = {}
+    hosts: Annotated[dict[Name, HostSpec], Meta(max_length=MAX_NAME_COUNT)] = {}
+    clusters: Annotated[dict[Name, ClusterSpec], Meta(max_length=MAX_NAME_COUNT)] = {}
     limits: FleetLimits | None = None
-    expected_generations: dict[str, int] = {}
+    expected_generations: Annotated[dict[Name, int], Meta(max_length=MAX_NAME_COUNT)] = {}
     """By cluster. 0 expects that the cluster does not exist."""
     dry_run: bool = False
 
 
 class HostsRequest(Change, frozen=True, kw_only=True):
-    hosts: tuple[str, ...]
+    hosts: Names
+
+
+class CordonRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts keep their instances and get no new one."""
+
+
+class UncordonRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts accept instances again."""
+
+
+class DrainRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts are cordoned, and their instances are replaced."""
+
+
+class RetireRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts must be cordoned and have no running instance."""
 
 
 class ClusterChange(Change, frozen=True, kw_only=True):
-    clusters: tuple[str, ...] = ()
+    clusters: Names = ()
     """As in `Selection`, but either `clusters` or `labels` is required."""
-    labels: tuple[str, ...] = ()
+    labels: Labels = ()
     expected_generation: int | None = None
     dry_run: bool = False
 
@@ -94,35 +114,49 @@ class ClusterChange(Change, frozen=True, kw_only=True):
 class ResizeRequest(ClusterChange, frozen=True, kw_only=True):
     replicas: int | None = None
     """With `remove`, the default is the declared count minus the number of removed instances."""
+    replica_delta: int | None = None
+    """Added to each cluster's declared count. It needs `idempotency_key` or `expected_generation`."""
     ack_count: int | None = None
     ack_floor: int | None = None
-    remove: tuple[str, ...] = ()
+    remove: Names = ()
 
 
 class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
-    instance: str
-    to_host: str | None = None
+    instance: Name
+    to_host: Name | None = None
 
 
 class SwitchoverRequest(ClusterChange, frozen=True, kw_only=True):
-    target: str | None = None
+    target: Name | None = None
 
 
 class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
     accept_data_loss: bool = False
 
 
+class PauseRequest(ClusterChange, frozen=True, kw_only=True):
+    """Failover, readmission and the K policy continue."""
+
+
+class ResumeRequest(ClusterChange, frozen=True, kw_only=True):
+    """The held resize steps, clones and deletions continue."""
+
+
+class CancelRequest(ClusterChange, frozen=True, kw_only=True):
+    """Unfinished replacements and removals are withdrawn too."""
+
+
 class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
     """Adopt clusters again from the state of their agents, after a restore of the store."""
 
-    lost_hosts: tuple[str, ...] = ()
+    lost_hosts: Names = ()
     """Hosts that the adoption does not wait for. Writes that only they hold are lost."""
 
 
 class AdoptServersRequest(Request, frozen=True, kw_only=True):
     """Take over a running MySQL cluster. A repeated request resumes the adoption or changes nothing."""
 
-    cluster: str
+    cluster: Name
     servers: Annotated[dict[str, str], Meta(min_length=1)]
     """By host: the path, on that host, of a MySQL option file with an administrative login."""
     admin_accounts: tuple[str, ...] = ()
@@ -313,17 +347,17 @@ RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change repl
 REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
 SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, "Promote a replica")
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
-PAUSE = Route("POST", "/v1/pause", ClusterChange, ChangeResponse, "Pause resize steps, clones and deletions")
-RESUME = Route("POST", "/v1/resume", ClusterChange, ChangeResponse, "Resume paused clusters")
-CANCEL = Route("POST", "/v1/cancel", ClusterChange, ChangeResponse, "Declare the previous spec again")
+PAUSE = Route("POST", "/v1/pause", PauseRequest, ChangeResponse, "Pause resize steps, clones and deletions")
+RESUME = Route("POST", "/v1/resume", ResumeRequest, ChangeResponse, "Resume paused clusters")
+CANCEL = Route("POST", "/v1/cancel", CancelRequest, ChangeResponse, "Declare the previous spec again")
 ADOPT = Route("POST", "/v1/adopt", AdoptRequest, ChangeResponse, "Adopt clusters")
 ADOPT_SERVERS = Route(
     "POST", "/v1/adopt-servers", AdoptServersRequest, AdoptServersResponse, "Take over running MySQL servers"
 )
-CORDON = Route("POST", "/v1/cordon", HostsRequest, ChangeResponse, "Exclude hosts from placement")
-UNCORDON = Route("POST", "/v1/uncordon", HostsRequest, ChangeResponse, "End a cordon or a drain")
-DRAIN = Route("POST", "/v1/drain", HostsRequest, ChangeResponse, "Cordon hosts and replace their instances")
-RETIRE = Route("POST", "/v1/retire", HostsRequest, ChangeResponse, "Unregister drained hosts")
+CORDON = Route("POST", "/v1/cordon", CordonRequest, ChangeResponse, "Exclude hosts from placement")
+UNCORDON = Route("POST", "/v1/uncordon", UncordonRequest, ChangeResponse, "End a cordon or a drain")
+DRAIN = Route("POST", "/v1/drain", DrainRequest, ChangeResponse, "Cordon hosts and replace their instances")
+RETIRE = Route("POST", "/v1/retire", RetireRequest, ChangeResponse, "Unregister drained hosts")
 
 ROUTES: tuple[Route[Any, Any], ...] = (
     STATUS,

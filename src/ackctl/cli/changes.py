@@ -1,5 +1,6 @@
 """Commands that change clusters. Except for those of `submit_change`, an option is a field of the request."""
 
+import re
 import sys
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,8 @@ from ackctl.cli.render_changes import format_change
 from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
 from ackctl.config.fleet_file import Fleet, parse_fleet_file
 from ackctl.config.validation import ValidationError
+
+_COUNT_PATTERN = "[0-9]{1,18}"
 
 _fleet_file_argument = click.argument("fleet_file", type=options.PATH, metavar="FLEET.toml")
 _dry_run_option = click.option("--dry-run", is_flag=True, help="Print the plan and change nothing.")
@@ -114,27 +117,48 @@ def _parse_generation(text: str, fleet: Fleet) -> tuple[str, int]:
     name, _, generation = text.rpartition("=")
     if not name and len(fleet.clusters) == 1:
         (name,) = fleet.clusters
-    if name not in fleet.clusters or not generation.isdecimal():
+    if name not in fleet.clusters or not re.fullmatch(_COUNT_PATTERN, generation):
         raise ValidationError(
             f"--expected-generation {text} is invalid; expected CLUSTER=N with a cluster of the fleet file"
         )
     return name, int(generation)
 
 
+def _parse_count(text: str) -> int:
+    if not re.fullmatch(_COUNT_PATTERN, text.strip()):
+        raise ValueError(f"{text[:40]!r} is not a count without a sign, such as 2")
+    return int(text)
+
+
+def _parse_replicas(text: str) -> dict[str, int]:
+    """Return the request field for an absolute count, or for a relative one if it has a sign."""
+    if not (match := re.fullmatch(f"([+-]?){_COUNT_PATTERN}", text.strip())):
+        raise ValueError(f"{text[:40]!r} is neither a count such as 4 nor a difference such as +2 or -1")
+    return {"replica_delta" if match[1] else "replicas": int(text)}
+
+
 @click.command("resize")
 @options.selection_options
-@click.option("--replicas", type=int, metavar="N", help="Replicas, without the primary.")
-@click.option("--ack-count", type=int, metavar="K", help="Acks that each commit needs.")
-@click.option("--ack-floor", type=int, metavar="F", help="The lowest K while replicas are failed.")
+@click.option(
+    "--replicas",
+    "replica_field",
+    type=_parse_replicas,
+    metavar="N",
+    help="Replicas, without the primary. +2 or -1 is relative to the declared count.",
+)
+@click.option("--ack-count", type=_parse_count, metavar="K", help="Acks that each commit needs.")
+@click.option("--ack-floor", type=_parse_count, metavar="F", help="The lowest K while replicas are failed.")
 @click.option("--remove", multiple=True, metavar="INSTANCE", help="Shrink by this instance. Repeatable.")
 @change_options
-def resize_clusters(**arguments: Any) -> None:
+def resize_clusters(replica_field: dict[str, Any] | None, **arguments: Any) -> None:
     """Change the replica count, the ack count or its floor."""
-    if all(arguments[name] in (None, ()) for name in ("replicas", "ack_count", "ack_floor", "remove")):
+    if not replica_field and all(
+        arguments[name] in (None, ()) for name in ("ack_count", "ack_floor", "remove")
+    ):
         raise ValidationError(
             "resize needs at least one of --replicas, --ack-count, --ack-floor and --remove"
         )
-    submit_change(types.RESIZE, **arguments)
+    submit_change(types.RESIZE, **(replica_field or {}), **arguments)
 
 
 @click.command("replace")

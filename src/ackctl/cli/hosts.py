@@ -1,6 +1,7 @@
 """Commands that show and change hosts."""
 
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -78,7 +79,7 @@ def retire_hosts(hosts: tuple[str, ...], idempotency_key: str | None, config: Pa
 
 def _change_hosts(
     client: Client,
-    route: types.Route[types.HostsRequest, types.ChangeResponse],
+    route: types.Route[Any, types.ChangeResponse],
     hosts: tuple[str, ...],
     idempotency_key: str | None,
 ) -> None:

@@ -17,13 +17,18 @@ from ackctl.config.validation import ValidationError
 
 T = TypeVar("T")
 
+MAX_FILE_SIZE = 4 * 1024**2
+
 _get_type_info: Callable[[type], inspect.Type] = cache(inspect.type_info)
 
 
 def parse_toml(content: bytes) -> dict[str, Any]:
     """Parse UTF-8 TOML, with or without a byte order mark."""
+    if len(content) > MAX_FILE_SIZE:
+        raise ValidationError(f"the file has {len(content)} bytes; the limit is {MAX_FILE_SIZE}")
     try:
-        return tomllib.loads(content.decode("utf-8-sig"))
+        document = tomllib.loads(content.decode("utf-8-sig"))
+        _check_integers(document)
     except UnicodeDecodeError as error:
         line_number = error.object.count(b"\n", 0, error.start) + 1
         raise ValidationError(
@@ -31,6 +36,18 @@ def parse_toml(content: bytes) -> dict[str, Any]:
         ) from error
     except (tomllib.TOMLDecodeError, RecursionError) as error:
         raise ValidationError(f"invalid TOML: {error}{_explain_character(content, str(error))}") from error
+    except ValueError as error:
+        raise ValidationError("invalid TOML: an integer exceeds 64 bits") from error
+    return document
+
+
+def _check_integers(value: object) -> None:
+    """tomllib accepts larger integers than TOML defines, including ones that Python refuses to format."""
+    if isinstance(value, int) and value.bit_length() > 63:
+        raise ValueError
+    if isinstance(value, dict | list):
+        for item in value.values() if isinstance(value, dict) else value:
+            _check_integers(item)
 
 
 def _explain_character(content: bytes, message: str) -> str:
@@ -46,7 +63,7 @@ def _explain_character(content: bytes, message: str) -> str:
 
 def suggest_name(name: str, known_names: Collection[str]) -> str:
     """Return a clause that names the closest of `known_names`, or all of them."""
-    if matches := difflib.get_close_matches(name.lower(), known_names, n=1):
+    if matches := difflib.get_close_matches(name[:256].lower(), known_names, n=1):
         return f"did you mean {matches[0]!r}?"
     return f"expected one of {', '.join(sorted(known_names))}"
 
@@ -74,7 +91,7 @@ def _format_assignment(path: str, value: object) -> str:
 
 
 def _explain_unknown_key(key: str, value: object, known_keys: Collection[str]) -> str:
-    if isinstance(value, dict) and not difflib.get_close_matches(key.lower(), known_keys):
+    if isinstance(value, dict) and not difflib.get_close_matches(key[:256].lower(), known_keys):
         return f'a name with dots needs quotes, as in [table."a.b"]; {suggest_name(key, known_keys)}'
     return suggest_name(key, known_keys)
 

@@ -4,6 +4,7 @@ import math
 import re
 from collections.abc import Iterator, Mapping
 
+import msgspec
 from msgspec import Struct
 
 from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
@@ -17,6 +18,8 @@ _ADDRESS_PATTERN = r"(?:[A-Za-z0-9_.-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([0-9]{1,
 
 MAX_SLOT_COUNT = 100_000
 MAX_LABEL_COUNT = 64
+MAX_SPEC_SIZE = 32 * 1024
+"""A record repeats the engine settings for each instance, and must fit into one store transaction."""
 _YEAR = 365 * 86400
 _MAX_BYTES = 2**60
 
@@ -29,7 +32,12 @@ class ValidationError(ValueError):
         return self.args
 
     def __str__(self) -> str:
-        return "\n".join(self.problems)
+        return "\n".join(map(_shorten_problem, self.problems))
+
+
+def _shorten_problem(problem: str) -> str:
+    """Omit the middle of an oversized value. The key precedes it, and the expectation follows it."""
+    return problem if len(problem) <= 4000 else f"{problem[:300]} ... {problem[-300:]}"
 
 
 class EngineCapabilities(Struct, frozen=True):
@@ -86,6 +94,9 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
             f"name={name!r} is invalid; use 1 to 40 lowercase letters, digits, '-' or '_', "
             "and start and end with a letter or digit"
         )
+    if (spec_size := len(msgspec.json.encode(spec))) > MAX_SPEC_SIZE:
+        yield f"the settings have {spec_size} bytes; the limit is {MAX_SPEC_SIZE}"
+        return
     yield from _find_count_problems(spec)
     yield from _check_range("commit_timeout", spec.commit_timeout, 0.01, 3600, "s")
     yield from _check_range("removal_retention", spec.removal_retention, 0, _YEAR, "s")

@@ -9,7 +9,8 @@ from ackctl.protocol.record import (
     Durability,
     Failover,
     InstanceRecord,
-    ReplacementCause,
+    RequestedRemoval,
+    RequestedReplacement,
     Switchover,
 )
 
@@ -57,20 +58,46 @@ def _get_instance(record: ClusterRecord, name: str) -> InstanceRecord:
     return instance
 
 
-def request_replacement(record: ClusterRecord, instance: str, to_host: str | None = None) -> ClusterRecord:
-    replaced = _get_instance(record, instance)
-    for other in record.instances.values():
-        if other.holds_slot and other.placement.host == to_host:
-            raise CommandError(
-                f"{record.name}: host {to_host} already runs {other.name}; choose another host"
-            )
-    if replaced.replacement_cause is ReplacementCause.REQUESTED and to_host == replaced.replacement_host:
+def is_in_declared_size(record: ClusterRecord, name: str) -> bool:
+    """Return False if an earlier request has already lowered the replica count for this instance."""
+    instance = _get_instance(record, name)
+    is_surplus = instance.is_leaving and not instance.replacement_cause
+    return not (is_surplus or isinstance(instance.request, RequestedRemoval))
+
+
+def _store_request(
+    record: ClusterRecord, name: str, request: RequestedReplacement | RequestedRemoval
+) -> ClusterRecord:
+    if _get_instance(record, name).request == request:
         return record
-    cause = replaced.replacement_cause if replaced.is_defective else ReplacementCause.REQUESTED
-    record = record_updates.update_instance(
-        record, instance, replacement_cause=cause, replacement_host=to_host
-    )
-    return _start_generation(record, record.spec)
+    return _start_generation(record_updates.update_instance(record, name, request=request), record.spec)
+
+
+def request_removal(record: ClusterRecord, instance: str) -> ClusterRecord:
+    """The caller lowers the replica count if `is_in_declared_size` held before this call."""
+    return _store_request(record, instance, RequestedRemoval())
+
+
+def request_replacement(record: ClusterRecord, instance: str, to_host: str | None = None) -> ClusterRecord:
+    replaced, request = _get_instance(record, instance), RequestedReplacement(to_host)
+    if not is_in_declared_size(record, instance):
+        raise CommandError(
+            f"{record.name}: {instance} is being removed; raise replicas to add a new instance"
+        )
+    if to_host and replaced.request != request:
+        if replaced.is_leaving:
+            raise CommandError(f"{record.name}: {instance} has a successor already; replace that instead")
+        for other in record.instances.values():
+            is_reserved = (
+                other is not replaced
+                and not other.is_leaving
+                and not other.is_removed
+                and other.replacement_host == to_host
+            )
+            if is_reserved or (other.holds_slot and other.placement.host == to_host):
+                usage = "is requested for the successor of" if is_reserved else "already runs"
+                raise CommandError(f"{record.name}: host {to_host} {usage} {other.name}; choose another host")
+    return _store_request(record, instance, request)
 
 
 def cancel_resize(record: ClusterRecord) -> ClusterRecord:
@@ -81,10 +108,8 @@ def cancel_resize(record: ClusterRecord) -> ClusterRecord:
         )
     previous_spec = record.previous_spec
     for name, instance in record.instances.items():
-        if instance.replacement_cause is ReplacementCause.REQUESTED and not instance.is_removed:
-            record = record_updates.update_instance(
-                record, name, replacement_cause=None, replacement_host=None
-            )
+        if instance.request and not instance.is_removed:
+            record = record_updates.update_instance(record, name, request=None)
     if record.switchover and record.switchover.gated_at is None:
         record = replace(record, switchover=None)
     return replace(_start_generation(record, previous_spec), previous_spec=None)

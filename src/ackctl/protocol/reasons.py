@@ -60,6 +60,10 @@ class HostUnavailable(Reason, frozen=True):
     host: str
 
 
+class RequestedHostFailed(HostUnavailable, frozen=True):
+    message_template = "no copy could be made on the requested host {host}; the events name the cause"
+
+
 class ProvisioningFailed(Reason, frozen=True):
     message_template = "{instance} cannot be created on {host}, nor could {failure_count} before it: {error}"
     action_template = "correct the cause on the hosts or in the cluster's settings, or cancel the resize"

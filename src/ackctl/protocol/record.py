@@ -45,6 +45,16 @@ DEFECTS = frozenset({ReplacementCause.ERRANT, ReplacementCause.WIPED, Replacemen
 """An instance with one of these causes is never again an acker, a donor or a candidate."""
 
 
+class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True):
+    to_host: str | None = None
+    has_host_failed: bool = False
+    """The successor could not be provisioned on `to_host`. No other host is tried."""
+
+
+class RequestedRemoval(Struct, frozen=True, tag=True):
+    """The declared replica count no longer includes the instance."""
+
+
 class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     placement: Placement
     configuration: Configuration
@@ -63,8 +73,10 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     ack_failure_count: int = 0
     """How often the configured incarnation has failed as an acker since it last confirmed that it acks."""
     ack_failed_at: float | None = None
-    replacement_cause: ReplacementCause | None = None
-    replacement_host: str | None = None
+    request: RequestedReplacement | RequestedRemoval | None = None
+    """An operator's intent. Only commands set or withdraw it."""
+    detected_cause: ReplacementCause | None = None
+    """Why the planner replaces the instance."""
     is_leaving: bool = False
     """The removal has begun: the instance is detached and does not ack again."""
     stopped_at: float | None = None
@@ -91,7 +103,15 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def is_defective(self) -> bool:
-        return self.replacement_cause in DEFECTS
+        return self.detected_cause in DEFECTS
+
+    @property
+    def replacement_cause(self) -> ReplacementCause | None:
+        return ReplacementCause.REQUESTED if self.request and not self.is_defective else self.detected_cause
+
+    @property
+    def replacement_host(self) -> str | None:
+        return self.request.to_host if isinstance(self.request, RequestedReplacement) else None
 
     @property
     def holds_slot(self) -> bool:

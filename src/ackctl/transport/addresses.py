@@ -10,7 +10,7 @@ MAX_PORT = 65535
 def parse_address(address: str) -> tuple[str, int]:
     """Split host:port or [IPv6]:port."""
     host, _, port = address.rpartition(":")
-    if not host or "/" in host or not port.isdecimal() or int(port) > MAX_PORT:
+    if not host or "/" in host or not port.isdecimal() or len(port) > 5 or int(port) > MAX_PORT:
         raise SettingsError(f"address={address!r} is not host:port with a port up to {MAX_PORT}")
     return host.removeprefix("[").removesuffix("]"), int(port)
 

@@ -7,11 +7,12 @@ from collections.abc import Collection, Mapping, Sequence
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.state.schema import StoredCluster
 
-MAX_SUGGESTED_NAME_LENGTH = 256
+MAX_PATTERN_COUNT = 100
+"""Each pattern is compiled and matched against every cluster on the event loop that also runs failovers."""
 
 
 def create_not_found_error(kind: str, name: str, known_names: Collection[str]) -> RequestError:
-    matches = difflib.get_close_matches(name[:MAX_SUGGESTED_NAME_LENGTH], known_names, n=1)
+    matches = difflib.get_close_matches(name, known_names, n=1)
     suggestion = f"; did you mean {matches[0]!r}?" if matches else ""
     return RequestError("not_found", f"no {kind} matches {name!r}{suggestion}")
 
@@ -27,7 +28,11 @@ def select_clusters(
 ) -> list[str]:
     """Return the sorted names that match any of `patterns`, if there is one, and all of `labels`."""
     names = set() if patterns else set(clusters)
-    for pattern in patterns:
+    if (pattern_count := len(set(patterns) - clusters.keys())) > MAX_PATTERN_COUNT:
+        raise RequestError(
+            "invalid", f"{pattern_count} patterns or unknown names exceed the limit of {MAX_PATTERN_COUNT}"
+        )
+    for pattern in dict.fromkeys(patterns):
         matches = [pattern] if pattern in clusters else fnmatch.filter(clusters, pattern)
         if not matches:
             raise create_not_found_error("cluster", pattern, clusters)

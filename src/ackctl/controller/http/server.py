@@ -47,7 +47,7 @@ def create_api(
             actor = get_caller(http_request).identity
             if isinstance(request, api.AdoptServersRequest):
                 return _create_response(await changes.adopt_servers(request, actor))
-            return _create_response(await changes.execute_change(route.path, request, actor))
+            return _create_response(await changes.execute_change(route, request, actor))
         except RequestError as error:
             return _create_error_response(error.code, error)
         except (CommandError, ValidationError) as error:

@@ -5,7 +5,7 @@ from collections import Counter
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
-from ackctl.protocol.planner.sizing import get_desired_size
+from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import AwaitingBarrier, AwaitingConfirmation, CatchingUp, RemovalHeld, Wait
 from ackctl.protocol.record import InstanceRecord
@@ -35,7 +35,9 @@ def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
     ready_count = sum(map(view.is_ready, view.replicas))
     replaced = [replica for replica in view.replicas if replica.replacement_cause and not replica.is_leaving]
     for replica in sorted(replaced, key=view.is_ready):
-        has_successor = ready_count - view.is_ready(replica) >= replica_count
+        has_successor = ready_count - view.is_ready(replica) >= replica_count and _is_host_request_met(
+            view, replica
+        )
         yield _plan_detachment(view, replica) if has_successor else Wait(RemovalHeld(replica.name))
     if surplus := _choose_surplus_replica(view):
         yield _plan_detachment(view, surplus)
@@ -43,12 +45,19 @@ def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
         has_target = any(not target.replacement_cause for target in get_switchover_targets(view))
         yield (
             StartSwitchover()
-            if has_target and ready_count > replica_count
+            if has_target and ready_count > replica_count and _is_host_request_met(view, primary)
             else Wait(RemovalHeld(primary.name))
         )
     for replica in view.replicas:
         if replica.is_leaving:
             yield _plan_with_proof(view, primary, replica, StopInstance)
+
+
+def _is_host_request_met(view: ClusterView, instance: InstanceRecord) -> bool:
+    return instance.replacement_host is None or any(
+        other.placement.host == instance.replacement_host and (other is view.primary or view.is_ready(other))
+        for other in view.instances
+    )
 
 
 def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
@@ -62,6 +71,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
     def get_retention_priority(replica: InstanceRecord) -> tuple[int | bool, ...]:
         observation = view.observations.get(replica.name)
         return (
+            replica.placement.host in get_requested_hosts(view),
             replica.has_data,
             replica.clone_order is not None,
             observation.clone.copied_bytes

@@ -1,8 +1,15 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.protocol.planner.decisions import Decisions, Timer
-from ackctl.protocol.reasons import Blocked, HostUnavailable, NoCapacity, ProvisioningFailed
-from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.reasons import (
+    Blocked,
+    HostUnavailable,
+    NoCapacity,
+    ProvisioningFailed,
+    Reason,
+    RequestedHostFailed,
+)
+from ackctl.protocol.record import InstanceRecord, ReplacementCause, RequestedReplacement
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import (
     AddInstance,
@@ -81,22 +88,50 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
         yield ScheduleReplacement(instance.name, cause)
 
 
-def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
+def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:
+    return {
+        request.to_host: request
+        for instance in view.instances
+        if isinstance(request := instance.request, RequestedReplacement)
+        and request.to_host
+        and not instance.is_leaving
+    }
+
+
+def _plan_addition(view: ClusterView, resources: Resources, host: str | None, obstacle: Reason) -> Decisions:
     record = view.record
-    if (missing_count := get_desired_size(view) - len(view.get_retained_instances())) > 0:
-        requested_host = next(filter(None, (instance.replacement_host for instance in view.instances)), None)
-        if placement := resources.choose_host(record, requested_host):
-            causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}
-            yield AddInstance(
-                f"{record.name}-{record.last_instance_number + 1}", placement, not causes <= VOLUNTARY_CAUSES
-            )
-        elif not _is_slot_pending(view):
-            yield Blocked(
-                HostUnavailable(record.name, requested_host) if requested_host else NoCapacity(missing_count)
-            )
+    if placement := resources.choose_host(record, host):
+        causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}
+        yield AddInstance(
+            f"{record.name}-{record.last_instance_number + 1}", placement, not causes <= VOLUNTARY_CAUSES
+        )
+    elif not _is_slot_pending(view):
+        yield Blocked(obstacle)
+
+
+def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
+    cluster, retained = view.record.name, view.get_retained_instances()
+    missing_count = get_desired_size(view) - len(retained)
+    pending_hosts = {
+        host: request
+        for host, request in get_requested_hosts(view).items()
+        if all(instance.placement.host != host for instance in retained)
+    }
+    for host, request in pending_hosts.items():
+        if request.has_host_failed:
+            yield Blocked(RequestedHostFailed(cluster, host))
+        else:
+            yield from _plan_addition(view, resources, host, HostUnavailable(cluster, host))
+    # A request that cannot be met must not hold up the repair that stopped writes need.
+    if missing_count > (len(pending_hosts) if pending_hosts and view.has_ack_quorum() else 0):
+        yield from _plan_addition(view, resources, None, NoCapacity(missing_count))
     # This follows the addition, so that the replacement avoids the host on which the creation failed.
     for instance in view.instances:
-        if instance.replacement_cause and not instance.has_data:
+        if (
+            instance.replacement_cause
+            and not instance.has_data
+            and instance.replacement_host not in pending_hosts
+        ):
             yield DiscardInstance(instance.name)
 
 

@@ -130,7 +130,7 @@ class _Adoption:
             failed_donors=(order.donor.instance,) * (order.attempt - 1)
             if isinstance(order, CloneOrder)
             else (),
-            replacement_cause=ReplacementCause.ERRANT if configuration.errant_set else None,
+            detected_cause=ReplacementCause.ERRANT if configuration.errant_set else None,
             is_leaving=is_stopped,
             stopped_at=self.now if is_stopped else None,
             notice_sequence=max((notice.sequence for notice in entry.observation.notices), default=0),

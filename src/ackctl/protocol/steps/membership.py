@@ -8,7 +8,14 @@ from msgspec.structs import replace
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.record import DEFECTS, ClusterRecord, InstanceRecord, Placement, ReplacementCause
+from ackctl.protocol.record import (
+    DEFECTS,
+    ClusterRecord,
+    InstanceRecord,
+    Placement,
+    ReplacementCause,
+    RequestedReplacement,
+)
 from ackctl.protocol.steps.base import Step
 
 
@@ -18,9 +25,6 @@ class AddInstance(Step, frozen=True):
     is_repair: bool = False
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        for name, instance in record.instances.items():
-            if instance.replacement_host == self.placement.host:
-                record = record_updates.update_instance(record, name, replacement_host=None)
         record = record_updates.issue_version(record)
         configuration = Configuration(
             cluster=record.name,
@@ -86,7 +90,12 @@ class ScheduleReplacement(Step, frozen=True):
             record = record_updates.detach_instance(record, self.instance, now)
         if self.cause is ReplacementCause.PROVISIONING_FAILED:
             record = replace(record, provisioning_failure_count=record.provisioning_failure_count + 1)
-        return record_updates.update_instance(record, self.instance, replacement_cause=self.cause)
+            host = record.instances[self.instance].placement.host
+            for name, instance in record.instances.items():
+                if instance.replacement_host == host:
+                    request = RequestedReplacement(host, has_host_failed=True)
+                    record = record_updates.update_instance(record, name, request=request)
+        return record_updates.update_instance(record, self.instance, detected_cause=self.cause)
 
     def describe(self) -> str:
         return f"replace {self.instance}: {self.cause.replace('_', ' ')}"
@@ -96,9 +105,7 @@ class CancelReplacement(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return record_updates.update_instance(
-            record, self.instance, replacement_cause=None, replacement_host=None
-        )
+        return record_updates.update_instance(record, self.instance, detected_cause=None)
 
     def describe(self) -> str:
         return f"keep {self.instance}: the cause of its replacement has ended"

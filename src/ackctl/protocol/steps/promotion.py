@@ -111,7 +111,7 @@ class PromoteWithDataLoss(Promote, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if record.instances[name := self.member.instance].is_defective:
-            record = record_updates.update_instance(record, name, replacement_cause=None)
+            record = record_updates.update_instance(record, name, detected_cause=None)
             record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
         return super().apply(record, now)
 

@@ -60,9 +60,7 @@ class MarkErrant(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = record_updates.detach_instance(record, self.instance, now)
-        record = record_updates.update_instance(
-            record, self.instance, replacement_cause=ReplacementCause.ERRANT
-        )
+        record = record_updates.update_instance(record, self.instance, detected_cause=ReplacementCause.ERRANT)
         return record_updates.configure_instance(record, self.instance, errant_set=self.errant_set)
 
     def describe(self) -> str:

@@ -1,0 +1,37 @@
+"""One handler for each command. A handler translates its request into edits of the store."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from ackctl.api import types as api
+from ackctl.controller.http.commands import apply, clusters, hosts, recovery
+from ackctl.controller.http.commands.common import CommandContext
+from ackctl.controller.http.idempotency import Edit
+
+Handler = Callable[[CommandContext, api.RequestT], Awaitable[list[Edit]]]
+
+
+def _bind_handler(
+    route: api.Route[api.RequestT, api.ChangeResponse], handler: Handler[api.RequestT]
+) -> tuple[api.Route[Any, Any], Handler[Any]]:
+    """Make the type checker compare the request types of `route` and `handler`."""
+    return route, handler
+
+
+COMMAND_HANDLERS = dict(
+    [
+        _bind_handler(api.APPLY, apply.handle_apply),
+        _bind_handler(api.ADOPT, recovery.handle_adopt),
+        _bind_handler(api.RESIZE, clusters.handle_resize),
+        _bind_handler(api.REPLACE, clusters.handle_replace),
+        _bind_handler(api.SWITCHOVER, clusters.handle_switchover),
+        _bind_handler(api.FAILOVER, clusters.handle_failover),
+        _bind_handler(api.PAUSE, clusters.handle_pause),
+        _bind_handler(api.RESUME, clusters.handle_resume),
+        _bind_handler(api.CANCEL, clusters.handle_cancel),
+        _bind_handler(api.CORDON, hosts.handle_cordon),
+        _bind_handler(api.UNCORDON, hosts.handle_uncordon),
+        _bind_handler(api.DRAIN, hosts.handle_drain),
+        _bind_handler(api.RETIRE, hosts.handle_retire),
+    ]
+)

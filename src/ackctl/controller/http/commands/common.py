@@ -1,0 +1,77 @@
+"""What the command handlers share."""
+
+import functools
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from ackctl.api import types as api
+from ackctl.controller.agents.client import AgentClient
+from ackctl.controller.http.errors import RequestError
+from ackctl.controller.http.idempotency import Edit
+from ackctl.controller.http.selection import select_clusters
+from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.schema import NewEvent, StoredCluster
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
+
+RecordChange = Callable[[ClusterRecord], ClusterRecord]
+
+
+@dataclass(frozen=True)
+class CommandContext:
+    cache: StoreCache
+    agents: AgentClient
+
+
+def create_cluster_edits(
+    cache: StoreCache, command: str, request: api.ClusterChange, change_record: RecordChange
+) -> list[Edit]:
+    if not request.clusters and not request.labels:
+        raise RequestError("invalid", f"{command} needs clusters or labels; the pattern '*' selects all")
+    arguments = {
+        name: value
+        for name, value in msgspec.structs.asdict(request).items()
+        if name not in api.ClusterChange.__struct_fields__ and value not in (None, ())
+    }
+
+    def change_cluster(name: str) -> tuple[StoredCluster, NewEvent]:
+        cluster = cache.clusters.values[name]
+        check_generation(name, cluster, request.expected_generation)
+        record = change_record(cluster.record)
+        return replace(cluster, record=record), create_command_event(command, record, arguments)
+
+    names = select_clusters(cache.clusters.values, request.clusters, request.labels)
+    return [Edit("cluster", name, functools.partial(change_cluster, name)) for name in names]
+
+
+def check_generation(name: str, cluster: StoredCluster | None, expected_generation: int | None) -> None:
+    generation = cluster.record.generation if cluster else 0
+    if expected_generation not in (None, generation):
+        raise RequestError(
+            "conflict",
+            f"{name}: generation={generation} differs from expected_generation={expected_generation}; "
+            "read the status and decide again",
+        )
+
+
+def find_instances(cache: StoreCache, host: str) -> list[InstanceRecord]:
+    return [
+        instance
+        for cluster in cache.clusters.values.values()
+        for instance in cluster.record.instances.values()
+        if instance.placement.host == host
+    ]
+
+
+def format_assignments(values: dict[str, object]) -> str:
+    return ", ".join(f"{key}={value}" for key, value in values.items())
+
+
+def create_command_event(command: str, record: ClusterRecord, arguments: dict[str, object]) -> NewEvent:
+    spec = record.spec
+    details = arguments | {"generation": record.generation}
+    if command in ("apply", "resize", "cancel", "adopt"):
+        details |= {"replicas": spec.replicas, "ack_count": spec.ack_count, "ack_floor": spec.ack_floor}
+    return NewEvent(command, f"{command}: {format_assignments(details)}", details)

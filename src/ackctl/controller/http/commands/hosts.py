@@ -1,0 +1,59 @@
+"""The handlers of the commands that change hosts."""
+
+import functools
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from ackctl.api import types as api
+from ackctl.config.validation import ValidationError
+from ackctl.controller.http.commands.common import (
+    CommandContext,
+    find_instances,
+)
+from ackctl.controller.http.idempotency import Edit
+from ackctl.controller.http.selection import require_known_hosts
+from ackctl.controller.state.schema import NewEvent, StoredHost
+
+HostChange = Callable[[str, StoredHost], StoredHost | None]
+
+
+async def handle_cordon(context: CommandContext, request: api.CordonRequest) -> list[Edit]:
+    return _create_host_edits(context, "cordon", request, lambda _, host: replace(host, is_cordoned=True))
+
+
+async def handle_uncordon(context: CommandContext, request: api.UncordonRequest) -> list[Edit]:
+    return _create_host_edits(
+        context, "uncordon", request, lambda _, host: replace(host, is_cordoned=False, is_draining=False)
+    )
+
+
+async def handle_drain(context: CommandContext, request: api.DrainRequest) -> list[Edit]:
+    return _create_host_edits(
+        context, "drain", request, lambda _, host: replace(host, is_cordoned=True, is_draining=True)
+    )
+
+
+async def handle_retire(context: CommandContext, request: api.RetireRequest) -> list[Edit]:
+    def retire_host(name: str, host: StoredHost) -> None:
+        if not host.is_cordoned or any(
+            not instance.is_removed for instance in find_instances(context.cache, name)
+        ):
+            raise ValidationError(f"host {name} is in use; run `ackctl drain {name} --wait` first")
+
+    return _create_host_edits(context, "retire", request, retire_host)
+
+
+def _create_host_edits(
+    context: CommandContext, event_kind: str, request: api.HostsRequest, change_host: HostChange
+) -> list[Edit]:
+    def compute_value(name: str) -> tuple[StoredHost | None, NewEvent]:
+        hosts = context.cache.hosts.values
+        require_known_hosts([name], hosts)
+        return change_host(name, hosts[name]), NewEvent(
+            event_kind, f"{event_kind} host {name}", {"host": name}
+        )
+
+    return [
+        Edit("host", name, functools.partial(compute_value, name)) for name in dict.fromkeys(request.hosts)
+    ]

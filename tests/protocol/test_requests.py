@@ -1,0 +1,100 @@
+"""A request does what it says exactly once, or fails."""
+
+import pytest
+
+from ackctl.api.types import ResizeRequest
+from ackctl.controller.http.commands.clusters import resize_record
+from ackctl.protocol import commands
+from ackctl.protocol.record import ReplacementCause
+from ackctl.protocol.steps import BeginRemoval, ScheduleReplacement
+from tests.support.planned_cluster import PlannedCluster
+
+
+@pytest.fixture
+def cluster():
+    return PlannedCluster(replicas=3)
+
+
+def apply_step(cluster, step):
+    cluster.record = step.apply(cluster.record, cluster.now)
+
+
+def remove_instance(cluster, name):
+    cluster.record = resize_record(ResizeRequest(remove=(name,)), cluster.record)
+
+
+def replace_instance(cluster, name, to_host=None):
+    cluster.record = commands.request_replacement(cluster.record, name, to_host)
+
+
+def get_hosts(cluster):
+    return {
+        name: item.placement.host for name, item in cluster.record.instances.items() if not item.is_removed
+    }
+
+
+def get_free_host(cluster):
+    return max(cluster.resources.hosts.keys() - get_hosts(cluster).values())
+
+
+@pytest.mark.parametrize("cause", [ReplacementCause.ERRANT, ReplacementCause.WIPED, ReplacementCause.LOST])
+@pytest.mark.parametrize("earlier_request_count", [0, 1])
+def test_repeated_removal_of_a_defective_replica_lowers_the_count_once(cluster, cause, earlier_request_count):
+    for _ in range(earlier_request_count):
+        remove_instance(cluster, "db-2")
+    apply_step(cluster, ScheduleReplacement("db-2", cause))
+    remove_instance(cluster, "db-2")
+    remove_instance(cluster, "db-2")
+    cluster.run_for(10)
+    assert list(get_hosts(cluster)) == ["db-1", "db-3", "db-4"]
+
+
+def test_removal_supersedes_a_replacement(cluster):
+    replace_instance(cluster, "db-2", get_free_host(cluster))
+    cluster.run_for(0.1)
+    remove_instance(cluster, "db-2")
+    cluster.run_for(10)
+    assert list(get_hosts(cluster)) == ["db-1", "db-3", "db-4"]
+
+
+def test_replica_that_a_shrink_removes_is_not_counted_twice_or_replaced(cluster):
+    cluster.declare(replicas=2)
+    apply_step(cluster, BeginRemoval("db-2"))
+    with pytest.raises(commands.CommandError, match="db-2 is being removed"):
+        replace_instance(cluster, "db-2")
+    remove_instance(cluster, "db-2")
+    assert cluster.record.spec.replicas == 2
+
+
+def test_host_request_supersedes_a_successor_on_another_host(cluster):
+    replace_instance(cluster, "db-2")
+    cluster.run_for(0.1)
+    host = get_free_host(cluster)
+    replace_instance(cluster, "db-2", host)
+    cluster.run_for(0.1)
+    replace_instance(cluster, "db-2", host)
+    cluster.run_for(10)
+    assert list(get_hosts(cluster)) == ["db-1", "db-3", "db-4", "db-6"]
+    assert get_hosts(cluster)["db-6"] == host
+
+
+def test_one_host_cannot_be_requested_for_two_instances(cluster):
+    replace_instance(cluster, "db-2", get_free_host(cluster))
+    with pytest.raises(commands.CommandError, match="is requested for the successor of db-2"):
+        replace_instance(cluster, "db-3", get_free_host(cluster))
+
+
+def test_failure_on_the_requested_host_blocks_the_request_but_no_repair(cluster):
+    original_hosts, host = get_hosts(cluster), get_free_host(cluster)
+    replace_instance(cluster, "db-2", host)
+    cluster.run_for(0.1)
+    apply_step(cluster, ScheduleReplacement("db-5", ReplacementCause.PROVISIONING_FAILED))
+    cluster.run_for(10)
+    assert cluster.outcome.reason.code == "requested_host_failed"
+    assert get_hosts(cluster) == original_hosts
+    apply_step(cluster, ScheduleReplacement("db-3", ReplacementCause.WIPED))
+    cluster.run_for(10)
+    assert list(get_hosts(cluster)) == ["db-1", "db-2", "db-4", "db-6"]
+    replace_instance(cluster, "db-2", get_free_host(cluster))
+    cluster.run_for(10)
+    assert cluster.outcome.reason.code == "converged"
