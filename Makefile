@@ -6,6 +6,9 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 # An integration test runs about ten processes, so a worker gets two cores.
 WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 2))')
 
+# Runs an installer, and prints its output only if it fails.
+run_quietly = output=$$($(1) 2>&1) || { printf '%s\n' "$$output" >&2; exit 1; }
+
 .PHONY: demo test lint bench tools
 
 demo: .venv/installed
@@ -24,9 +27,10 @@ lint: .venv/installed
 	$(BIN)/lint-imports
 
 tools: .venv/installed
-	$(BIN)/python scripts/install_tools.py
+	@$(call run_quietly,$(BIN)/python scripts/install_tools.py)
 
 .venv/installed: pyproject.toml requirements-dev.txt
-	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --requirement requirements-dev.txt --editable .
-	touch $@
+	@echo "Installing ackctl into .venv"
+	@$(call run_quietly,$(PYTHON) -m venv .venv)
+	@$(call run_quietly,$(BIN)/pip install --requirement requirements-dev.txt --editable .)
+	@touch $@

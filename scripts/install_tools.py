@@ -19,14 +19,15 @@ TOOLS_DIRECTORY = get_tools_directory()
 
 CONDA_PACKAGES = ["mysql-8.4", "mysql-9", "etcd", "redis-server"]
 DEBIAN_PROGRAMS = {
-    "haproxy": ("haproxy", "usr/sbin/haproxy"),
-    "sysbench": ("sysbench", "usr/bin/sysbench"),
-    "promtool": ("prometheus", "usr/bin/promtool"),
-    "chromium": ("chromium", "usr/lib/chromium/chromium"),
+    "haproxy": ("haproxy", ["usr/sbin/haproxy"]),
+    "sysbench": ("sysbench", ["usr/bin/sysbench"]),
+    "promtool": ("prometheus", ["usr/bin/promtool"]),
+    "chromium": ("chromium", ["usr/lib/chromium/chromium"]),
+    "percona-toolkit": ("percona-toolkit", ["usr/bin/pt-table-checksum", "usr/bin/pt-online-schema-change"]),
 }
-"""The package of each program that conda-forge lacks, and the program's path in it."""
+"""The package of each tool that conda-forge lacks, and the paths of its programs in it."""
 UTILITY_PROGRAMS = {"redis-server": ["redis-cli", "redis-benchmark"]} | {
-    name: [name] for name in DEBIAN_PROGRAMS
+    name: [Path(path).name for path in paths] for name, (_, paths) in DEBIAN_PROGRAMS.items()
 }
 TOOL_NAMES = [*CONDA_PACKAGES, *DEBIAN_PROGRAMS]
 DEFAULT_TOOL_NAMES = [name for name in TOOL_NAMES if name != "mysql-9"]
@@ -52,21 +53,24 @@ def install_debian_package(name: str, prefix: Path) -> None:
         (prefix / "bin").mkdir(parents=True, exist_ok=True)
         for archive in Path(state_directory, "archives").glob("*.deb"):
             subprocess.run(["dpkg-deb", "--extract", archive, prefix], check=True)
-    write_launcher(name, prefix)
+    for path in DEBIAN_PROGRAMS[name][1]:
+        write_launcher(prefix / path, prefix)
 
 
-def write_launcher(name: str, prefix: Path) -> None:
+def write_launcher(program: Path, prefix: Path) -> None:
     library_directories = [*prefix.glob("usr/lib/*-linux-gnu"), *prefix.glob("lib/*-linux-gnu")]
     library_directories += prefix.glob("usr/lib/*-linux-gnu/pulseaudio")
+    perl_directories = [*prefix.glob("usr/lib/*/perl*/5.*"), *prefix.glob("usr/share/perl/5.*")]
+    perl_directories += prefix.glob("usr/share/perl5")
     environment = {
+        "PERL5LIB": ":".join(map(str, perl_directories)),
         "LD_LIBRARY_PATH": ":".join(map(str, library_directories)),
         "LUA_PATH": ";".join(f"{path}/?.lua" for path in prefix.glob("usr/share/sysbench")),
         "MARIADB_PLUGIN_DIR": "".join(map(str, prefix.glob("usr/lib/*/libmariadb3/plugin"))),
     }
     exports = "".join(f"export {key}={shlex.quote(value)}\n" for key, value in environment.items() if value)
-    launcher = prefix / "bin" / name
-    program = shlex.quote(str(prefix / DEBIAN_PROGRAMS[name][1]))
-    launcher.write_text(f'#!/bin/sh\n{exports}exec {program} "$@"\n')
+    launcher = prefix / "bin" / program.name
+    launcher.write_text(f'#!/bin/sh\n{exports}exec {shlex.quote(str(program))} "$@"\n')
     launcher.chmod(0o755)
 
 
