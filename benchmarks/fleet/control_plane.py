@@ -11,6 +11,7 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
+import tomli_w
 from msgspec.structs import replace
 
 from ackctl.api import types as api
@@ -19,7 +20,6 @@ from ackctl.cli.lab import exit_on_signals
 from ackctl.config.fleet_file import Fleet, parse_fleet_file
 from ackctl.config.spec import ClusterSpec
 from ackctl.lab.fleet import FleetOptions, LocalFleet
-from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.verdict import find_logged_exceptions
 from ackctl.lab.waiting import wait_until
 from benchmarks.fleet.in_memory.fleet import MAX_CLUSTER_COUNT, InMemoryFleet
@@ -42,7 +42,7 @@ def create_declaration(cluster_count: int) -> Fleet:
     clusters = "".join(
         f"[clusters.{CLUSTER_PREFIX}{index}]\nack_count = {1 + index % 2}\n" for index in range(cluster_count)
     )
-    return parse_fleet_file(f"{format_toml({'defaults': defaults, 'limits': limits})}\n{clusters}".encode())
+    return parse_fleet_file(f"{tomli_w.dumps({'defaults': defaults, 'limits': limits})}\n{clusters}".encode())
 
 
 def set_controller_count(fleet: LocalFleet, controller_count: int) -> None:

@@ -6,12 +6,13 @@ import sys
 import time
 from pathlib import Path
 
+import tomli_w
+
 from ackctl.api import types as api
 from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.faults import Kill, Pause
 from ackctl.lab.fleet import FleetOptions, LocalFleet
-from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.waiting import wait_until
 from benchmarks.fleet.cpu_affinity import reserve_cores
 from benchmarks.fleet.measurement import (
@@ -63,7 +64,7 @@ def format_fleet_file(changes: dict[str, str], clone_budget: int, *, is_resized:
         }
     limits = {"clones_per_host": CLONES_PER_HOST, "clones_per_fleet": clone_budget if is_resized else 128}
     defaults = {"engine": "sim", "ack_floor": 1, "removal_retention": "0s"}
-    return format_toml({"defaults": defaults, "limits": limits, "clusters": clusters})
+    return tomli_w.dumps({"defaults": defaults, "limits": limits, "clusters": clusters})
 
 
 def measure_takeover(experiment: Experiment) -> float:

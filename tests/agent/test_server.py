@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from ackctl.agent.health import HAPROXY_STATE_HEADER
 from ackctl.agent.host import open_host
 from ackctl.agent.settings import AgentSettings
-from ackctl.lab.toml_writer import format_toml
+from ackctl.lab.local.nodes import write_toml_file
 from ackctl.protocol.configuration import FENCED_ROLE, Bootstrap, WriteMode
 from ackctl.protocol.messages import Configure, Report, Subscribe
 from ackctl.protocol.observation import InstanceState
@@ -28,7 +28,7 @@ async def get_status_code(agent, path, headers=None):
 
 async def run_agent_command(agent, tmp_path, *options):
     config_path = tmp_path / "agent.toml"
-    config_path.write_text(format_toml(msgspec.to_builtins(agent.settings)))
+    write_toml_file(config_path, agent.settings)
     process = await asyncio.create_subprocess_exec(
         sys.executable, "-m", "ackctl.agent", *options, config_path, stderr=asyncio.subprocess.PIPE
     )

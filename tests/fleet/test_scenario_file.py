@@ -1,7 +1,6 @@
 """Parsing of scenario files, and the scenarios that campaigns generate."""
 
 import re
-import tomllib
 from pathlib import Path
 from typing import get_args
 
@@ -11,7 +10,6 @@ from ackctl.config.validation import ValidationError
 from ackctl.lab.campaign.generator import generate_scenario
 from ackctl.lab.faults import AnyFault, ClockSkew
 from ackctl.lab.scenario import parse_scenario
-from ackctl.lab.toml_writer import format_toml
 from tests.support.fleet_files import format_fleet_file
 
 DEMO_PATH = Path(__file__).parents[2] / "examples/demo.toml"
@@ -62,12 +60,3 @@ def test_generated_scenarios_are_valid_repeatable_and_use_every_fault(engine):
             type(step.fault) for step in parse_scenario(text.encode()).settings.steps if step.fault
         }
     assert fault_types == set(get_args(AnyFault))
-
-
-def test_toml_writer_round_trips():
-    document = {
-        "table": {"127.0.0.1": 'é"\\\n', "nested": {"list": [1, 2.5]}},
-        "flag": True,
-        "rows": [{"a": 1}],
-    }
-    assert tomllib.loads(format_toml(document)) == document

@@ -8,8 +8,9 @@ each acknowledged write and become ready without an operator.
 import random
 from typing import Any
 
+import tomli_w
+
 from ackctl.config.spec import EngineName
-from ackctl.lab.toml_writer import format_toml
 
 Table = dict[str, Any]
 
@@ -29,7 +30,7 @@ SWITCHOVER_EVENTS = ("gate_writes", "make_primary_read_only", "promote")
 
 def generate_scenario(seed: int, engine: EngineName, round_count: int = 3) -> str:
     """Return the text of a scenario file. Equal arguments give an equal text."""
-    return format_toml(ScenarioGenerator(seed, engine).generate_document(round_count))
+    return tomli_w.dumps(ScenarioGenerator(seed, engine).generate_document(round_count))
 
 
 def format_seconds(seconds: float) -> str:
@@ -215,7 +216,7 @@ class ScenarioGenerator:
         target = choose((instance, instance, instance, "ackers", controller))
         link = {
             "target": target,
-            "peers": choose((None, None, "instances", "primary" if target == controller else "controllers")),
+            "peers": choose(((), (), "instances", "primary" if target == controller else "controllers")),
         }
         directed_link = {**link, "direction": choose(("both", "both", "outbound", "inbound"))}
         faults: list[Table] = [

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 import psutil
+import tomli_w
 
 from ackctl.api.client import ClientSettings
 from ackctl.api.mysql_account import MysqlAccount
@@ -15,7 +16,6 @@ from ackctl.lab.local.launcher import write_clock_offset
 from ackctl.lab.local.layout import Layout, Node
 from ackctl.lab.local.mysql import get_bootstrap_path
 from ackctl.lab.local.processes import find_spawned_process, spawn_process
-from ackctl.lab.toml_writer import format_toml
 from ackctl.lab.tools import find_program
 from ackctl.store.settings import StoreSettings
 from ackctl.transport.files import write_private_file
@@ -25,8 +25,15 @@ from ackctl.transport.tokens import ensure_token
 ACKCTL_COMMAND = (sys.executable, "-m", "ackctl")
 
 
+def omit_nulls(value: Any) -> Any:
+    """TOML has no null, so a setting that is None is left out."""
+    if isinstance(value, dict):
+        return {key: omit_nulls(item) for key, item in value.items() if item is not None}
+    return value
+
+
 def write_toml_file(path: Path, document: Any) -> None:
-    write_private_file(path, format_toml(msgspec.to_builtins(document)))
+    write_private_file(path, tomli_w.dumps(omit_nulls(msgspec.to_builtins(document))))
 
 
 @dataclass(frozen=True)
