@@ -1,35 +1,127 @@
-"""A MySQL replica's apply rate for each worker count: python -m benchmarks.mysql_apply [WORKER_COUNT ...]"""
+"""A MySQL replica's apply rate under each variant of its settings, on a backlog of single-row transactions.
 
+A variant is a comma-separated list of NAME=VALUE, with the names of BASE_SETTINGS or of global variables.
+"""
+
+import argparse
 import asyncio
-import sys
+import contextlib
 import time
+from collections import defaultdict
 
-from benchmarks.engine_cluster import format_verdict, start_cluster
+import psutil
 
-DEFAULT_WORKER_COUNTS = (4, 16, 32, 64)
-WRITE_RATE = 2000
-BACKLOG_TRANSACTION_COUNT = 20_000
-ROUND_COUNT = 3
+from ackctl.engines.mysql.sessions import Session
+from benchmarks.engine_cluster import Member, format_verdict, start_cluster
+
+VARIABLE_NAMES = {
+    "workers": "replica_parallel_workers",
+    "binlog": "sync_binlog",
+    "redo": "innodb_flush_log_at_trx_commit",
+    "ordered": "replica_preserve_commit_order",
+    "delay": "binlog_group_commit_sync_delay",
+    "delay_count": "binlog_group_commit_sync_no_delay_count",
+    "log_threads": "innodb_log_writer_threads",
+}
+BASE_SETTINGS = "workers=64,binlog=1,redo=1,ordered=1,delay=0,delay_count=0,log_threads=1,gtid_only=0"
+DEFAULT_VARIANTS = (
+    *(f"workers={count}" for count in (16, 64, 256)),
+    "gtid_only=1",
+    "delay=2000,delay_count=48",
+    *(f"binlog=0,workers={count}" for count in (16, 64)),
+    *(f"binlog=0,redo=2,workers={count}" for count in (4, 8, 16, 64)),
+    "binlog=0,redo=2,workers=16,log_threads=0",
+    "binlog=0,redo=0,workers=16",
+    "binlog=0,redo=2,workers=8,ordered=0",
+)
+SERVER_SETTINGS = (
+    f"SET GLOBAL innodb_buffer_pool_size = {2 * 1024**3}, GLOBAL innodb_redo_log_capacity = {1024**3}, "
+    f"GLOBAL innodb_log_buffer_size = {64 * 1024**2}, GLOBAL innodb_log_spin_cpu_pct_hwm = DEFAULT"
+)
+SCHEMA_STATEMENTS = (
+    "CREATE TABLE app.backlog (id BIGINT AUTO_INCREMENT PRIMARY KEY, account INT, content VARBINARY(200), "
+    "KEY (account))",
+    "CREATE PROCEDURE app.insert_rows(row_count INT) WHILE row_count > 0 DO "
+    "INSERT INTO app.backlog (account, content) VALUES (POW(RAND(), 3) * 100000, RANDOM_BYTES(200)); "
+    "SET row_count = row_count - 1; END WHILE",
+)
+WRITER_COUNT = 64
+WARM_UP_DURATION = 1.0
+SAMPLE_DURATION = 3.0
+BACKLOG_TRANSACTION_COUNT = 300_000
 
 
-async def measure_rates(worker_counts: list[int]) -> None:
-    """Build a backlog of single-row transactions with the applier stopped, then time its drain."""
-    async with start_cluster("mysql", replicas=1, ack_count=1, write_rate=WRITE_RATE, data_size=0) as cluster:
-        replica = cluster.members[1]
-        for worker_count in worker_counts * ROUND_COUNT:
-            async with replica.open_root_session() as session:
-                await session.execute("STOP REPLICA SQL_THREAD")
-                await session.execute(f"SET GLOBAL replica_parallel_workers = {worker_count}")
-                await replica.wait_for_status(
-                    lambda status: len(status.held_set - status.applied_set) >= BACKLOG_TRANSACTION_COUNT
-                )
-                initial_set, started_at = (await replica.engine.read_status()).applied_set, time.monotonic()
-                await session.execute("START REPLICA SQL_THREAD")
-            await replica.wait_for_position(cluster.primary)
-            applied_count = len((await replica.engine.read_status()).applied_set - initial_set)
-            print(f"workers={worker_count}: {applied_count / (time.monotonic() - started_at):,.0f}/s")
+async def count_backlog(primary: Member, replica: Member) -> int:
+    held_set = (await primary.engine.read_status()).held_set
+    return len(held_set - (await replica.engine.read_status()).applied_set)
+
+
+async def fill_backlog(primary: Member, replica: Member) -> None:
+    row_count = (BACKLOG_TRANSACTION_COUNT - await count_backlog(primary, replica)) // WRITER_COUNT
+
+    async def insert_rows() -> None:
+        async with primary.open_root_session() as session:
+            await session.execute("CALL app.insert_rows(%s)", row_count)
+
+    await asyncio.gather(*(insert_rows() for _ in range(WRITER_COUNT)))
+    position = (await primary.engine.read_status()).held_set
+    await replica.wait_for_status(lambda status: position <= status.held_set)
+
+
+async def apply_variant(session: Session, variant: str) -> None:
+    """Leave the applier stopped."""
+    settings = dict(item.split("=") for item in f"{BASE_SETTINGS},{variant}".split(","))
+    await session.execute("STOP REPLICA SQL_THREAD")
+    gtid_only = int(settings.pop("gtid_only"))
+    if gtid_only != await session.read_value("SELECT gtid_only FROM mysql.slave_master_info"):
+        await session.execute(
+            f"STOP REPLICA; CHANGE REPLICATION SOURCE TO GTID_ONLY = {gtid_only}, "
+            f"REQUIRE_ROW_FORMAT = {gtid_only}"
+        )
+    for name, value in settings.items():
+        await session.execute(f"SET GLOBAL {VARIABLE_NAMES.get(name, name)} = {value}")
+
+
+async def measure_variant(primary: Member, replica: Member, variant: str) -> tuple[float, float]:
+    """Return the transactions applied in a second, and the machine's CPU seconds for each."""
+    async with replica.open_root_session() as session:
+        await apply_variant(session, variant)
+        if (await replica.engine.read_status()).source_address is None:
+            await replica.engine.set_source(primary.address, acking=True)
+            await session.execute("STOP REPLICA SQL_THREAD")
+        await fill_backlog(primary, replica)
+        await session.execute("START REPLICA SQL_THREAD")
+    await asyncio.sleep(WARM_UP_DURATION)
+    initial_set, started_at = (await replica.engine.read_status()).applied_set, time.monotonic()
+    psutil.cpu_percent(percpu=True)
+    await asyncio.sleep(SAMPLE_DURATION)
+    applied_count = len((await replica.engine.read_status()).applied_set - initial_set)
+    rate = applied_count / (time.monotonic() - started_at)
+    return rate, sum(psutil.cpu_percent(percpu=True)) / 100 / max(rate, 1.0)
+
+
+async def measure_rates(variants: list[str], round_count: int) -> None:
+    rates: dict[str, list[float]] = defaultdict(list)
+    async with start_cluster("mysql", replicas=1, ack_count=1, write_rate=20, data_size=0) as cluster:
+        primary, replica = cluster.members
+        async with contextlib.AsyncExitStack() as stack:
+            for member in (replica, primary):
+                session = await stack.enter_async_context(member.open_root_session())
+                await session.execute(SERVER_SETTINGS)
+            for statement in SCHEMA_STATEMENTS:
+                await session.execute(statement)
+        for variant in variants * round_count:
+            rate, cpu_seconds = await measure_variant(primary, replica, variant)
+            rates[variant].append(rate)
+            samples = ", ".join(f"{sample:,.0f}" for sample in rates[variant])
+            print(f"{variant}: {samples} transactions/s; {cpu_seconds * 1e6:.0f} us of CPU each", flush=True)
+        await replica.wait_for_position(primary)
         print(format_verdict((await cluster.check_history())[1]))
 
 
 if __name__ == "__main__":
-    asyncio.run(measure_rates(list(map(int, sys.argv[1:] or DEFAULT_WORKER_COUNTS))))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("variants", nargs="*", default=list(DEFAULT_VARIANTS))
+    parser.add_argument("--rounds", type=int, default=3)
+    options = parser.parse_args()
+    asyncio.run(measure_rates(options.variants, options.rounds))
