@@ -201,14 +201,17 @@ async def test_killed_primary_restarts_fenced_on_its_port_without_an_exposure(ag
 async def test_gate_closes_while_a_configuration_cannot_be_applied(agent, monkeypatch):
     await agent.create_cluster(REPLICA, commit_timeout=1.0)
 
-    async def refuse_operation(engine, *, retains_logs):
-        raise EngineError("log retention is refused")
+    async def refuse_operation(engine, instances):
+        raise EngineError("the allow list is refused")
 
-    monkeypatch.setattr(SimEngine, "set_log_retention", refuse_operation)
+    monkeypatch.setattr(SimEngine, "set_allowed_replicas", refuse_operation)
     await agent.send_configuration(
-        PRIMARY, role=replace(agent.configurations[PRIMARY].role, retains_logs=False)
+        PRIMARY,
+        role=replace(
+            agent.configurations[PRIMARY].role, allowed_replicas=frozenset({REPLICA, SECOND_REPLICA})
+        ),
     )
-    await agent.wait_until(PRIMARY, lambda seen: seen.error == "log retention is refused")
+    await agent.wait_until(PRIMARY, lambda seen: seen.error == "the allow list is refused")
 
     write = await agent.start_waiting_write()
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
@@ -47,6 +48,49 @@ class ClusterEvidence:
         if instance is None or observation is None:
             return None
         return observation if observation.confirmed_version == instance.configuration.version else None
+
+    def get_fenced_evidence(self, instance: InstanceRecord | None) -> Observation | None:
+        return (
+            self.get_evidence(instance) if instance and instance.configuration.role == FENCED_ROLE else None
+        )
+
+    def may_primary_hold_lease(self) -> bool:
+        """Return whether the primary is not known to have stopped, and a fenced acker's grant still runs."""
+        if self.primary is None or self.get_fenced_evidence(self.primary):
+            return False
+        observation = self.get_current_observation(self.primary)
+        if observation and observation.state in (InstanceState.DOWN, InstanceState.WIPED):
+            return False
+        return any(
+            (evidence := self.get_fenced_evidence(replica)) and evidence.is_lease_granted
+            for replica in self.replicas
+        )
+
+    def get_unaccounted_members(self) -> list[Member]:
+        """Return the members of `ack_set` whose log no fenced incarnation holds or continues."""
+        return [
+            member
+            for member in self.record.durability.ack_set
+            if (evidence := self.get_fenced_evidence(self.record.instances.get(member.instance))) is None
+            or member.incarnation not in (evidence.incarnation, *evidence.continued_incarnations)
+        ]
+
+    def find_continued_quorum(self) -> list[InstanceRecord]:
+        """Return the instances of `ack_set` if they meet rule 9 with their restarted members, or else none.
+
+        All must be fenced, so that a wrong claim of continuity loses no write that any acker still holds.
+        """
+        durability = self.record.durability
+        names = {member.instance for member in durability.ack_set}
+        ackers = [
+            replica
+            for replica in self.replicas
+            if replica.name in names and self.get_fenced_evidence(replica)
+        ]
+        is_quorum = (
+            len(ackers) == len(names) and len(self.get_unaccounted_members()) < durability.min_ack_count
+        )
+        return ackers if is_quorum else []
 
     def get_barrier(self) -> GtidSet | None:
         """Return the barrier that follows the primary's recorded configuration, once it is written."""

@@ -4,7 +4,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from ackctl.protocol.activity import Activity, ActivityKind
+from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
@@ -81,6 +81,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Set in the states `running` and `unresponsive`. It is the UUID of the GTIDs that this run writes."""
     engine_version: str = ""
     """The release of the running process, such as `8.4.2`. Empty if it is unknown."""
+    continued_incarnations: tuple[str, ...] = ()
+    """Earlier runs on the same files in the same boot. `held_set` includes all that they received."""
     client_address: str = ""
     peer_address: str = ""
     held_set: GtidSet = EMPTY_GTID_SET
@@ -107,6 +109,10 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Replica
     is_source_connected: bool = False
     """The receiver is connected and has heard from the source within the replication timeout."""
+    is_source_agent_lost: bool = False
+    """The agent of the source does not answer this instance's agent."""
+    is_lease_granted: bool = False
+    """The instance is fenced, and a primary may still serve under a lease that it granted before."""
     is_applier_failed: bool = False
     """The applier has stopped with an error, or has work and has made no progress for several seconds."""
     lag_seconds: float | None = None
@@ -118,11 +124,16 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The GTID set up to a marker transaction that started after `confirmed_version` took effect."""
     connected_replicas: frozenset[str] = frozenset()
     connected_acker_count: int = 0
+    late_replicas: frozenset[str] = frozenset()
+    """Commits were waiting for these when the gate closed, or their round trip would close it."""
     is_gate_open: bool = False
     released_at: Version | None = None
     """The confirmed version at which the agent last released waiting commits locally."""
     commit_latency: float | None = None
     """Recent mean duration of the wait for acks, in seconds."""
+
+    def is_stalled(self, kind: ActivityKind) -> bool:
+        return kind in self.activities and self.activities[kind].state is ActivityState.STALLED
 
 
 STATISTIC_FIELDS = ("data_size", "recovery_size", "lag_seconds", "apply_rate", "commit_latency")
