@@ -14,7 +14,7 @@ from ackctl.agent.host import open_host
 from ackctl.agent.settings import AgentSettings
 from ackctl.lab.local.nodes import write_toml_file
 from ackctl.protocol.configuration import FENCED_ROLE, Bootstrap, WriteMode
-from ackctl.protocol.messages import Configure, Report, Subscribe
+from ackctl.protocol.messages import PROTOCOL_VERSION, Configure, Report, Subscribe
 from ackctl.protocol.observation import InstanceState
 from ackctl.transport.settings import SettingsError, load_settings
 from tests.support.agent_harness import CLUSTER, PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT
@@ -98,8 +98,8 @@ async def test_stream_reports_only_subscribed_clusters_and_sends_keepalives(agen
             msgspec.msgpack.decode(await socket.receive_bytes(timeout=WAIT_TIMEOUT), type=Report)
             for _ in range(3)
         ]
-    assert Report(subscribed_clusters=("other",)) in reports
-    assert reports.count(Report()) == 2
+    assert Report(subscribed_clusters=("other",), protocol_version=PROTOCOL_VERSION) in reports
+    assert reports.count(Report(protocol_version=PROTOCOL_VERSION)) == 2
 
 
 async def test_clone_backs_off_while_commits_wait_on_the_primary(agent):

@@ -13,7 +13,7 @@ from aiohttp.test_utils import TestServer
 
 from ackctl.controller.agents.host_stream import HostStream
 from ackctl.controller.clock import MAX_TICK_DURATION, STALL_DURATION, RunningClock
-from ackctl.protocol.messages import Report, Subscribe
+from ackctl.protocol.messages import PROTOCOL_VERSION, Report, Subscribe
 from ackctl.protocol.observation import InstanceState, Observation
 
 OBSERVATION = Observation(cluster="pay", instance="pay-1", state=InstanceState.RUNNING)
@@ -40,7 +40,9 @@ class ScriptedAgent:
 
     async def answer_subscription(self):
         assert (await asyncio.wait_for(self.subscriptions.get(), 30)).added_clusters == ("pay",)
-        await self.socket.send_bytes(msgspec.msgpack.encode(Report((OBSERVATION,), ("pay",))))
+        await self.socket.send_bytes(
+            msgspec.msgpack.encode(Report((OBSERVATION,), ("pay",), protocol_version=PROTOCOL_VERSION))
+        )
         await wait_until(lambda: self.stream.has_reported("pay"))
 
     def advance_clock(self, seconds):
@@ -92,7 +94,7 @@ async def test_lost_connection_is_pending_and_no_outage(agent, cause):
 async def test_subscription_times_out_although_keepalives_arrive(agent):
     await asyncio.wait_for(agent.subscriptions.get(), 30)
     agent.advance_clock(2)
-    await agent.socket.send_bytes(msgspec.msgpack.encode(Report()))
+    await agent.socket.send_bytes(msgspec.msgpack.encode(Report(protocol_version=PROTOCOL_VERSION)))
     await wait_until(lambda: agent.stream.is_reachable)
     agent.advance_clock(1)
     assert agent.stream.is_reachable and not agent.stream.is_pending("pay")

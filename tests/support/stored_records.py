@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from ackctl.controller.state.backup import Backup, back_up_store
-from ackctl.controller.state.schema import CLUSTER_PREFIX, StoredCluster
+from ackctl.controller.state.schema import CLUSTER_PREFIX, StoredCluster, decode_value
 from ackctl.lab.fleet import LocalFleet
 from ackctl.protocol.record import ClusterRecord
 
@@ -20,4 +20,4 @@ def read_record(fleet: LocalFleet, cluster: str) -> ClusterRecord:
         path = Path(directory, "backup")
         back_up_store(get_config_path(fleet), path)
         values = msgspec.json.decode(path.read_bytes(), type=Backup).values
-    return msgspec.json.decode(values[CLUSTER_PREFIX + cluster], type=StoredCluster).record
+    return decode_value(bytes(values[CLUSTER_PREFIX + cluster]), StoredCluster).record

@@ -8,7 +8,14 @@ import structlog
 from aiohttp import WSCloseCode, WSMsgType, web
 
 from ackctl.agent.host import Host, InvalidMessageError
-from ackctl.protocol.messages import KEEPALIVE_INTERVAL, Configure, ControllerMessage, Report, Subscribe
+from ackctl.protocol.messages import (
+    KEEPALIVE_INTERVAL,
+    PROTOCOL_VERSION,
+    Configure,
+    ControllerMessage,
+    Report,
+    Subscribe,
+)
 from ackctl.protocol.observation import Observation
 
 MAX_CLOSE_REASON_LENGTH = 120
@@ -83,7 +90,11 @@ class ControllerStream:
                     async with asyncio.timeout(KEEPALIVE_INTERVAL):
                         await self._has_pending_report.wait()
                 self._has_pending_report.clear()
-                report = Report(tuple(self._unsent_observations.values()), tuple(self._unconfirmed_clusters))
+                report = Report(
+                    tuple(self._unsent_observations.values()),
+                    tuple(self._unconfirmed_clusters),
+                    protocol_version=PROTOCOL_VERSION,
+                )
                 self._unsent_observations.clear()
                 self._unconfirmed_clusters.clear()
                 await self._socket.send_bytes(msgspec.msgpack.encode(report))

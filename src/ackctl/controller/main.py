@@ -22,6 +22,7 @@ from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.retention import prune_periodically
+from ackctl.controller.upgrade import check_upgrade_order
 from ackctl.store import open_store
 from ackctl.transport.client import create_session
 from ackctl.transport.logs import configure_logging
@@ -81,6 +82,7 @@ async def serve_controller(
         membership.address = settings.advertised_address or server.address
         tasks.create_task(cache.follow_store())
         tasks.create_task(cache.load_event_history())
+        await check_upgrade_order(cache, supervisor.streams, membership.address)
         tasks.create_task(membership.keep_lease(supervisor.reaches_most_hosts))
         tasks.create_task(prune_periodically(cache, membership, settings.max_event_batches))
         tasks.create_task(OrphanCollector(supervisor.context, membership, agents).check_hosts_periodically())

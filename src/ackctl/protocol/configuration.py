@@ -25,7 +25,7 @@ class Lifecycle(StrEnum):
     DELETED = "deleted"
 
 
-class Peer(Struct, frozen=True):
+class Peer(Struct, frozen=True, forbid_unknown_fields=True):
     """Another instance of the cluster."""
 
     instance: str
@@ -34,11 +34,11 @@ class Peer(Struct, frozen=True):
     agent_address: str
 
 
-class Bootstrap(Struct, frozen=True, tag=True):
+class Bootstrap(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Create the first copy of a new cluster."""
 
 
-class CloneOrder(Struct, frozen=True, tag=True):
+class CloneOrder(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Copy `donor`. A higher `attempt` discards the partial copy; other changes leave the clone running."""
 
     attempt: int
@@ -58,7 +58,7 @@ class WriteMode(StrEnum):
     """Nothing is written, no commit waits, and `ack_count` is not applied. The allowed replicas attach."""
 
 
-class PrimaryRole(Struct, frozen=True, tag=True):
+class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """After it confirms a version with this role, the agent writes one barrier for that version."""
 
     ack_count: int
@@ -73,7 +73,7 @@ class PrimaryRole(Struct, frozen=True, tag=True):
     """After a local release of waiting commits, the gate stays closed until this exceeds `released_at`."""
 
 
-class ReplicaRole(Struct, frozen=True, tag=True):
+class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Read-only, with an empty allow list. The applier runs, and received transactions are never discarded.
 
     The default value is the fenced state: no receiver, no acks and no clients.
@@ -90,7 +90,7 @@ FENCED_ROLE = ReplicaRole()
 Role = PrimaryRole | ReplicaRole
 
 
-class Configuration(Struct, frozen=True, kw_only=True):
+class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cluster: str
     instance: str
     version: Version

@@ -6,6 +6,8 @@ from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import Observation
 
+PROTOCOL_VERSION = 2
+"""A controller ignores an agent with a lower version, which would confirm fields that it does not apply."""
 KEEPALIVE_INTERVAL = 0.5
 """An agent sends a `Report`, empty if need be, at least this often."""
 
@@ -36,6 +38,7 @@ class Report(Struct, frozen=True, tag=True):
     observations: tuple[Observation, ...] = ()
     subscribed_clusters: tuple[str, ...] = ()
     """The clusters whose initial observations this report completes."""
+    protocol_version: int = 1
 
 
 ControllerMessage = Subscribe | Configure | Watch

@@ -47,6 +47,12 @@ class AdoptionRequired(Reason, frozen=True):
     cluster: str
 
 
+class AgentOutdated(Reason, frozen=True):
+    message_template = "the agents on {hosts} are older than the controller, which ignores their reports"
+    action_template = "upgrade the agents on {hosts}"
+    hosts: tuple[str, ...]
+
+
 class NoCapacity(Reason, frozen=True):
     message_template = "no reachable host has a free slot for {instance_count} more instances of this cluster"
     action_template = "add or uncordon a host that has no member of this cluster, or declare fewer replicas"

@@ -3,7 +3,7 @@
 from enum import StrEnum
 from typing import NamedTuple
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from ackctl.config.spec import ClusterSpec
 from ackctl.protocol.configuration import (
@@ -16,7 +16,6 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
-RECORD_FORMAT_VERSION = 1
 UNKNOWN_INCARNATION = "unknown"
 
 
@@ -25,7 +24,7 @@ class Member(NamedTuple):
     incarnation: str
 
 
-class Placement(Struct, frozen=True):
+class Placement(Struct, frozen=True, forbid_unknown_fields=True):
     host: str
     zone: str
     agent_address: str
@@ -45,17 +44,17 @@ DEFECTS = frozenset({ReplacementCause.ERRANT, ReplacementCause.WIPED, Replacemen
 """An instance with one of these causes is never again an acker, a donor or a candidate."""
 
 
-class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True):
+class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
     to_host: str | None = None
     has_host_failed: bool = False
     """The successor could not be provisioned on `to_host`. No other host is tried."""
 
 
-class RequestedRemoval(Struct, frozen=True, tag=True):
+class RequestedRemoval(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """The declared replica count no longer includes the instance."""
 
 
-class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     placement: Placement
     configuration: Configuration
     is_repair: bool = False
@@ -119,7 +118,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return not self.is_removed and not self.is_defective
 
 
-class Durability(Struct, frozen=True, kw_only=True):
+class Durability(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Every acknowledged transaction is in `checkpoint`, or reached `min_ack_count` members of `ack_set`."""
 
     ack_set: frozenset[Member] = frozenset()
@@ -136,22 +135,21 @@ class Durability(Struct, frozen=True, kw_only=True):
         return self.ack_set - self.retiring
 
 
-class Failover(Struct, frozen=True, kw_only=True):
+class Failover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     started_at: float
     cause: str
     is_ordered: bool = False
     accepts_data_loss: bool = False
 
 
-class Switchover(Struct, frozen=True, kw_only=True):
+class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     requested_at: float
     target: str | None = None
     """None leaves the choice to the planner."""
     gated_at: float | None = None
 
 
-class ClusterRecord(Struct, frozen=True, kw_only=True):
-    format_version: int = RECORD_FORMAT_VERSION
+class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: str
     spec: ClusterSpec
     previous_spec: ClusterSpec | None = None
@@ -161,7 +159,7 @@ class ClusterRecord(Struct, frozen=True, kw_only=True):
     cluster_secret: str
     version: Version = Version(1, 0)
     """The highest version given to any configuration."""
-    last_instance_number: int = field(default=0, name="instance_count")
+    last_instance_number: int = 0
     provisioning_failure_count: int = 0
     """The instances that were replaced before they had data, since one last received its data."""
     instances: dict[str, InstanceRecord] = {}

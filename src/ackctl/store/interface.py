@@ -119,11 +119,15 @@ class Store(ABC):
 
 
 async def write_batches(
-    store: Store, writes: Sequence[Put | Delete], batch_size: int = MAX_TRANSACTION_OPERATIONS
+    store: Store,
+    writes: Sequence[Put | Delete],
+    batch_size: int = MAX_TRANSACTION_OPERATIONS,
+    expected_revisions: Mapping[str, int] | None = None,
 ) -> None:
-    """Write unconditionally, in one transaction for each `batch_size` of `writes`."""
+    """Write in one transaction for each `batch_size` of `writes`. Raise StoreError at a conflict."""
     for start in range(0, len(writes), batch_size):
-        await store.compare_and_swap({}, writes[start : start + batch_size])
+        if await store.compare_and_swap(expected_revisions or {}, writes[start : start + batch_size]) is None:
+            raise StoreError(f"another process has changed a key of expected_revisions={expected_revisions}")
 
 
 def validate_transaction(expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]) -> None:

@@ -37,6 +37,9 @@ class ClusterLink:
     def get_pending_hosts(self) -> list[str]:
         return [host for host, stream in self._streams.items() if stream.is_pending(self._cluster)]
 
+    def get_outdated_hosts(self) -> list[str]:
+        return [host for host, stream in self._streams.items() if stream.is_outdated]
+
     def get_observations(self, record: ClusterRecord) -> dict[str, Observation]:
         """Return, for each instance of `record`, the observation from the host on which it is placed."""
         return {

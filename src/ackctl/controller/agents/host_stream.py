@@ -1,6 +1,7 @@
 """The stream to one host's agent: configurations down, observations up."""
 
 import asyncio
+import math
 from collections.abc import Mapping
 from typing import Protocol
 
@@ -9,12 +10,14 @@ import msgspec
 import structlog
 
 from ackctl.controller.clock import RunningClock
-from ackctl.protocol.messages import Configure, ControllerMessage, Report, Subscribe, Watch
+from ackctl.protocol.messages import PROTOCOL_VERSION, Configure, ControllerMessage, Report, Subscribe, Watch
 from ackctl.protocol.observation import Observation
 from ackctl.transport.settings import SettingsError
 
 MIN_RECONNECT_DELAY = 0.05
 MAX_RECONNECT_DELAY = 0.5
+OUTDATED_REPORT_LIFETIME = 30.0
+"""Seconds for which a host stays outdated without a report, which covers the restart that upgrades it."""
 
 _DECODER = msgspec.msgpack.Decoder(Report)
 logger = structlog.get_logger()
@@ -61,6 +64,12 @@ class HostStream:
         self._has_output = asyncio.Event()
         self._connection: asyncio.Task[None] | None = None
         self._last_error = "no report"
+        self._outdated_until = -math.inf
+
+    @property
+    def is_outdated(self) -> bool:
+        """The agent has a lower `PROTOCOL_VERSION`. Its reports are ignored, so it is also unreachable."""
+        return self._clock.now < self._outdated_until
 
     def subscribe_cluster(self, cluster: str) -> None:
         self._clusters.add(cluster)
@@ -172,7 +181,11 @@ class HostStream:
     def _handle_report(self, report: Report) -> None:
         if self._connection and self._connection.cancelling():
             return
-        self._last_report_at = self._clock.now
+        if report.protocol_version < PROTOCOL_VERSION:
+            self._outdated_until = self._clock.now + OUTDATED_REPORT_LIFETIME
+            self._last_error = f"protocol_version={report.protocol_version} is below {PROTOCOL_VERSION}"
+            return
+        self._last_report_at, self._outdated_until = self._clock.now, -math.inf
         if not self.is_reachable:
             self._set_reachable(True)
         for observation in report.observations:

@@ -30,7 +30,7 @@ from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.configuration import INITIAL_VERSION
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import Progress, advance_record
-from ackctl.protocol.reasons import Blocked
+from ackctl.protocol.reasons import AgentOutdated, Blocked
 from ackctl.protocol.record import Member
 from ackctl.store.interface import StoreError
 
@@ -111,6 +111,9 @@ class Reconciler:
         record = self._get_cluster().record
         if self._context.clock.is_stalled:
             return assess_unobserved(record, f"{self._context.controller_name} was paused or starved")
+        if outdated_hosts := self.link.get_outdated_hosts():
+            reason = AgentOutdated(tuple(sorted(outdated_hosts)))
+            return Assessment("blocked", reason.describe(), reason.code, reason.next_action)
         if pending_hosts := self.link.get_pending_hosts():
             return assess_unobserved(record, f"waiting for a report from {', '.join(sorted(pending_hosts))}")
         if self._failure:
@@ -180,6 +183,9 @@ class Reconciler:
             self.schedule_pass(RESEND_INTERVAL)
         if self.link.get_pending_hosts():
             return None
+        if self.link.get_outdated_hosts() and not self._is_urgent():
+            # The instances of an outdated agent are unobserved, and the planner would rebuild them.
+            return self.schedule_pass(RESEND_INTERVAL)
         if self._has_unverified_version(observations):
             observed_version = max(observation.accepted_version for observation in observations.values())
             await context.cache.refresh_key(CLUSTER_PREFIX + self.name)

@@ -18,13 +18,14 @@ from ackctl.store.interface import Delete, Put, StoreError, write_batches
 from ackctl.transport.files import create_private_file
 from ackctl.transport.settings import SettingsError, load_settings
 
-BACKED_UP_PREFIXES = (
-    schema.CLUSTER_PREFIX,
-    schema.HOST_PREFIX,
-    schema.LIMITS_KEY,
-    schema.REQUEST_PREFIX,
-    schema.EVENT_PREFIX,
-)
+BACKED_UP_TYPES: dict[str, type[schema.StoredValue]] = {
+    schema.CLUSTER_PREFIX: schema.StoredCluster,
+    schema.HOST_PREFIX: schema.StoredHost,
+    schema.LIMITS_KEY: schema.StoredLimits,
+    schema.REQUEST_PREFIX: schema.StoredRequest,
+    schema.EVENT_PREFIX: schema.StoredEvents,
+}
+BACKED_UP_PREFIXES = tuple(BACKED_UP_TYPES)
 MAX_RESTORED_EVENT_BATCHES = 2000
 """Each batch needs a transaction of its own, because its revision is its position in the log."""
 LEASE_EXPIRY_MARGIN = 3.0
@@ -33,10 +34,11 @@ PUTS_PER_TRANSACTION = 32
 """Keeps a transaction of large records below etcd's request size limit."""
 
 
-class Backup(schema.StoredValue, frozen=True, kw_only=True):
+class Backup(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = schema.FORMAT_VERSION
     created_at: float
     values: dict[str, msgspec.Raw]
-    """In the order of their revisions."""
+    """In the order of their revisions. Each has its own format version."""
 
 
 def back_up_store(config_path: Path, output_path: Path) -> int:
@@ -48,6 +50,7 @@ def restore_store(config_path: Path, backup_path: Path, *, overwrites: bool = Fa
     """Load a backup while no controller runs. Return the number of clusters, all of which need adoption."""
     try:
         backup = msgspec.json.decode(backup_path.read_bytes(), type=Backup)
+        schema.check_format_version(backup.format_version)
         puts = [_create_restored_put(key, bytes(value)) for key, value in backup.values.items()]
     except (OSError, msgspec.DecodeError) as error:
         raise SettingsError(f"{backup_path} is not a readable backup: {error}") from error
@@ -72,6 +75,8 @@ async def _back_up_store(config_path: Path, output_path: Path) -> int:
     settings = load_settings(config_path, ControllerSettings)
     async with _open_configured_store(settings) as store:
         snapshot = await store.read_prefix("")
+    if any(entry.key == schema.RESTORE_KEY for entry in snapshot.entries):
+        raise StoreError(schema.INCOMPLETE_RESTORE_MESSAGE)
     entries = sorted(snapshot.entries, key=lambda entry: entry.revision)
     values = {
         entry.key: msgspec.Raw(entry.value) for entry in entries if entry.key.startswith(BACKED_UP_PREFIXES)
@@ -84,10 +89,14 @@ async def _back_up_store(config_path: Path, output_path: Path) -> int:
     return _count_clusters(backup)
 
 
-def _create_restored_put(key: str, value: bytes) -> Put:
-    if not key.startswith(schema.CLUSTER_PREFIX):
-        return Put(key, value)
-    record = msgspec.json.decode(value, type=schema.StoredCluster).record
+def _create_restored_put(key: str, content: bytes) -> Put:
+    directory, separator, _ = key.partition("/")
+    if (value_type := BACKED_UP_TYPES.get(directory + separator)) is None:
+        raise msgspec.DecodeError(f"key={key} is unknown")
+    value = schema.decode_value(content, value_type)
+    if not isinstance(value, schema.StoredCluster):
+        return schema.create_put(key, value)
+    record = value.record
     record = replace(
         record, needs_adoption=True, is_restored=True, version=Version(record.version.epoch + 1, 0)
     )
@@ -98,8 +107,9 @@ async def _replace_contents(config_path: Path, puts: list[Put], created_at: floa
     settings = load_settings(config_path, ControllerSettings)
     async with _open_configured_store(settings) as store:
         await _wait_for_lease_expiry(store, settings.lease_ttl + LEASE_EXPIRY_MARGIN)
-        keys = [entry.key for entry in (await store.read_prefix("")).entries]
-        if not overwrites and any(key.startswith(schema.CLUSTER_PREFIX) for key in keys):
+        keys = await _read_keys(store)
+        holds_clusters = any(key.startswith(schema.CLUSTER_PREFIX) for key in keys)
+        if holds_clusters and not overwrites and schema.RESTORE_KEY not in keys:
             raise StoreError("the store holds clusters; restore into an empty store, or pass --overwrite")
         events = [put for put in puts if put.key.startswith(schema.EVENT_PREFIX)][
             -MAX_RESTORED_EVENT_BATCHES:
@@ -108,10 +118,21 @@ async def _replace_contents(config_path: Path, puts: list[Put], created_at: floa
         message = f"the store was restored from a backup of {created_text}; apply the fleet file, then adopt"
         batch = create_event_batch(None, "restore", [schema.NewEvent("restore", message)])
         events.append(schema.create_put(batch.key, batch.value))
-        await write_batches(store, [Delete(key) for key in keys])
         state = [put for put in puts if not put.key.startswith(schema.EVENT_PREFIX)]
-        await write_batches(store, state, PUTS_PER_TRANSACTION)
-        await write_batches(store, [*events, Put(schema.HEAD_KEY, b"")], 1)
+
+        revision = await store.compare_and_swap({}, [Put(schema.RESTORE_KEY, b"")])
+        assert revision is not None
+        # A later restore rewrites the marker, which fails the remaining transactions of this one.
+        marker = {schema.RESTORE_KEY: revision}
+        deletions = [Delete(key) for key in await _read_keys(store) if key != schema.RESTORE_KEY]
+        await write_batches(store, deletions, expected_revisions=marker)
+        await write_batches(store, state, PUTS_PER_TRANSACTION, marker)
+        await write_batches(store, events, 1, marker)
+        await write_batches(store, [Put(schema.HEAD_KEY, b""), Delete(schema.RESTORE_KEY)], 2, marker)
+
+
+async def _read_keys(store: Store) -> list[str]:
+    return [entry.key for entry in (await store.read_prefix("")).entries]
 
 
 async def _wait_for_lease_expiry(store: Store, timeout: float) -> None:

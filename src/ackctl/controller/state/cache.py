@@ -77,16 +77,19 @@ class StoreCache:
         self.revision = 0
         """The copy includes every transaction up to this revision."""
         self.updates = Notifier()
+        self.has_snapshot = asyncio.Event()
         self._committer = GroupCommitter(store)
         self._has_new_snapshot = asyncio.Event()
         tables = (self.clusters, self.hosts, self.limits, self.controllers)
         self._tables = {table.prefix.rstrip("/"): table for table in tables}
 
     async def follow_store(self) -> None:
+        """Raise StoreError, which ends the controller, at a value of a newer release or a restore."""
         watch = self.store.watch_prefix("", omitted_prefixes=OMITTED_PREFIXES)
         async with contextlib.aclosing(watch) as updates:
             async for update in updates:
                 self._apply_update(update)
+                self.has_snapshot.set()
                 self.updates.notify_all()
 
     async def load_event_history(self) -> None:
@@ -148,6 +151,8 @@ class StoreCache:
             self._tables[name].put_entry(entry, allows_older=allows_older)
 
     def _apply_update(self, update: Snapshot | Changes) -> None:
+        if any(entry.key == schema.RESTORE_KEY for entry in update.entries):
+            raise StoreError(schema.INCOMPLETE_RESTORE_MESSAGE)
         is_snapshot = isinstance(update, Snapshot)
         if isinstance(update, Snapshot):
             self.events.restart_after(update.revision)

@@ -6,17 +6,14 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
 from ackctl.api.types import Event
-from ackctl.controller.state.schema import EVENT_PREFIX, NewEvent, StoredEvents, create_put
+from ackctl.controller.state.schema import EVENT_PREFIX, NewEvent, StoredEvents, create_put, decode_entry
 from ackctl.store.interface import Entry, Put
 
 MAX_EVENTS_PER_REVISION = 1000
 """An event's sequence is its revision times this value, plus its index in the transaction."""
-
-_DECODER = msgspec.json.Decoder(StoredEvents)
 
 
 class EventBatch(NamedTuple):
@@ -46,7 +43,7 @@ def _get_cluster(key: str) -> str | None:
 
 
 def _decode_events(entry: Entry) -> list[Event]:
-    batch = _DECODER.decode(entry.value)
+    batch = decode_entry(entry, StoredEvents)
     return [
         Event(
             sequence=entry.revision * MAX_EVENTS_PER_REVISION + index,

@@ -9,8 +9,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from ackctl.controller.state.event_log import MAX_EVENTS_PER_REVISION, EventBatch, create_event_puts
-from ackctl.controller.state.schema import HEAD_KEY
-from ackctl.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, Store
+from ackctl.controller.state.schema import HEAD_KEY, RESTORE_KEY
+from ackctl.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Delete, Put, Store
 
 MAX_GROUP_BYTES = 512 * 1024
 """Leaves room for keys and events below etcd's default request limit of 1.5 MiB."""
@@ -36,6 +36,7 @@ class GroupCommitter:
         """Act as `Store.compare_and_swap`, and also write `events` and the head key.
 
         Another commit's conflict never fails this one. Commits without a common key can share a revision.
+        Every commit conflicts during a restore.
         """
         loop = asyncio.get_running_loop()
         if not self._queue:
@@ -59,7 +60,8 @@ class GroupCommitter:
             return
         try:
             revision = await self._store.compare_and_swap(
-                {key: value for commit in group for key, value in commit.expected_revisions.items()},
+                {key: value for commit in group for key, value in commit.expected_revisions.items()}
+                | {RESTORE_KEY: ABSENT},
                 [
                     *(write for commit in group for write in commit.writes),
                     *create_event_puts(commit.events for commit in group if commit.events),

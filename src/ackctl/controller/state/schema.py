@@ -1,6 +1,6 @@
 """The keys and values that controllers keep in the store."""
 
-from typing import Any, Literal, TypeVar
+from typing import Any, Final, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -8,6 +8,8 @@ from msgspec import Struct
 from ackctl.api.types import ChangeResult
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import HostSpec
+from ackctl.protocol.messages import PROTOCOL_VERSION
+from ackctl.protocol.migrations import Document, migrate_record_v1
 from ackctl.protocol.record import ClusterRecord
 from ackctl.store.interface import Entry, Put, StoreError
 
@@ -20,13 +22,26 @@ REQUEST_PREFIX = "requests/"
 LIMITS_KEY = "limits"
 HEAD_KEY = "head"
 """Written by every transaction, so that its revision tells a cache how far it has to catch up."""
+RESTORE_KEY = "restoring"
+"""Exists from the first write of a restore to its last. No controller runs or commits meanwhile."""
+INCOMPLETE_RESTORE_MESSAGE = (
+    "a restore of the store is running or was interrupted; complete `ackctl store restore` first"
+)
+
+FORMAT_VERSION: Final = 2
 
 
-class StoredValue(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+class StoredValue(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Unknown fields are refused at every depth of a value that is rewritten, so no rewrite drops one."""
+
+    format_version: Literal[2] = FORMAT_VERSION
+
+    @staticmethod
+    def migrate_v1(document: Document) -> None:
+        """Edit a value of format version 1 into one of version 2."""
 
 
-class QueuedClone(Struct, frozen=True, order=True, kw_only=True):
+class QueuedClone(Struct, frozen=True, order=True, kw_only=True, forbid_unknown_fields=True):
     """A clone that waits for a budget. The field order is the queue order."""
 
     is_deferrable: bool = True
@@ -51,6 +66,10 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     blocked_code: str | None = None
     """The code of the blocked reason that the event log has last reported."""
 
+    @staticmethod
+    def migrate_v1(document: Document) -> None:
+        migrate_record_v1(document["record"])
+
 
 class StoredHost(StoredValue, frozen=True, kw_only=True):
     spec: HostSpec
@@ -66,6 +85,11 @@ class StoredController(StoredValue, frozen=True, kw_only=True):
     name: str
     address: str
     reaches_most_hosts: bool = True
+    protocol_version: int = PROTOCOL_VERSION
+
+    @staticmethod
+    def migrate_v1(document: Document) -> None:
+        document["protocol_version"] = 1
 
 
 class StoredRequest(StoredValue, frozen=True, kw_only=True):
@@ -93,9 +117,31 @@ class StoredEvents(StoredValue, frozen=True, kw_only=True):
 ValueT = TypeVar("ValueT", bound=StoredValue)
 
 
+def decode_value(content: bytes, value_type: type[ValueT]) -> ValueT:
+    """Decode and migrate `content`, or raise `msgspec.DecodeError`."""
+    try:
+        return msgspec.json.decode(content, type=value_type)
+    except msgspec.ValidationError:
+        document = msgspec.json.decode(content, type=Document)
+    check_format_version(document.get("format_version"))
+    if document["format_version"] == 1:
+        try:
+            value_type.migrate_v1(document)
+        except (LookupError, TypeError, AttributeError) as error:
+            raise msgspec.DecodeError(f"the value does not match format_version=1: {error!r}") from error
+    return msgspec.convert(document | {"format_version": FORMAT_VERSION}, value_type)
+
+
+def check_format_version(format_version: object) -> None:
+    if format_version not in range(1, FORMAT_VERSION + 1):
+        raise msgspec.DecodeError(
+            f"format_version={format_version} is outside 1 to {FORMAT_VERSION}; upgrade ackctl"
+        )
+
+
 def decode_entry(entry: Entry, value_type: type[ValueT]) -> ValueT:
     try:
-        return msgspec.json.decode(entry.value, type=value_type)
+        return decode_value(entry.value, value_type)
     except msgspec.DecodeError as error:
         raise StoreError(f"key={entry.key} has a format that this version cannot read: {error}") from error
 

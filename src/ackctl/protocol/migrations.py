@@ -1,0 +1,29 @@
+"""Conversion of records and configurations that an earlier release stored.
+
+Each function edits decoded JSON in place. It must be deterministic: controllers migrate a value whenever they
+read it, and store the result only with its next change. A field with a default needs no migration.
+"""
+
+from typing import Any
+
+Document = dict[str, Any]
+
+
+def migrate_record_v1(record: Document) -> None:
+    del record["format_version"]
+    record["last_instance_number"] = record.pop("instance_count")
+    previous_spec = record["previous_spec"]
+    is_shrinking = previous_spec is not None and previous_spec["replicas"] > record["spec"]["replicas"]
+    for instance in record["instances"].values():
+        _split_replacement_cause(instance, is_shrinking)
+
+
+def _split_replacement_cause(instance: Document, is_shrinking: bool) -> None:
+    """Version 1 stored a requested removal as a requested replacement with a lower replica count."""
+    cause, to_host = instance.pop("replacement_cause", None), instance.pop("replacement_host", None)
+    if cause == "requested" and is_shrinking and not to_host:
+        instance["request"] = {"type": "RequestedRemoval"}
+    elif cause == "requested" or to_host:
+        instance["request"] = {"type": "RequestedReplacement", "to_host": to_host}
+    if cause != "requested":
+        instance["detected_cause"] = cause
