@@ -13,13 +13,13 @@ import numpy as np
 
 from ackctl.api.mysql_account import MysqlAccount
 from ackctl.config.spec import ClusterSpec
-from ackctl.lab.checker import promises, sim_source
+from ackctl.lab.checker import final_data, promises, rows, sim_source
 from ackctl.lab.checker.evidence import ASYNC, ClusterEvidence, Declaration, FinalState
 from ackctl.lab.checker.report import Promise, Violation
 from ackctl.lab.checker.timeline import Timeline
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import History
-from ackctl.lab.load.sessions import SESSION_ERRORS, open_session
+from ackctl.lab.load.sessions import SESSION_ERRORS
 from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.addresses import parse_address
 
@@ -44,11 +44,9 @@ async def collect_evidence(
         final_states={item.name: state for item, state in zip(locations, states, strict=True) if state},
     )
     if primaries := evidence.get_open_primaries():
-        address = next(location.address for location in locations if location.name == primaries[0])
-        with contextlib.closing(await open_session(history.load, address, history.run_id)) as session:
-            evidence.stored_write_ids = await session.read_write_ids(
-                np.unique(history.writes["key"]).tolist()
-            )
+        await final_data.collect_stored_rows(
+            evidence, next(item for item in locations if item.name == primaries[0])
+        )
     return evidence
 
 
@@ -59,6 +57,10 @@ def find_violations(evidence: ClusterEvidence) -> Iterator[Violation]:
     yield from promises.check_replica_counts(timeline, copy_counts - 1)
     yield from promises.check_final_copies(timeline)
     yield from promises.check_stored_values(timeline)
+    is_excused = np.zeros(len(timeline.writes), np.bool_)
+    yield from rows.check_updated_rows(timeline, is_excused)
+    yield from rows.check_ledger(evidence)
+    yield from rows.check_reads(timeline, is_excused)
     yield from promises.check_ack_floor(timeline)
     yield from promises.check_gate_errors(timeline)
     yield from promises.check_completion(evidence)

@@ -9,10 +9,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from ackctl.api.mysql_account import MysqlAccount
 from ackctl.engines.sim.process import find_pid
 from ackctl.lab.errors import InvalidLabInputError, WaitTimeoutError
 from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, Outcome, distribute_rate
 from ackctl.lab.load.generator import assign_loads
+from ackctl.lab.load.history import read_histories
+from ackctl.lab.load.transfers import compute_payload
 from ackctl.lab.load.workload import draw_keys
 from ackctl.lab.waiting import wait_until
 from ackctl.sim.faults import set_faults
@@ -84,3 +87,26 @@ def test_keys_are_skewed() -> None:
     counts = np.bincount(draw_keys(np.random.default_rng(0), key_count=1000, write_count=100_000))
     assert len(counts) <= 1000
     assert counts[0] / counts[9] == pytest.approx(10, rel=0.15)
+
+
+def test_payloads_range_from_100_to_4000_bytes() -> None:
+    sizes = [len(compute_payload(write_id)) for write_id in range(20_000)]
+    assert (min(sizes), max(sizes)) == (100, 4000)
+    assert np.mean(sizes) == pytest.approx(380, rel=0.05)
+
+
+def test_busiest_mysql_row_has_a_bounded_rate_over_all_workers() -> None:
+    load = ClusterLoad("orders", 20_000, "mysql", mysql_account=MysqlAccount("app", "password", "app"))
+    shares = [share for (share,) in assign_loads([load], max_worker_count=8)]
+    generator = np.random.default_rng(0)
+    keys = np.concatenate([share.draw_keys(generator, int(10 * share.rate)) for share in shares])
+    assert 10 < np.bincount(keys).max() / 10 < 15
+    assert sum(share.get_connection_count() for share in shares) == 400
+
+
+def test_history_of_version_0_2_0_opens() -> None:
+    directory = Path(__file__).parent / "history_0_2_0"
+    history = read_histories(directory, {"orders": ClusterLoad("orders", 1)})["orders"]
+    assert (history.run_id, history.load.workload, len(history.reads)) == (7, "single_row", 0)
+    assert history.writes[["key", "finished", "number"]].tolist() == [(3, 1.5, 9), (4, 2.5, 0)]
+    assert history.count_errors() == {"no reply": 1}

@@ -149,6 +149,45 @@ def test_bad_history_breaks_one_promise(
     assert f"BROKEN promise {promise.value}" in report.describe()
 
 
+def describe_scale_up(evidence: ClusterEvidence, latency: float, writes_per_second: int = 100) -> str:
+    """Writes take 10 ms, but `latency` for 1 s of the clones: 8% of the scale-up, under 1% of the run."""
+    times = [index / writes_per_second for index in range(200 * writes_per_second)]
+    writes = [
+        Write(number, time, time + (latency if 12 <= time < 13 else 0.01), number=number)
+        for number, time in enumerate(times, 1)
+    ]
+    evidence.history = create_history(writes)
+    for run in evidence.incarnations:
+        start = 15 if run.instance in "cd" else 0
+        run.receipts = [Receipt(max(start, item.scheduled), "a", item.number, item.number) for item in writes]
+    report = Report([check_cluster(evidence)])
+    assert Promise.SMOOTH_SCALE_UP not in {violation.promise for violation in report.violations}
+    return report.describe()
+
+
+@pytest.mark.parametrize(
+    ("latency", "writes_per_second", "fault_time", "expected"),
+    [
+        (0.019, 100, None, "kept  "),
+        (0.03, 100, None, "MISSED"),
+        (0.019, 10, None, "not judged:"),
+        (0.019, 100, 5, "not judged:"),
+        (0.019, 100, 14, "not judged:"),
+        (0.03, 200, 14, "MISSED"),
+    ],
+)
+def test_latency_bound_is_claimed_only_if_it_was_judged(
+    evidence: ClusterEvidence, latency: float, writes_per_second: int, fault_time: float | None, expected: str
+) -> None:
+    evidence.faults = [Fault(fault_time, "b", destroys_data=False)] if fault_time else []
+    assert f"{expected} promise 4, latency" in describe_scale_up(evidence, latency, writes_per_second)
+
+
+def test_latency_bound_is_not_judged_without_a_scale_up(evidence: ClusterEvidence) -> None:
+    evidence.declarations = [Declaration(0, 2, 2, 1)]
+    assert "not judged: promise 4, latency" in describe_scale_up(evidence, 0.01)
+
+
 def test_ack_count_may_fall_to_the_floor(evidence: ClusterEvidence) -> None:
     lower_ack_count(evidence)
     assert get_kinds(evidence) == set()

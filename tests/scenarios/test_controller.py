@@ -19,6 +19,18 @@ from ackctl.transport.client import create_session
 from tests.support import crashing_controller
 from tests.support.scenario import CLUSTER, assert_throughout
 
+REQUIRED_STEP_KINDS = [
+    "add_instance",
+    "start_clone",
+    "start_acking",
+    "raise_ack_count",
+    "lower_ack_count",
+    "pass_barrier",
+    "begin_removal",
+    "stop_instance",
+    "delete_instance",
+]
+
 
 @contextlib.contextmanager
 def run_crashing_controller(scenario, marker_directory):
@@ -51,25 +63,27 @@ def run_crashing_controller(scenario, marker_directory):
 
 
 def test_04_resize_survives_a_controller_crash_around_every_step(start_scenario, tmp_path_factory):
+    """A kill can make a step unnecessary: K is degraded, so it need not be lowered.
+
+    The resizes therefore repeat until they run without a crash. Each crash point fires once, so the loop
+    ends, and by then every step of an undisturbed resize, whatever its kind, has had both of its crashes.
+    """
     marker_directory = tmp_path_factory.mktemp("crash-points")
+    previous_points, crash_points = None, set()
     # A restart takes longer than the default lag bound, which is measured from the barrier's request.
-    with start_scenario(max_replica_lag="30s") as scenario:
-        with run_crashing_controller(scenario, marker_directory):
+    with (
+        start_scenario(max_replica_lag="30s") as scenario,
+        run_crashing_controller(scenario, marker_directory),
+    ):
+        while crash_points != previous_points:
             for replicas, ack_count in [(3, 2), (2, 1)]:
                 scenario.resize(replicas=replicas, ack_count=ack_count)
                 status = scenario.wait_until_ready()
                 assert (len(status.instances), status.ack_count) == (replicas + 1, ack_count)
-        crash_points = {path.name for path in marker_directory.iterdir()}
-        kinds = [
-            "add_instance",
-            "start_clone",
-            "start_acking",
-            "raise_ack_count",
-            "lower_ack_count",
-            "pass_barrier",
-        ]
-        kinds += ["begin_removal", "stop_instance", "delete_instance"]
-        assert crash_points >= {f"{position}-{kind}" for position in ("before", "after") for kind in kinds}
+            previous_points, crash_points = crash_points, {path.name for path in marker_directory.iterdir()}
+    assert crash_points >= {
+        f"{position}-{kind}" for position in ("before", "after") for kind in REQUIRED_STEP_KINDS
+    }
 
 
 def deliver_configuration(scenario, configuration):

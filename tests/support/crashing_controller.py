@@ -30,11 +30,11 @@ def install_crash_points(marker_directory):
         step_kinds[:] = [step.kind for step in progress.steps]
         return progress
 
-    async def commit_with_crashes(*arguments):
+    async def commit_with_crashes(*arguments, **keywords):
         # A status request plans too, and can replace `step_kinds` during the commit.
         kinds = tuple(step_kinds)
         crash_once("before", kinds)
-        if is_committed := await commit_cluster(*arguments):
+        if is_committed := await commit_cluster(*arguments, **keywords):
             crash_once("after", kinds)
         return is_committed
 

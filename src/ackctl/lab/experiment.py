@@ -22,7 +22,7 @@ from ackctl.lab.faults import ActiveFault, Fault, FaultInjector
 from ackctl.lab.faults.targets import Targets
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions, LocalFleet
 from ackctl.lab.instances import InstanceLocation
-from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, distribute_rate
+from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, Workload, distribute_rate
 from ackctl.lab.local.mysql import ensure_application_account, reduce_footprint
 from ackctl.lab.verdict import Phase, Verdict, find_logged_exceptions, summarize_phases
 from ackctl.lab.waiting import wait_until
@@ -33,6 +33,9 @@ class Traffic(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Writes per second, distributed by Zipf's law over the clusters that `cluster_rates` omits."""
     cluster_rates: dict[str, Annotated[float, Meta(gt=0)]] = {}
     bursts: tuple[Burst, ...] = ()
+    workload: Workload = "production"
+    connection_count: Annotated[int, Meta(gt=0)] | None = None
+    """For each cluster. The default scales with its rate."""
 
 
 class ExperimentFailedError(LabError, AssertionError):
@@ -257,7 +260,13 @@ class Experiment:
             account = ensure_application_account(self.fleet.directory)
         return [
             ClusterLoad(
-                name, rate, engine=self.specs[name].engine, bursts=traffic.bursts, mysql_account=account
+                name,
+                rate,
+                engine=self.specs[name].engine,
+                bursts=traffic.bursts,
+                mysql_account=account,
+                workload=traffic.workload,
+                connection_count=traffic.connection_count,
             )
             for name, rate in rates.items()
         ]

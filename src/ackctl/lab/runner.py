@@ -28,6 +28,7 @@ def run_scenario(scenario: Scenario, directory: Path, print_line: Callable[[str]
     with run_experiment(
         directory, scenario.fleet, settings.local, settings.traffic, seed=settings.seed, print_line=print_line
     ) as experiment:
+        experiment.max_p99_ratio = settings.max_p99_ratio
         with contextlib.closing(StepRunner(experiment, len(settings.steps))) as runner:
             for index, step in enumerate(settings.steps):
                 try:

@@ -79,6 +79,8 @@ class ScenarioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     steps: tuple[ScenarioStep, ...] = ()
     timeout: float = DEFAULT_TIMEOUT
     """The time that the clusters have to become ready after the last step."""
+    max_p99_ratio: Annotated[float, Meta(gt=0)] | None = None
+    """The run fails if p99 during a scale-up reaches this multiple of its baseline."""
 
 
 class Scenario(Struct, frozen=True):

@@ -37,6 +37,8 @@ class Verdict:
         ]
         problems = [f"Problem: {problem}" for problem in self.problems]
         result = f"Verdict: {'PASS' if self.is_ok else 'FAIL'}"
+        if self.is_ok and self.report.latency_result == "missed":
+            result += ", but the latency bound was missed; set max_p99_ratio to fail such a run"
         return "\n\n".join([*tables, self.report.describe(), *problems, result])
 
 

@@ -1,7 +1,6 @@
 """Collects evidence while a fleet runs on this machine, and checks it afterward."""
 
 import asyncio
-import contextlib
 import math
 import os
 import threading
@@ -13,10 +12,9 @@ from time import monotonic
 from typing import Self
 
 import msgspec
-import numpy as np
 
 from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE
-from ackctl.lab.checker import sim_source
+from ackctl.lab.checker import final_data, sim_source
 from ackctl.lab.checker.evidence import ClusterEvidence, Declaration, Fault, FinalState
 from ackctl.lab.checker.mysql_source import MysqlSampler
 from ackctl.lab.checker.promises import check_cluster
@@ -24,7 +22,6 @@ from ackctl.lab.checker.report import Report
 from ackctl.lab.errors import LabError
 from ackctl.lab.instances import InstanceLocation, ListInstances
 from ackctl.lab.load.history import History
-from ackctl.lab.load.sessions import SESSION_ERRORS, open_session
 
 POLL_INTERVAL = 0.02
 POLL_DUTY_CYCLE = 0.1
@@ -167,7 +164,12 @@ class Checker:
         else:
             raise LabError(f"{cluster}: no evidence; start the agents with {EVIDENCE_DIRECTORY_VARIABLE} set")
         if primaries := evidence.get_open_primaries():
-            evidence.stored_write_ids = await _read_write_ids(history, locations[primaries[0]])
+            await final_data.collect_stored_rows(evidence, locations[primaries[0]])
+        # The primary of a stopped cluster may have waiting commits, which only its replicas have applied.
+        if primaries and not stop_reason:
+            copies = [locations[name] for name in evidence.final_states]
+            expected_set = evidence.final_states[primaries[0]].held_set
+            evidence.checksums = await final_data.read_checksums(history.load, copies, expected_set)
         return evidence
 
     async def _read_final_state(self, location: InstanceLocation) -> FinalState | None:
@@ -176,12 +178,3 @@ class Checker:
         if location.engine == "mysql":
             return await self._samplers[location.name].read_final_state(STATE_TIMEOUT)
         return await sim_source.read_final_state(location, STATE_TIMEOUT)
-
-
-async def _read_write_ids(history: History, primary: InstanceLocation) -> list[int]:
-    try:
-        session = await open_session(history.load, primary.address, history.run_id)
-        with contextlib.closing(session):
-            return await session.read_write_ids(np.unique(history.writes["key"]).tolist())
-    except SESSION_ERRORS as error:
-        raise LabError(f"cannot read the final data from {primary.name}: {error!r}") from error

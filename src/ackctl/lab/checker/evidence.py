@@ -4,10 +4,14 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from ackctl.lab.load.history import History
+from ackctl.lab.load.transfers import Row
 from ackctl.protocol.gtid import GtidSet
 
 ASYNC = 0
 """The ack count of a primary whose commits wait for no replica."""
+
+Checksums = dict[str, int]
+"""By table name."""
 
 
 class Declaration(NamedTuple):
@@ -80,6 +84,10 @@ class ClusterEvidence:
     """Why the resize stopped, as reported to the operator. None if it was reported as complete."""
     allows_loss: bool = False
     """The faults were meant to destroy more than K copies of some writes together."""
+    stored_rows: list[Row] = field(default_factory=list)
+    """The rows that the production workload updates, from the same primary as `stored_write_ids`."""
+    checksums: dict[str, Checksums] = field(default_factory=dict)
+    """Of each instance that has applied all transactions of the final primary."""
 
     def get_open_primaries(self) -> list[str]:
         return [name for name, state in self.final_states.items() if state.is_primary and state.is_gate_open]

@@ -5,6 +5,7 @@ late, but before the next sample, counts as a holder.
 """
 
 import asyncio
+import contextlib
 import math
 from pathlib import Path
 from time import monotonic
@@ -12,7 +13,7 @@ from typing import Any
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.sessions import connect_as_root
-from ackctl.lab.checker.evidence import ASYNC, AckCountChange, FinalState, Incarnation, Receipt
+from ackctl.lab.checker.evidence import ASYNC, AckCountChange, Checksums, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load.sessions import SESSION_ERRORS
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -28,6 +29,29 @@ SELECT @@server_uuid, @@read_only, @@offline_mode, @@rpl_semi_sync_source_wait_f
     CONCAT_WS(',', @@global.gtid_executed,
         (SELECT RECEIVED_TRANSACTION_SET FROM performance_schema.replication_connection_status LIMIT 1))
 """
+
+
+async def read_applied_set(location: InstanceLocation) -> GtidSet:
+    return GtidSet.parse((await query_as_root(location, "SELECT @@global.gtid_executed"))[0][0])
+
+
+async def read_checksums(location: InstanceLocation, database: str) -> Checksums:
+    tables = await query_as_root(
+        location,
+        "SELECT CONCAT(sys.quote_identifier(TABLE_SCHEMA), '.', sys.quote_identifier(TABLE_NAME)) "
+        "FROM information_schema.TABLES WHERE TABLE_SCHEMA = %s AND TABLE_TYPE = 'BASE TABLE'",
+        database,
+    )
+    names = ", ".join(name for (name,) in tables)
+    return dict(await query_as_root(location, f"CHECKSUM TABLE {names}")) if tables else {}
+
+
+async def query_as_root(location: InstanceLocation, statement: str, *parameters: object) -> Any:
+    connection: Any = await connect_as_root(Path(location.runtime_directory))
+    with contextlib.closing(connection):
+        async with connection.cursor() as cursor:
+            await cursor.execute(statement, parameters or None)
+            return await cursor.fetchall()
 
 
 class MysqlSampler:

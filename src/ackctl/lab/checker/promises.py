@@ -9,34 +9,44 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from ackctl.lab.checker.evidence import ClusterEvidence, Declaration
-from ackctl.lab.checker.report import ClusterReport, Promise, Violation
+from ackctl.lab.checker.report import SLOW_SCALE_UP, ClusterReport, Promise, Violation
+from ackctl.lab.checker.rows import check_checksums, check_ledger, check_reads, check_updated_rows
+from ackctl.lab.checker.scale_up import MAX_CAUGHT_UP_LAG, judge_scale_ups
 from ackctl.lab.checker.timeline import Counts, Mask, Timeline
 from ackctl.lab.load.history import Outcome
-from ackctl.lab.load.latency import summarize_latency
 
 DECLARATION_DELAY = 5.0
 """A spec may still govern a step for this duration after the next one was recorded."""
 REMOVAL_DELAY = 2.0
 """A copy that a fault destroys within this duration before a deletion still counts toward its proof."""
-MAX_CAUGHT_UP_LAG = 3.0
-BASELINE_DURATION = 30.0
 
 _GATE_ERROR_PREFIXES = ("NOREPLICAS", "UNKNOWN")
 _END_OF_TIME = sys.float_info.max
 
 
 def check_cluster(evidence: ClusterEvidence, max_p99_ratio: float | None = None) -> ClusterReport:
+    """A missed latency bound is always reported, but is a violation only with `max_p99_ratio`."""
     timeline = Timeline(evidence)
+    is_excused = _find_excused_writes(timeline)
+    scale_ups = list(judge_scale_ups(timeline, max_p99_ratio))
     replica_counts = timeline.count_holders(timeline.receipt_times, timeline.finished) - 1
     violations = [
         *check_replica_counts(timeline, replica_counts),
         *check_final_copies(timeline),
         *check_stored_values(timeline),
+        *check_updated_rows(timeline, is_excused),
+        *check_ledger(evidence),
+        *check_reads(timeline, is_excused),
+        *check_checksums(evidence),
         *check_ack_floor(timeline),
         *check_gate_errors(timeline),
         *check_deletions(timeline),
         *check_ack_count_increases(timeline),
-        *check_scale_up_latency(timeline, max_p99_ratio),
+        *(
+            Violation(Promise.SMOOTH_SCALE_UP, evidence.history.cluster, SLOW_SCALE_UP, item.message)
+            for item in scale_ups
+            if max_p99_ratio and item.result == "missed"
+        ),
         *check_completion(evidence),
     ]
     writes = evidence.history.writes
@@ -47,6 +57,10 @@ def check_cluster(evidence: ClusterEvidence, max_p99_ratio: float | None = None)
         failure_count=int((~writes["is_probe"] & (writes["outcome"] != Outcome.SUCCEEDED)).sum()),
         replica_counts=dict(zip(counts.tolist(), totals.tolist(), strict=True)),
         violations=violations,
+        read_count=len(evidence.history.reads),
+        compared_copies=sorted(evidence.checksums),
+        uncompared_copies=sorted(evidence.final_states.keys() - evidence.checksums.keys()),
+        scale_ups=scale_ups,
     )
 
 
@@ -198,25 +212,6 @@ def check_ack_count_increases(timeline: Timeline) -> Iterator[Violation]:
                 f"with {caught_up_count - 1} of {required} replicas caught up"
             )
             yield Violation(Promise.SMOOTH_SCALE_UP, evidence.history.cluster, "early_ack_count", message)
-
-
-def check_scale_up_latency(timeline: Timeline, max_p99_ratio: float | None) -> Iterator[Violation]:
-    """A scale-up lasts until the next declaration or fault. Its baseline is the load before the first."""
-    evidence = timeline.evidence
-    if max_p99_ratio is None or len(evidence.declarations) < 2:
-        return
-    baseline_end = evidence.declarations[1].time
-    baseline = summarize_latency(evidence.history, baseline_end - BASELINE_DURATION, baseline_end).p99
-    for previous, spec in itertools.pairwise(evidence.declarations):
-        ends = [later.time for later in evidence.declarations if later.time > spec.time]
-        end = min([math.inf, *ends, *(fault.time for fault in evidence.faults)])
-        p99 = summarize_latency(evidence.history, spec.time, end).p99
-        if spec.replicas > previous.replicas and p99 >= max_p99_ratio * baseline:
-            message = (
-                f"p99 was {p99 * 1000:.1f} ms during the scale-up to {spec.replicas} replicas; "
-                f"the limit is {max_p99_ratio:g} times the baseline of {baseline * 1000:.1f} ms"
-            )
-            yield Violation(Promise.SMOOTH_SCALE_UP, evidence.history.cluster, "slow_scale_up", message)
 
 
 def check_completion(evidence: ClusterEvidence) -> Iterator[Violation]:

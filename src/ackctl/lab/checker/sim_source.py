@@ -1,14 +1,19 @@
 """Evidence from simulated instances, which copy each batch that they log to an evidence directory."""
 
 import asyncio
+import contextlib
 from pathlib import Path
+from zlib import crc32
 
-from ackctl.lab.checker.evidence import AckCountChange, FinalState, Incarnation, Receipt
+from ackctl.lab.checker.evidence import AckCountChange, Checksums, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
-from ackctl.lab.load.sessions import RespConnection
+from ackctl.lab.load.sim_session import RespConnection, parse_info
+from ackctl.lab.waiting import wait_until
 from ackctl.protocol.gtid import GtidSet
-from ackctl.sim.offline import RunEvidence, read_evidence
+from ackctl.sim.commit import MARKER_KEY
+from ackctl.sim.offline import RunEvidence, read_contents, read_evidence
 from ackctl.sim.options import read_options
+from ackctl.sim.records import FormatError
 
 
 def find_evidence_directory(location: InstanceLocation) -> Path | None:
@@ -27,14 +32,9 @@ async def read_final_state(location: InstanceLocation, timeout: float) -> FinalS
     """Return None if the instance does not answer."""
     try:
         async with asyncio.timeout(timeout):
-            connection = await RespConnection.open(location.address)
-            try:
-                reply = await connection.execute("INFO")
-            finally:
-                connection.close()
+            fields = await _read_info(location)
     except OSError:
         return None
-    fields = dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)
     if fields["instance"] != location.name:
         return None  # A later instance has reused the port.
     return FinalState(
@@ -44,6 +44,28 @@ async def read_final_state(location: InstanceLocation, timeout: float) -> FinalS
         ack_count=int(fields["ack_count"]),
         held_set=GtidSet.parse(fields["held_set"]),
     )
+
+
+async def read_applied_set(location: InstanceLocation) -> GtidSet:
+    return GtidSet.parse((await _read_info(location))["applied_set"])
+
+
+def read_checksums(location: InstanceLocation) -> Checksums:
+    """Return the checksum of the rows that a recovery of the instance's files would find."""
+
+    def try_reading() -> Checksums | None:
+        try:
+            rows = read_contents(Path(location.data_directory)).rows
+        except (OSError, FormatError):  # The instance purges its log meanwhile.
+            return None
+        return {"rows": sum(crc32(value, crc32(key)) for key, value in rows.items() if key != MARKER_KEY)}
+
+    return wait_until(try_reading, f"readable files in {location.data_directory}")
+
+
+async def _read_info(location: InstanceLocation) -> dict[str, str]:
+    with contextlib.closing(await RespConnection.open(location.address)) as connection:
+        return parse_info(await connection.execute("INFO"))
 
 
 def _convert_run(run: RunEvidence) -> Incarnation:

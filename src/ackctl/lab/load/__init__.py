@@ -3,7 +3,7 @@
 from ackctl.lab.load.generator import LoadGenerator
 from ackctl.lab.load.history import History, Outcome
 from ackctl.lab.load.latency import LatencySummary, summarize_latency
-from ackctl.lab.load.workload import Burst, ClusterLoad, distribute_rate
+from ackctl.lab.load.workload import Burst, ClusterLoad, Workload, distribute_rate
 
 __all__ = [
     "Burst",
@@ -12,6 +12,7 @@ __all__ = [
     "LatencySummary",
     "LoadGenerator",
     "Outcome",
+    "Workload",
     "distribute_rate",
     "summarize_latency",
 ]

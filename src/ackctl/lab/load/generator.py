@@ -53,7 +53,10 @@ def assign_loads(loads: Sequence[ClusterLoad], max_worker_count: int) -> list[li
     for demand, load in sorted(zip(demands, loads, strict=True), key=lambda pair: -pair[0]):
         share_count = min(math.ceil(demand), worker_count, load.get_connection_count())
         share = replace(
-            load, rate=load.rate / share_count, connection_count=load.get_connection_count() // share_count
+            load,
+            rate=load.rate / share_count,
+            connection_count=load.get_connection_count() // share_count,
+            partition_count=load.get_partition_count(),
         )
         for index in sorted(range(worker_count), key=totals.__getitem__)[:share_count]:
             assignments[index].append(share)
@@ -70,7 +73,9 @@ class LoadGenerator:
         list_instances: ListInstances,
         output_directory: Path,
         seed: int = 0,
+        max_worker_count: int | None = None,
     ) -> None:
+        """`max_worker_count` limits the load processes, by default to half of the cores."""
         if not loads or len({load.cluster for load in loads}) != len(loads):
             clusters = [load.cluster for load in loads]
             raise InvalidLabInputError(f"loads must name at least one cluster, and each once; got {clusters}")
@@ -80,6 +85,7 @@ class LoadGenerator:
         self._run_id = secrets.randbits(32)
         self._directory = output_directory / f"load-{self._run_id:08x}"
         self._seed = seed
+        self._max_worker_count = max_worker_count or max(1, (os.cpu_count() or 1) // 2)
         self._workers: list[_WorkerProcess] = []
         self._lock = threading.Lock()
         self._is_stopping = threading.Event()
@@ -99,7 +105,7 @@ class LoadGenerator:
         if self._workers:
             return
         self._directory.mkdir(parents=True)
-        assignments = assign_loads(list(self.loads.values()), max(1, (os.cpu_count() or 1) // 2))
+        assignments = assign_loads(list(self.loads.values()), self._max_worker_count)
         for index, loads in enumerate(assignments):
             self._workers.append(self._start_worker(index, loads))
         self._discovery_thread.start()

@@ -1,7 +1,7 @@
-"""The record of every request and reply: a binary file and a JSON index for each worker process."""
+"""The record of every request and reply: two binary files and a JSON index for each worker process."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
 from struct import Struct as BinaryLayout
@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ackctl.lab.errors import LabError
-from ackctl.lab.load.workload import ClusterLoad
+from ackctl.lab.load.workload import ClusterLoad, Workload
 
 FORMAT_VERSION = 1
 UNREPORTED_ACK_COUNT = -1
@@ -34,7 +34,20 @@ _FIELDS = {
 _LAYOUT = BinaryLayout("<" + "".join(_FIELDS.values()))
 WRITE_DTYPE = np.dtype([(name, f"<{code}") for name, code in _FIELDS.items()])
 
+_READ_FIELDS = {
+    "cluster_index": "I",
+    "address_index": "I",
+    "key": "I",
+    "write_id": "q",
+    "is_primary": "?",  # The instance answered as a primary immediately before it read the key.
+    "sent": "d",
+    "finished": "d",
+}
+_READ_LAYOUT = BinaryLayout("<" + "".join(_READ_FIELDS.values()))
+READ_DTYPE = np.dtype([(name, f"<{code}") for name, code in _READ_FIELDS.items()])
+
 Writes = NDArray[np.void]
+Reads = NDArray[np.void]
 
 
 class Outcome(IntEnum):
@@ -61,6 +74,14 @@ class Reply(NamedTuple):
     ack_count: int = UNREPORTED_ACK_COUNT
 
 
+class Read(NamedTuple):
+    key: int
+    write_id: int
+    is_primary: bool
+    sent: float
+    finished: float
+
+
 @dataclass(frozen=True)
 class History:
     load: ClusterLoad
@@ -70,6 +91,8 @@ class History:
     """Elements of `WRITE_DTYPE`, ordered by `finished`."""
     texts: list[str]
     """The table to which `address_index` and `text_index` refer."""
+    reads: Reads = field(default_factory=lambda: np.zeros(0, READ_DTYPE))
+    """Elements of `READ_DTYPE`, ordered by `finished`."""
 
     @property
     def cluster(self) -> str:
@@ -89,14 +112,17 @@ class _Index(msgspec.Struct):
     run_id: int
     clusters: list[str]
     texts: list[str]
+    workloads: dict[str, Workload] = {}
+    """By cluster. Empty in the histories of 0.2.0, which have single-row writes and no file of reads."""
 
 
 class HistoryWriter:
-    def __init__(self, path: Path, run_id: int, clusters: list[str]) -> None:
+    def __init__(self, path: Path, run_id: int, loads: list[ClusterLoad]) -> None:
         self._path = path
         self._file = path.open("wb", buffering=1 << 16)
+        self._read_file = path.with_suffix(".reads").open("wb", buffering=1 << 16)
         self._run_id = run_id
-        self._clusters = clusters
+        self._workloads = {load.cluster: load.workload for load in loads}
         self._texts: dict[str, int] = {}
 
     def append(
@@ -108,9 +134,16 @@ class HistoryWriter:
         result = (reply.outcome, address_index, text_index, reply.number, reply.ack_count)
         self._file.write(_LAYOUT.pack(cluster_index, *request, sent, finished, *result))
 
+    def append_read(self, cluster_index: int, address: str, read: Read) -> None:
+        address_index = self._texts.setdefault(address, len(self._texts))
+        self._read_file.write(_READ_LAYOUT.pack(cluster_index, address_index, *read))
+
     def close(self) -> None:
+        self._read_file.close()
         self._file.close()
-        index = _Index(FORMAT_VERSION, self._run_id, self._clusters, list(self._texts))
+        index = _Index(
+            FORMAT_VERSION, self._run_id, list(self._workloads), list(self._texts), self._workloads
+        )
         self._path.with_suffix(".json").write_bytes(msgspec.json.encode(index))
 
 
@@ -118,6 +151,8 @@ def read_histories(directory: Path, loads: Mapping[str, ClusterLoad]) -> dict[st
     """Merge the files of one run, which its workers wrote to `directory`."""
     texts: dict[str, int] = {}
     parts: dict[str, list[Writes]] = {}
+    read_parts: dict[str, list[Reads]] = {}
+    workloads: dict[str, Workload] = {}
     run_id = 0
     for path in sorted(directory.glob("*.history")):
         index = msgspec.json.decode(path.with_suffix(".json").read_bytes(), type=_Index)
@@ -126,15 +161,29 @@ def read_histories(directory: Path, loads: Mapping[str, ClusterLoad]) -> dict[st
         run_id = index.run_id
         writes = np.fromfile(path, WRITE_DTYPE)
         merged_indexes = np.array([texts.setdefault(text, len(texts)) for text in index.texts], np.uint32)
-        for field in ("address_index", "text_index"):
-            writes[field] = merged_indexes[writes[field]]
+        for name in ("address_index", "text_index"):
+            writes[name] = merged_indexes[writes[name]]
+        reads = np.zeros(0, READ_DTYPE)
+        if index.workloads:
+            reads = np.fromfile(path.with_suffix(".reads"), READ_DTYPE)
+        reads["address_index"] = merged_indexes[reads["address_index"]]
+        workloads |= index.workloads
         for cluster_index, cluster in enumerate(index.clusters):
             parts.setdefault(cluster, []).append(writes[writes["cluster_index"] == cluster_index])
+            read_parts.setdefault(cluster, []).append(reads[reads["cluster_index"] == cluster_index])
     text_table = list(texts)
-    histories = {}
-    for cluster, cluster_parts in parts.items():
-        writes = np.concatenate(cluster_parts)
-        histories[cluster] = History(
-            loads[cluster], run_id, writes[np.argsort(writes["finished"])], text_table
+    return {
+        cluster: History(
+            msgspec.structs.replace(loads[cluster], workload=workloads.get(cluster, "single_row")),
+            run_id,
+            _merge_records(parts[cluster]),
+            text_table,
+            _merge_records(read_parts[cluster]),
         )
-    return histories
+        for cluster in parts
+    }
+
+
+def _merge_records(parts: list[NDArray[np.void]]) -> NDArray[np.void]:
+    records = np.concatenate(parts)
+    return records[np.argsort(records["finished"])]

@@ -14,7 +14,8 @@ import uvloop
 
 from ackctl.lab.load.client import ClusterClient
 from ackctl.lab.load.history import HistoryWriter, Outcome, Reply, Request
-from ackctl.lab.load.workload import ClusterLoad, draw_keys
+from ackctl.lab.load.reader import ClusterReader
+from ackctl.lab.load.workload import ClusterLoad
 from ackctl.lab.open_files import raise_open_file_limit
 
 SCHEDULE_INTERVAL = 0.05
@@ -38,8 +39,7 @@ class WorkerPlan(msgspec.Struct, frozen=True, kw_only=True):
 
 class Worker:
     def __init__(self, plan: WorkerPlan, task_group: asyncio.TaskGroup) -> None:
-        clusters = [load.cluster for load in plan.loads]
-        self.history = HistoryWriter(Path(plan.history_path), plan.run_id, clusters)
+        self.history = HistoryWriter(Path(plan.history_path), plan.run_id, plan.loads)
         self._success_counts = np.memmap(plan.counter_path, np.int64, "r+").data
         self._random = np.random.default_rng([plan.seed, plan.worker_index])
         self._start_time: float | None = None
@@ -48,6 +48,17 @@ class Worker:
             ClusterClient(load, plan.run_id, write_ids, partial(self._record_write, index), task_group)
             for index, load in enumerate(plan.loads)
         ]
+        self._readers = {
+            load.cluster: ClusterReader(
+                load,
+                plan.run_id,
+                self._random.spawn(1)[0],
+                partial(self.history.append_read, index),
+                task_group,
+            )
+            for index, load in enumerate(plan.loads)
+            if load.read_rate
+        }
         self.apply_plan(plan)
 
     def apply_plan(self, plan: WorkerPlan) -> None:
@@ -55,6 +66,8 @@ class Worker:
         for client, load in zip(self._clients, plan.loads, strict=True):
             client.load = load
             client.addresses = plan.addresses.get(load.cluster, [])
+        for cluster, reader in self._readers.items():
+            reader.set_addresses(plan.addresses.get(cluster, []) if plan.start_time else [])
 
     async def run_schedule(self) -> None:
         interval_start = monotonic()
@@ -68,6 +81,8 @@ class Worker:
             await asyncio.sleep(interval_start - monotonic())
 
     async def drain_clients(self) -> None:
+        for reader in self._readers.values():
+            reader.set_addresses([])
         while True:
             await asyncio.sleep(SCHEDULE_INTERVAL)
             self._check_timeouts()
@@ -90,7 +105,7 @@ class Worker:
         arrivals: list[tuple[float, int, int]] = []
         for index in np.flatnonzero(counts).tolist():
             times = interval_start + SCHEDULE_INTERVAL * self._random.random(counts[index])
-            keys = draw_keys(self._random, self._clients[index].load.key_count, counts[index])
+            keys = self._clients[index].load.draw_keys(self._random, counts[index])
             arrivals.extend(zip(times.tolist(), keys.tolist(), itertools.repeat(index)))
         return sorted(arrivals)
 

@@ -1,0 +1,62 @@
+"""The rows of a production write: a transfer, which updates two accounts and inserts an entry.
+
+All of them follow from the write's key and ID, so a history needs to record nothing else. Functions of
+`Integers` take one write in the client, and arrays of all writes in the checker.
+"""
+
+import base64
+import random
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ackctl.lab.load.workload import ClusterLoad
+
+Integers = TypeVar("Integers", int, NDArray[np.int64])
+
+MIN_PAYLOAD_SIZE = 100
+MAX_PAYLOAD_SIZE = 4000
+MAX_AMOUNT = 9973
+SIM_ENTRY_COUNT = 2048
+"""The simulator has its rows in memory, so its entries reuse this many keys."""
+
+NO_WRITE_ID = -1
+"""The row does not exist."""
+CORRUPT_WRITE_ID = -2
+"""The row has content that no write produces."""
+
+_PAYLOAD_TEXT = base64.b64encode(random.Random(0).randbytes(1 << 20)).decode()
+_PAYLOAD_SIZES = [round(1 / value) for value in np.linspace(1 / MIN_PAYLOAD_SIZE, 1 / MAX_PAYLOAD_SIZE, 1021)]
+"""The quantiles of a bounded Pareto distribution, whose mean is 380 bytes."""
+
+
+class Row(NamedTuple):
+    key: int
+    write_id: int
+    """The last write that changed the row."""
+    balance: int = 0
+    update_count: int = 0
+    """Like `balance`, only on MySQL: the simulator cannot add to a value."""
+
+
+def _hash_write_id(write_id: Integers) -> Integers:
+    return (((write_id + (write_id >> 32) * 40503) & 0x7FFFFFFF) * 2654435761 & 0xFFFFFFFF) >> 4
+
+
+def compute_amount(write_id: Integers) -> Integers:
+    return _hash_write_id(write_id) % MAX_AMOUNT + 1
+
+
+def compute_payload(write_id: int) -> str:
+    write_hash = _hash_write_id(write_id)
+    offset = write_hash % (len(_PAYLOAD_TEXT) - MAX_PAYLOAD_SIZE)
+    return _PAYLOAD_TEXT[offset : offset + _PAYLOAD_SIZES[write_hash % len(_PAYLOAD_SIZES)]]
+
+
+def compute_updated_keys(load: ClusterLoad, key: Integers, write_id: Integers) -> list[Integers]:
+    """Return the keys of the debited row, of the credited row and, on the simulator, of the entry."""
+    payee = _hash_write_id(write_id) % load.key_count
+    if load.engine == "mysql":
+        return [key, key - key % load.key_count + payee]
+    return [key, payee + load.key_count, write_id % SIM_ENTRY_COUNT + 2 * load.key_count]
