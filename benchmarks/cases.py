@@ -248,6 +248,12 @@ CASES = {
         targets=(*SCALE_UP_TARGETS, *list_stall_targets("replace", "shrink")),
         systems=SYSTEMS,
     ),
+    "resize-single-row": Case(
+        "The same at 20,000 single-row writes/s",
+        run_resize,
+        Parameters(workload="single_row", write_rate=20_000),
+        (*SCALE_UP_TARGETS, *list_stall_targets("replace", "shrink")),
+    ),
     "no-spare-acker": Case(
         "Grow from 2 to 4 replicas at K=2, so that every donor is on the commit path",
         create_grow_procedure(replicas=4, ack_count=2),
@@ -263,9 +269,9 @@ CASES = {
         systems=(PRODUCT, CAPPED_RUNBOOK),
     ),
     "burst": Case(
-        "The same through a burst from 5,000 to 20,000 writes/s, against that burst without a resize",
+        "The same through a burst from 500 to 2,000 writes/s, against that burst without a resize",
         run_burst,
-        Parameters(ack_count=2, link_bandwidth=20 * MIB, write_rate=5000, peak_factor=4),
+        Parameters(ack_count=2, link_bandwidth=20 * MIB, write_rate=500, peak_factor=4),
         GROW_TARGETS,
         reference_phase="control burst",
     ),
@@ -287,9 +293,11 @@ CASES = {
     ),
     "control": Case("No resize: how much p99 varies by itself", run_control),
     "saturation": Case(
-        "Latency and saturation with 4 replicas at K=2",
+        "Latency and saturation of single-row writes with 4 replicas at K=2",
         run_saturation,
-        Parameters(replicas=4, ack_count=2, clone_duration=1, peak_factor=4),
+        Parameters(
+            replicas=4, ack_count=2, workload="single_row", write_rate=20_000, clone_duration=1, peak_factor=4
+        ),
         (Target("baseline", "p99", 0.01),),
     ),
     "switchover": create_stall_case("Switch over", switch_primary, 0.3),

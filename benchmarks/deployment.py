@@ -9,19 +9,22 @@ from msgspec import Struct
 
 from ackctl.config.spec import EngineName
 from ackctl.lab.checker import Report
-from ackctl.lab.load import Burst, History, LoadGenerator
+from ackctl.lab.load import Burst, History, LoadGenerator, Workload
 
 CLUSTER = "payments"
 MIB = 1024**2
+SIM_RATES: dict[Workload, float] = {"production": 2000, "single_row": 20_000}
+"""The writes/s of a busy simulated cluster. Both workloads then log about as many bytes."""
 
 
 class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """At the defaults the log grows at about 3% of `clone_rate`, as it does at full size."""
+    """At the defaults the log grows at about 4% of `clone_rate`, as it does at full size."""
 
     engine: EngineName = "sim"
     replicas: int = 2
     ack_count: int = 1
-    write_rate: float = 20_000
+    workload: Workload = "production"
+    write_rate: float = SIM_RATES["production"]
     peak_factor: float = 1.0
     """The load generator is sized for this multiple of `write_rate`."""
     clone_duration: float = 20.0

@@ -120,7 +120,7 @@ def format_fleet_file(parameters: Parameters, data_size: int) -> str:
 
 @contextlib.contextmanager
 def start_product(directory: Path, parameters: Parameters) -> Iterator[Product]:
-    traffic = Traffic(rate=parameters.write_rate, bursts=parameters.bursts)
+    traffic = Traffic(rate=parameters.write_rate, bursts=parameters.bursts, workload=parameters.workload)
     fleet_file = format_fleet_file(
         replace(parameters, clone_rate=SETUP_RATE, link_bandwidth=SETUP_RATE), parameters.data_size
     )

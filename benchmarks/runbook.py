@@ -99,7 +99,9 @@ class Runbook(Deployment):
         """The primary, then the replicas from oldest to newest."""
         self.run = runner.run
         self.checker = Checker(self._list_instances, directory)
-        load = ClusterLoad(CLUSTER, parameters.write_rate, bursts=parameters.bursts)
+        load = ClusterLoad(
+            CLUSTER, parameters.write_rate, bursts=parameters.bursts, workload=parameters.workload
+        )
         self.load = LoadGenerator([load], self._list_instances, directory)
         self._directory = directory
         self._is_fair = is_fair

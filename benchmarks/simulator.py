@@ -36,7 +36,9 @@ def read_cpu_seconds(process: psutil.Process) -> float:
 
 def measure_latency(directory: Path, rate: float, duration: float) -> bool:
     """Offer `rate` to 4 replicas at K=2, and return the checker's verdict."""
-    parameters = Parameters(replicas=4, ack_count=2, write_rate=rate, clone_duration=0.0)
+    parameters = Parameters(
+        replicas=4, ack_count=2, workload="single_row", write_rate=rate, clone_duration=0.0
+    )
     with start_runbook(directory, parameters) as runbook:
         processes = get_processes(runbook.servers[:2])
         time.sleep(WARMUP_DURATION)

@@ -34,7 +34,7 @@ class Link(NamedTuple):
     """This and `bottleneck` apply only to MySQL."""
 
 
-WRITE_RATES = {"sim": 20_000, "mysql": 1000}
+WRITE_RATES = {"sim": 2000, "mysql": 1000}
 WIDE_LINK = Link(20 * MIB, 100 * MIB)
 LINKS = {
     "sim": {"wide": WIDE_LINK, "narrow": Link(3 * MIB, 4 * MIB)},

@@ -19,6 +19,7 @@ from ackctl.lab.load import ClusterLoad, distribute_rate
 from ackctl.lab.local.mysql import reduce_footprint
 from ackctl.lab.open_files import raise_open_file_limit
 from ackctl.lab.waiting import wait_until
+from benchmarks.deployment import SIM_RATES
 from benchmarks.fleet import remote_load
 from benchmarks.fleet.measurement import MIB, measure_duration, print_figure, wait_until_ready
 from benchmarks.fleet.resize import CHANGES, HOT_CLUSTER, RESIZE_TIMEOUT, assign_changes, format_fleet_file
@@ -133,9 +134,13 @@ def plan_loads(options: argparse.Namespace, fleet: Fleet) -> list[ClusterLoad]:
         for name, spec in fleet.clusters.items()
         if spec.engine == "mysql"
     ]
+    loads = [replace(load, workload=options.workload) for load in loads]
     if options.shard > 0:
         return loads[options.shard - 1 :: options.shard_count - 1]
-    hot_load = ClusterLoad(HOT_CLUSTER, options.hot_rate, connection_count=HOT_CONNECTION_COUNT)
+    hot_rate = options.hot_rate or SIM_RATES[options.workload]
+    hot_load = ClusterLoad(
+        HOT_CLUSTER, hot_rate, connection_count=HOT_CONNECTION_COUNT, workload=options.workload
+    )
     return [hot_load, *(loads if options.shard_count == 1 else [])]
 
 
@@ -180,7 +185,8 @@ def parse_options() -> argparse.Namespace:
     load.add_argument("--phase-file", type=Path, help="lines of `UNIX_TIME NAME`, read after the load")
     load.add_argument("--shard", type=int, default=0, help="this machine's share of the clusters, from 0")
     load.add_argument("--shard-count", type=int, default=1, help="number of load machines")
-    load.add_argument("--hot-rate", type=float, default=20_000, help="writes/s on the hot cluster")
+    load.add_argument("--workload", choices=SIM_RATES, default="production")
+    load.add_argument("--hot-rate", type=float, help=f"writes/s on the hot cluster; by default {SIM_RATES}")
     load.add_argument("--other-rate", type=float, default=2000, help="writes/s on other simulator clusters")
     load.add_argument("--mysql-rate", type=float, default=50, help="writes/s on each MySQL cluster")
     return parser.parse_args()

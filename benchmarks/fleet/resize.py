@@ -14,6 +14,7 @@ from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.faults import Kill, Pause
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.waiting import wait_until
+from benchmarks.deployment import SIM_RATES
 from benchmarks.fleet.cpu_affinity import reserve_cores
 from benchmarks.fleet.measurement import (
     MIB,
@@ -124,7 +125,10 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
     bound = max(1, clone_count / options.clone_budget) * CLONE_DURATION
     fleet_file = format_fleet_file(changes, options.clone_budget, is_resized=False)
     fleet_options = FleetOptions(controller_count=3, host_count=options.hosts, store="etcd")
-    traffic = Traffic(rate=options.other_rate, cluster_rates={HOT_CLUSTER: options.hot_rate})
+    hot_rate = options.hot_rate or SIM_RATES[options.workload]
+    traffic = Traffic(
+        rate=options.other_rate, cluster_rates={HOT_CLUSTER: hot_rate}, workload=options.workload
+    )
     with contextlib.ExitStack() as stack:
         experiment = stack.enter_context(
             run_experiment(directory, fleet_file, fleet_options, traffic, print_line=lambda _: None)
@@ -181,7 +185,8 @@ def main() -> int:
     parser.add_argument("--clusters", type=int, default=400, help="number of clusters")
     parser.add_argument("--hosts", type=int, default=40, help="number of agents")
     parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
-    parser.add_argument("--hot-rate", type=float, default=20_000, help="writes/s on the hot cluster")
+    parser.add_argument("--workload", choices=SIM_RATES, default="production")
+    parser.add_argument("--hot-rate", type=float, help=f"writes/s on the hot cluster; by default {SIM_RATES}")
     parser.add_argument(
         "--other-rate", type=float, default=2000, help="writes/s on the others in all, by Zipf's law"
     )

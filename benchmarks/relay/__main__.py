@@ -20,7 +20,7 @@ from benchmarks.relay.designs import Growth, grow_by_relay, grow_in_waves
 INITIAL_REPLICA_COUNT = 2
 FINAL_REPLICA_COUNT = 8
 CLONE_RATE = 20 * MIB
-WRITE_RATES = {"sim": 10_000, "mysql": 500}
+WRITE_RATES = {"sim": 1000, "mysql": 500}
 WARM_UP_DURATION = 1.0
 DESIGNS = {
     "waves": grow_in_waves,
