@@ -23,7 +23,7 @@ from ackctl.lab.faults.targets import Targets
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions, LocalFleet
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, Workload, distribute_rate
-from ackctl.lab.local.mysql import ensure_application_account, reduce_footprint
+from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.verdict import Phase, Verdict, find_logged_exceptions, summarize_phases
 from ackctl.lab.waiting import wait_until
 
@@ -125,7 +125,7 @@ class Experiment:
     def apply(self, fleet_file: str | Fleet) -> None:
         """Like `ackctl apply` for the clusters in `fleet_file`, without waiting."""
         declared = parse_fleet_file(fleet_file.encode()) if isinstance(fleet_file, str) else fleet_file
-        specs = {name: reduce_footprint(spec) for name, spec in declared.clusters.items()}
+        specs = self.fleet.adapt_specs(declared.clusters)
         self._declare_specs(specs, api.APPLY, api.ApplyRequest(clusters=specs, limits=declared.limits))
 
     def cancel(self, cluster: str) -> None:

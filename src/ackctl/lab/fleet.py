@@ -234,6 +234,11 @@ class LocalFleet:
             raise LabError(f"`ackctl {' '.join(arguments)}` exited with {result.returncode}: {output}")
         return result
 
+    def adapt_specs(self, specs: dict[str, ClusterSpec]) -> dict[str, ClusterSpec]:
+        if not self.layout.options.reduces_footprint:
+            return specs
+        return {name: reduce_footprint(spec) for name, spec in specs.items()}
+
     def get_statuses(self, *clusters: str) -> tuple[api.ClusterStatus, ...]:
         return self.client.call(api.STATUS, api.Selection(clusters=clusters)).clusters
 
@@ -300,7 +305,7 @@ class LocalFleet:
         }
         request = api.ApplyRequest(
             hosts=self.layout.get_host_specs(),
-            clusters={name: reduce_footprint(spec) for name, spec in changed_specs.items()},
+            clusters=self.adapt_specs(changed_specs),
             limits=declared.limits,
         )
         self.client.call(api.APPLY, request)

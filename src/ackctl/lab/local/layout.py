@@ -27,7 +27,7 @@ NodeKind = Literal["controller", "agent", "store"]
 StoreKind = Literal["sqlite", "etcd"]
 
 
-class FleetOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class FleetOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     controller_count: Annotated[int, Meta(ge=1, le=MAX_CONTROLLER_COUNT)] = 1
     host_count: Annotated[int, Meta(ge=1, le=MAX_HOST_COUNT)] | None = None
     """By default every cluster can grow to 8 replicas and still replace one."""
@@ -39,6 +39,8 @@ class FleetOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     """Simulator instances keep a copy of every transaction for the checker."""
     has_own_subnet: bool = sys.platform == "linux"
     """Give each node an address in a random 127.x.0.0/16, instead of 127.0.0.1."""
+    reduces_footprint: bool = True
+    """MySQL servers get small buffers instead of the default options."""
 
 
 class Node(Struct, frozen=True, kw_only=True):
