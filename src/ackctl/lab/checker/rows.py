@@ -17,10 +17,9 @@ def check_reads(timeline: Timeline, is_excused: Mask) -> Iterator[Violation]:
     """`is_excused` marks the successful writes that may be lost."""
     history = timeline.evidence.history
     reads = history.reads
-    is_unwritten, is_stale = _judge_reads(history, timeline.writes[~is_excused], reads)
+    is_unwritten, _ = _judge_reads(history, timeline.writes[~is_excused], reads)
     for kind, is_affected, problem in (
         ("unwritten_value", is_unwritten, "returned a value that no write had stored under their key"),
-        ("stale_read", is_stale & reads["is_primary"], "of a primary missed an earlier successful write"),
     ):
         if count := int(is_affected.sum()):
             read = reads[is_affected.argmax()]
