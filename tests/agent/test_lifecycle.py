@@ -5,6 +5,7 @@ import signal
 
 from msgspec.structs import replace
 
+from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import Bootstrap, Lifecycle
 from ackctl.protocol.messages import Configure
 from ackctl.protocol.observation import InstanceState
@@ -34,28 +35,29 @@ async def test_clone_survives_an_agent_restart_and_follows_a_new_rate(agent):
     assert after.applied_set == agent.observations[PRIMARY].applied_set
 
 
-async def test_stalled_clone_fails_and_only_a_higher_attempt_retries(agent):
-    await agent.bootstrap_primary()
+async def test_stalled_clone_is_reported_and_continues(agent):
+    await start_slow_clone(agent, stall_timeout=1.0)
     agent.set_faults(PRIMARY, stall_clone=True)
-    await agent.send_configuration(REPLICA, provisioning=agent.create_clone_order(stall_timeout=1.0))
-    await agent.wait_until(
-        REPLICA, lambda seen: seen.clone and "clone_stall_timeout=1s" in (seen.clone.error or "")
-    )
+    stalled = await agent.wait_for_activity(REPLICA, ActivityKind.CLONE, ActivityState.STALLED)
     agent.set_faults(PRIMARY, stall_clone=False)
 
+    await agent.wait_until(REPLICA, lambda seen: seen.clone.copied_bytes > stalled.clone.copied_bytes)
+    await agent.confirm_configuration(REPLICA, provisioning=agent.create_clone_order())
+    assert not any(seen.error for seen in agent.history)
+
+
+async def test_killed_donor_fails_the_attempt_and_only_a_higher_attempt_retries(agent):
+    await start_slow_clone(agent)
+    incarnation = agent.observations[PRIMARY].incarnation
+    agent.signal_process(PRIMARY, signal.SIGKILL)
+
+    observation = await agent.wait_until(REPLICA, lambda seen: seen.clone.error)
+    assert f"the clone from {PRIMARY} failed" in observation.clone.error
+    await agent.wait_until(PRIMARY, lambda seen: seen.incarnation not in (None, incarnation))
     await agent.restart_agent()
     assert agent.observations[REPLICA].clone.error
 
     await agent.confirm_configuration(REPLICA, provisioning=agent.create_clone_order(attempt=2))
-
-
-async def test_killed_donor_fails_the_attempt(agent):
-    await start_slow_clone(agent)
-    agent.signal_process(PRIMARY, signal.SIGKILL)
-
-    observation = await agent.wait_until(REPLICA, lambda seen: seen.clone.error)
-
-    assert f"the clone from {PRIMARY} failed" in observation.clone.error
 
 
 async def test_withdrawn_order_discards_the_partial_copy(agent):

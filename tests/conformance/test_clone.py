@@ -30,7 +30,12 @@ async def test_16_and_17_clone_outlives_its_agent_follows_the_rate_and_ends_the_
     recipient.engine = recipient.engine_class(recipient.context)
     await recipient.engine.connect()
     assert await is_blocked(recipient.start_task(recipient.engine.wait_for_exit()))
+    assert not recipient.engine.has_complete_clone() and recipient.engine.read_start_sample() is None
     await recipient.engine.set_clone_rate(UNLIMITED_RATE)
+    await get_result(recipient.engine.wait_for_exit())
+    assert recipient.engine.has_complete_clone()
+    await recipient.engine.start()
+    assert recipient.engine.read_start_sample() and recipient.engine.has_complete_clone()
     clone_status = await recipient.finish_clone()
     assert clone_status.is_complete and clone_status.error is None
 

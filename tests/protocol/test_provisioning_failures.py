@@ -13,7 +13,6 @@ ERROR = "unknown variable 'innodb_bufer_pool_size'"
 class ClusterWithFailingStarts(PlannedCluster):
     is_failing = False
     dead_replica = None
-    error = ERROR
 
     def get_observations(self):
         observations = super().get_observations()
@@ -22,7 +21,7 @@ class ClusterWithFailingStarts(PlannedCluster):
             is_new = not instance.has_data and not instance.is_removed
             if name == self.dead_replica or (self.is_failing and is_new):
                 observations[name] = replace(
-                    observation, state=InstanceState.DOWN, incarnation=None, clone=None, error=self.error
+                    observation, state=InstanceState.DOWN, incarnation=None, clone=None, error=ERROR
                 )
         return observations
 
@@ -48,14 +47,6 @@ def test_repeated_failures_block_the_resize_with_their_cause():
     cluster.run_for(30, PASS_INTERVAL)
     assert cluster.get_state() == "ready"
     assert cluster.record.provisioning_failure_count == 0
-
-
-def test_first_recovery_outlasts_replace_after_and_each_successor_gets_longer():
-    cluster = start_failing_resize(replace_after=1)
-    cluster.error = None
-    assert get_kinds(cluster.run_for(290, PASS_INTERVAL)).count("add_instance") == 1
-    assert get_kinds(cluster.run_for(20, PASS_INTERVAL)).count("add_instance") == 1
-    assert "add_instance" not in get_kinds(cluster.run_for(580, PASS_INTERVAL))
 
 
 def test_attempts_continue_quickly_while_too_few_replicas_ack():

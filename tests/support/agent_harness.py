@@ -17,6 +17,7 @@ from ackctl.agent.server import serve_host
 from ackctl.agent.settings import AgentSettings
 from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.registry import create_engine
+from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import (
     Bootstrap,
     CloneOrder,
@@ -145,6 +146,11 @@ class AgentHarness:
 
     async def wait_for_state(self, name: str, state: InstanceState) -> Observation:
         return await self.wait_until(name, lambda seen: seen.state is state)
+
+    async def wait_for_activity(self, name: str, kind: ActivityKind, state: ActivityState) -> Observation:
+        return await self.wait_until(
+            name, lambda seen: kind in seen.activities and seen.activities[kind].state is state
+        )
 
     async def wait_for_notice(self, name: str, kind: str) -> str:
         observation = await self.wait_until(name, lambda seen: kind in get_notice_kinds(seen))

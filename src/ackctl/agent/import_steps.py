@@ -24,6 +24,7 @@ from ackctl.engines.mysql.takeover.inspection import read_variables
 from ackctl.engines.mysql.takeover.messages import StepRequest
 from ackctl.engines.mysql.takeover.report import StepKind
 from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
+from ackctl.protocol.provisioning import ProvisioningPhase, ProvisioningState
 from ackctl.transport.addresses import parse_address
 
 POLL_INTERVAL = 0.02
@@ -37,7 +38,7 @@ class ServerAdoption:
         state = StoredState(
             configuration=request.configuration,
             port=parse_address(self._plan.address)[1],
-            has_had_data=True,
+            provisioning=ProvisioningState(ProvisioningPhase.READY),
             incarnation=self._plan.server_uuid,
         )
         self._state_file = StateFile(host.get_instance_directory(self._plan.instance), state)

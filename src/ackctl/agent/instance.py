@@ -15,11 +15,13 @@ import structlog
 from msgspec.structs import replace
 
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.start_tracker import StartTracker
 from ackctl.agent.state_file import StateFile
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.watches import WatchList
 from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
+from ackctl.protocol import provisioning
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import (
@@ -66,6 +68,7 @@ class Instance:
         self.watches = WatchList()
         self.ack_waits = AckWaitHistory()
         self.clone_timer: CloneTimer | None = None
+        self.start_tracker = StartTracker()
         self.observation: Observation | None = None
         """None until the agent has examined the instance."""
         self.is_observed = asyncio.Event()
@@ -90,6 +93,11 @@ class Instance:
             configuration = replace(previous, version=configuration.version)
         self.state_file.update(configuration=configuration)
         return True
+
+    def advance_provisioning(self, event: provisioning.Event) -> None:
+        state = self.state_file.current.provisioning
+        if (successor := provisioning.advance_provisioning(state, event)) is not state:
+            self.state_file.update(provisioning=successor)
 
     def wake_up(self) -> None:
         self._wakeup.set()
@@ -152,6 +160,10 @@ class Instance:
         """Replace the observation. A change of only progress or statistics is pushed at a limited rate."""
         if state is not InstanceState.RUNNING:
             self.detect_unordered_shutdown()
+        else:
+            self.advance_provisioning(provisioning.ProvisioningEvent.PROCESS_ANSWERED)
+            if self.is_serving_reads or self.state_file.current.guarantee:
+                self.advance_provisioning(provisioning.ProvisioningEvent.SERVICE_STARTED)
         stored, durable, settings = self.state_file.current, self.state_file.durable, self.host.settings
         address = format_address(settings.advertised_host or settings.bind_host, stored.port)
         self.observation = Observation(
@@ -164,8 +176,12 @@ class Instance:
             notices=stored.notices,
             exposure=stored.exposure,
             released_at=stored.released_at,
+            provisioning_phase=stored.provisioning.phase,
             clone_timing=stored.clone_timing,
             **fields,
+        )
+        self.observation = self.start_tracker.annotate_observation(
+            self.observation, self.engine, time.monotonic()
         )
         self._advance_clone_timer(self.observation)
         self.is_observed.set()

@@ -1,4 +1,4 @@
-"""Gives an instance its data, by bootstrap or by clone. Each call resumes from the stored attempt."""
+"""Gives an instance its data, by bootstrap or by clone. Each call resumes from the stored phase."""
 
 import asyncio
 import time
@@ -6,70 +6,91 @@ import time
 from msgspec.structs import replace
 
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
-from ackctl.agent.state_file import ProvisioningAttempt
 from ackctl.agent.timing import RateMeter, get_wait_poll_interval
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.throttle import Throttle
-from ackctl.engines.interface import CloneStatus, EngineError
+from ackctl.engines.interface import CloneStatus, EngineError, ProcessState
+from ackctl.protocol.activity import (
+    Activity,
+    ActivityKind,
+    ActivityProgress,
+    ActivitySample,
+    ActivityState,
+    classify_activity,
+)
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Lifecycle
 from ackctl.protocol.observation import CloneProgress, InstanceState
+from ackctl.protocol.provisioning import (
+    AttemptFailed,
+    AttemptOrdered,
+    Event,
+    ProvisioningEvent,
+    ProvisioningPhase,
+)
 
 CLONE_POLL_INTERVAL = 0.1
 MAX_RECIPIENT_START_COUNT = 3
-"""One start for the clone, one after its completion, and one after a crash."""
 
 
 async def provision_instance(instance: Instance) -> None:
-    """Return when the instance has data or its configuration has changed."""
-    order, attempt = instance.configuration.provisioning, instance.state_file.current.attempt
-    if attempt is None and instance.engine.has_data_files():
-        # The agent's state was lost, but the copy was not.
-        await instance.state_file.save(has_had_data=True)
+    """Return when the phase or the configuration has changed."""
+    order, state = instance.configuration.provisioning, instance.state_file.current.provisioning
+    if state.attempt is None and instance.engine.has_data_files():
+        await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
+    elif state.phase is ProvisioningPhase.COPYING and _is_copy_complete(instance):
+        if instance.engine.get_process_state() is ProcessState.SHUTTING_DOWN:
+            await instance.stop_process()
+        await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
     elif isinstance(order, Bootstrap):
         instance.publish_observation(InstanceState.PROVISIONING, error=_get_last_error(instance))
         await _initialize_data(instance, 0, is_first_copy=True)
-        await instance.state_file.save(has_had_data=True)
+        await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
     elif order is None:
-        if attempt is not None:
-            await _discard_partial_copy(instance, replace(attempt, is_initialized=False))
+        if state.attempt is not None:
+            await _discard_partial_copy(instance, ProvisioningEvent.ORDER_WITHDRAWN)
         # A controller knows an incarnation only of an instance that has had data.
         is_wiped = instance.configuration.incarnation is not None
         instance.publish_observation(InstanceState.WIPED if is_wiped else InstanceState.PROVISIONING)
         await instance.wait_for_wakeup(None)
-    elif attempt and attempt.number >= order.attempt and attempt.error:
-        await _discard_partial_copy(instance, replace(attempt, is_initialized=False))
-        instance.publish_observation(
-            InstanceState.PROVISIONING,
-            clone=CloneProgress(attempt=attempt.number, error=attempt.error),
-            error=attempt.error,
-        )
+    elif state.phase is ProvisioningPhase.FAILED and state.attempt == order.attempt:
+        await instance.stop_process()
+        progress = CloneProgress(attempt=order.attempt, error=state.error)
+        instance.publish_observation(InstanceState.PROVISIONING, clone=progress, error=state.error)
         await instance.wait_for_wakeup(None)
     else:
         try:
             await CloneAttempt(instance, order).run()
         except OPERATION_ERRORS as error:
             instance.log.warning("clone_failed", attempt=order.attempt, error=describe_error(error))
-            instance.state_file.update(
-                attempt=ProvisioningAttempt(order.attempt, error=describe_error(error))
-            )
+            instance.advance_provisioning(AttemptFailed(describe_error(error)))
+
+
+def _is_copy_complete(instance: Instance) -> bool:
+    """Decide without a session. A process that accepts sessions may be the one that received the copy."""
+    engine = instance.engine
+    return engine.has_complete_clone() and (not instance.has_process() or bool(engine.read_start_sample()))
 
 
 def _get_last_error(instance: Instance) -> str | None:
     return instance.observation.error if instance.observation else None
 
 
-async def _discard_partial_copy(instance: Instance, attempt: ProvisioningAttempt) -> None:
-    assert not instance.state_file.current.has_had_data
-    await instance.state_file.save(attempt=attempt)
+async def _store_event(instance: Instance, event: Event) -> None:
+    instance.advance_provisioning(event)
+    await instance.state_file.flush()
+
+
+async def _discard_partial_copy(instance: Instance, cause: Event) -> None:
+    assert not instance.state_file.current.provisioning.has_had_data
+    await _store_event(instance, cause)
     await instance.stop_process()
     await instance.delete_files()
 
 
-async def _initialize_data(instance: Instance, attempt_number: int, *, is_first_copy: bool) -> None:
-    await _discard_partial_copy(instance, ProvisioningAttempt(attempt_number))
+async def _initialize_data(instance: Instance, attempt: int, *, is_first_copy: bool) -> None:
+    await _discard_partial_copy(instance, AttemptOrdered(attempt))
     await instance.prepare_engine()
     await instance.engine.initialize(is_first_copy=is_first_copy)
-    await instance.state_file.save(attempt=ProvisioningAttempt(attempt_number, is_initialized=True))
 
 
 class CloneAttempt:
@@ -79,8 +100,8 @@ class CloneAttempt:
         self._throttle = Throttle(instance, order.primary, instance.engine.clone_rate_delay)
         self._rate_limit: int | None = None
         self._rate_meter = RateMeter()
-        self._copied_bytes = 0
-        self._progress_at = time.monotonic()
+        self._status = CloneStatus(copied_bytes=0, total_bytes=0)
+        self._progress: ActivityProgress | None = None
         self._start_count = 0
         self._is_connected = False
         self._has_run_clone = True
@@ -89,13 +110,15 @@ class CloneAttempt:
     async def run(self) -> None:
         """Raise if the attempt fails. Return when it completes or is superseded."""
         instance = self._instance
-        attempt = instance.state_file.current.attempt
-        if attempt is None or attempt.number != self._order.attempt or not attempt.is_initialized:
+        state = instance.state_file.current.provisioning
+        if state.phase is not ProvisioningPhase.COPYING or state.attempt != self._order.attempt:
+            instance.advance_provisioning(AttemptOrdered(self._order.attempt))
             instance.clone_timer = CloneTimer(self._order.max_rate, time.monotonic())
             instance.publish_observation(
                 InstanceState.PROVISIONING, clone=CloneProgress(attempt=self._order.attempt)
             )
             await _initialize_data(instance, self._order.attempt, is_first_copy=False)
+            await _store_event(instance, ProvisioningEvent.INITIALIZED)
         throttle_task = asyncio.create_task(self._throttle.run(instance.wake_up))
         try:
             await self._supervise_clone()
@@ -103,32 +126,33 @@ class CloneAttempt:
             throttle_task.cancel()
 
     async def _supervise_clone(self) -> None:
-        instance = self._instance
-        self._progress_at = time.monotonic()
-        while self._refresh_order():
+        """A stall is only reported: the planner decides whether another clone would be ready sooner."""
+        instance, started_at = self._instance, time.monotonic()
+        while self._refresh_order() and not _is_copy_complete(instance):
             if not instance.has_process():
                 await self._start_process()
-            stall_cause = f"the clone from {self._order.donor.instance} copied no byte"
             try:
                 async with asyncio.timeout(OPERATION_TIMEOUT):
-                    status = await self._poll_clone()
+                    self._status = status = await self._poll_clone()
             except OPERATION_ERRORS as error:
                 self._is_connected = False
-                stall_cause = f"the recipient did not answer ({describe_error(error)})"
-                timeout = min(CLONE_POLL_INTERVAL, get_wait_poll_interval(self._get_stall_duration()))
-                if instance.observation is None:
-                    self._publish_progress(CloneStatus(copied_bytes=0, total_bytes=0))
+                self._publish_progress(self._create_unanswered_sample(error))
+                timeout = min(CLONE_POLL_INTERVAL, get_wait_poll_interval(time.monotonic() - started_at))
             else:
                 if status.error:
                     raise EngineError(f"the clone from {self._order.donor.instance} failed: {status.error}")
-                self._publish_progress(status)
+                self._publish_progress(status.activity or ActivitySample(position=(status.copied_bytes,)))
                 if status.is_complete:
                     await self._complete_clone()
                     return
                 timeout = CLONE_POLL_INTERVAL
-            if self._get_stall_duration() >= self._order.stall_timeout:
-                raise EngineError(f"{stall_cause} for clone_stall_timeout={self._order.stall_timeout:g}s")
             await instance.wait_for_wakeup(timeout)
+
+    def _create_unanswered_sample(self, error: Exception) -> ActivitySample:
+        return self._instance.engine.read_start_sample() or ActivitySample(
+            position=self._progress.position if self._progress else (),
+            detail=f"the recipient does not answer ({describe_error(error)})",
+        )
 
     def _refresh_order(self) -> bool:
         configuration = self._instance.configuration
@@ -142,9 +166,6 @@ class CloneAttempt:
             return True
         return False
 
-    def _get_stall_duration(self) -> float:
-        return time.monotonic() - self._progress_at
-
     async def _start_process(self) -> None:
         if self._start_count >= MAX_RECIPIENT_START_COUNT:
             raise EngineError(f"the recipient's process exited {self._start_count} times during the clone")
@@ -153,7 +174,6 @@ class CloneAttempt:
         await self._instance.engine.disconnect()
         await self._instance.prepare_engine()
         await self._instance.engine.start()
-        self._progress_at = time.monotonic()
 
     async def _poll_clone(self) -> CloneStatus:
         engine = self._instance.engine
@@ -165,7 +185,6 @@ class CloneAttempt:
         rate_limit = max(1, int(self._order.max_rate * self._throttle.get_share()))
         if status is None:
             self._has_run_clone = True
-            self._progress_at = time.monotonic() if self._rate_limit is None else self._progress_at
             donor_address = self._instance.host.settings.translate_address(self._order.donor.address)
             self._rate_limit = rate_limit
             await engine.start_clone(donor_address, rate_limit)
@@ -175,10 +194,14 @@ class CloneAttempt:
             self._rate_limit = rate_limit
         return status
 
-    def _publish_progress(self, status: CloneStatus) -> None:
-        now = time.monotonic()
-        if status.copied_bytes != self._copied_bytes:
-            self._copied_bytes, self._progress_at = status.copied_bytes, now
+    def _publish_progress(self, sample: ActivitySample) -> None:
+        status, now = self._status, time.monotonic()
+        # `sample.blocker` explains a stall. A clone whose position changes is not blocked.
+        self._progress, activity = classify_activity(
+            self._progress, replace(sample, blocker=None), self._order.stall_timeout, now
+        )
+        if activity.state is ActivityState.STALLED and sample.blocker:
+            activity = Activity(ActivityState.BLOCKED, sample.blocker)
         self._rate_meter.add_sample(now, status.copied_bytes)
         progress = CloneProgress(
             attempt=self._order.attempt,
@@ -187,10 +210,12 @@ class CloneAttempt:
             rate=self._rate_meter.rate,
             rate_limit=float(self._rate_limit or 0),
         )
-        self._instance.publish_observation(InstanceState.PROVISIONING, clone=progress)
+        self._instance.publish_observation(
+            InstanceState.PROVISIONING, clone=progress, activities={ActivityKind.CLONE: activity}
+        )
 
     async def _complete_clone(self) -> None:
         if self._has_run_clone:
             # The process that received the data still serves what it had before.
             await self._instance.stop_process()
-        await self._instance.state_file.save(has_had_data=True)
+        await _store_event(self._instance, ProvisioningEvent.COPY_COMPLETED)

@@ -11,10 +11,11 @@ from ackctl.agent.shielding import shield_operation
 from ackctl.protocol.configuration import Configuration, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import CloneTiming, Exposure, Notice
+from ackctl.protocol.provisioning import ProvisioningPhase, ProvisioningState
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2
 STATE_FILE_NAME = "state.json"
 
 
@@ -25,18 +26,11 @@ class AckGuarantee(Struct, frozen=True):
     fallback_count: int
 
 
-class ProvisioningAttempt(Struct, frozen=True):
-    number: int
-    is_initialized: bool = False
-    error: str | None = None
-
-
 class StoredState(Struct, frozen=True, kw_only=True):
     format_version: int = STATE_FORMAT_VERSION
     configuration: Configuration
     port: int = 0
-    attempt: ProvisioningAttempt | None = None
-    has_had_data: bool = False
+    provisioning: ProvisioningState = ProvisioningState()
     clone_timing: CloneTiming | None = None
     incarnation: str | None = None
     """None from the start of a process until its first answer."""
@@ -46,6 +40,22 @@ class StoredState(Struct, frozen=True, kw_only=True):
     exported_set: GtidSet = EMPTY_GTID_SET
     exposure: Exposure | None = None
     notices: tuple[Notice, ...] = ()
+
+
+def _migrate_provisioning_v1(document: dict[str, Any]) -> None:
+    attempt = document.pop("attempt") or {}
+    if document.pop("has_had_data"):
+        has_answered = document["incarnation"] or document["configuration"]["incarnation"]
+        phase = ProvisioningPhase.CATCHING_UP if has_answered else ProvisioningPhase.RECOVERING
+    elif attempt.get("error"):
+        phase = ProvisioningPhase.FAILED
+    else:
+        phase = ProvisioningPhase.COPYING if attempt.get("is_initialized") else ProvisioningPhase.EMPTY
+    document["provisioning"] = {
+        "phase": phase,
+        "attempt": attempt.get("number"),
+        "error": attempt.get("error"),
+    }
 
 
 class StateFile:
@@ -61,12 +71,15 @@ class StateFile:
     def load(cls, path: Path) -> "StateFile":
         try:
             document = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+            if document.get("format_version") == 1:
+                _migrate_provisioning_v1(document)
+                document["format_version"] = 2
             if (format_version := document.get("format_version")) != STATE_FORMAT_VERSION:
                 raise SettingsError(
                     f"{path}: format_version={format_version}; this agent reads {STATE_FORMAT_VERSION}"
                 )
             return cls(path.parent, msgspec.convert(document, StoredState), is_durable=True)
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, KeyError, msgspec.DecodeError) as error:
             raise SettingsError(f"{path}: cannot read the instance's state: {error}") from error
 
     def update(self, **changes: Any) -> None:

@@ -24,7 +24,6 @@ class Supervisor:
         self._instance = instance
         self._failure_backoff = Backoff(0.1, 5.0)
         self._restart_backoff = Backoff(0.1, STABLE_UPTIME)
-        self._exit_error: str | None = None
 
     async def run(self) -> None:
         instance = self._instance
@@ -37,7 +36,7 @@ class Supervisor:
                 instance.log.error(
                     "supervision_failed", error=description, exc_info=not isinstance(error, OPERATION_ERRORS)
                 )
-                has_had_data = instance.state_file.current.has_had_data
+                has_had_data = instance.state_file.current.provisioning.has_had_data
                 instance.publish_observation(
                     InstanceState.DOWN if has_had_data else InstanceState.PROVISIONING, error=description
                 )
@@ -51,7 +50,7 @@ class Supervisor:
         if configuration.lifecycle is not Lifecycle.RUNNING:
             await self._retire_instance(configuration)
             await instance.wait_for_wakeup(None)
-        elif not instance.state_file.current.has_had_data:
+        elif not instance.state_file.current.provisioning.has_had_data:
             await provision_instance(instance)
         elif not instance.engine.has_data_files():
             await instance.stop_process()
@@ -69,9 +68,9 @@ class Supervisor:
         if incarnation := instance.state_file.current.incarnation:
             instance.add_notice("restart", f"incarnation {incarnation} exited; restarting it fenced")
             instance.state_file.update(incarnation=None, guarantee=None)
-        # A new copy stays in the state `provisioning` until its first process answers.
+        # A new copy stays in the state `provisioning` until its first process starts.
         if instance.observation is None or instance.observation.state is not InstanceState.PROVISIONING:
-            instance.publish_observation(InstanceState.DOWN, error=self._exit_error)
+            instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
         if (delay := self._restart_backoff.retry_at - time.monotonic()) > 0:
             await instance.wait_for_wakeup(delay)
             return
@@ -79,6 +78,7 @@ class Supervisor:
         await instance.engine.disconnect()
         await instance.prepare_engine()
         await instance.engine.start()
+        instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
         await self._monitor_process()
 
     async def _monitor_process(self) -> None:
@@ -99,11 +99,10 @@ class Supervisor:
         if time.monotonic() - started_at >= STABLE_UPTIME:
             self._restart_backoff.reset()
         if not instance.has_process():
-            self._exit_error = None
             if instance.state_file.current.incarnation is None:
-                self._exit_error = f"the process exited during startup: {instance.engine.read_last_error()}"
+                instance.start_tracker.record_startup_exit(instance.engine.read_last_error())
             if instance.engine.has_data_files():
-                instance.publish_observation(InstanceState.DOWN, error=self._exit_error)
+                instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
 
     async def _retire_instance(self, configuration: Configuration) -> None:
         instance = self._instance

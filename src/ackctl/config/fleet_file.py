@@ -21,6 +21,8 @@ FLEET_UNITS = {
     "max_clone_rate": RATE,
     "link_bandwidth": RATE,
     "data_size": SIZE,
+    "start_time": DURATION,
+    "recovery_time": DURATION,
     "log_retention": SIZE,
 }
 _REQUIRED_PLACEHOLDERS = {"engine": "sim", "replicas": 1, "ack_count": 1, "ack_floor": 1}

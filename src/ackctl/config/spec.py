@@ -16,6 +16,9 @@ class SimSettings(Struct, frozen=True, tag="sim", tag_field="engine", forbid_unk
     log_retention: int = 256 * 1024**2
     sync_before_ack: bool = True
     """False gives MySQL's behavior: a replica acks a transaction that it has not fsynced."""
+    start_time: float = 0.1
+    recovery_time: float = 0.2
+    """Added to `start_time` when the instance has data, as after a clone or a crash."""
 
 
 class MysqlSettings(Struct, frozen=True, tag="mysql", tag_field="engine", forbid_unknown_fields=True):
@@ -39,7 +42,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     max_replica_lag: float = 2.0
     """A replica is caught up when it applies a barrier within this duration of the request."""
     clone_stall_timeout: float = 60.0
-    """A clone that copies no byte for this duration is retried from another donor."""
+    """A clone without progress for this duration is stalled. See `planner.cloning` for its retry."""
     cross_zone_acks: bool = False
     """Only replicas outside the primary's zone ack."""
     labels: dict[str, str] = {}

@@ -105,6 +105,8 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
     yield from _check_range("max_clone_rate", spec.max_clone_rate, 1000, _MAX_BYTES, "B/s")
     yield from _check_range("sim.data_size", spec.sim.data_size, 0, _MAX_BYTES, "B")
     yield from _check_range("sim.link_bandwidth", spec.sim.link_bandwidth, 1000, _MAX_BYTES, "B/s")
+    for key in ("start_time", "recovery_time"):
+        yield from _check_range(f"sim.{key}", getattr(spec.sim, key), 0, _YEAR, "s")
     yield from _check_range("sim.log_retention", spec.sim.log_retention, 0, _MAX_BYTES, "B")
     try:
         validate_mysql_options(spec.mysql.options)

@@ -98,6 +98,8 @@ class CloneStatus(Struct, frozen=True, kw_only=True):
     is_complete: bool = False
     """The data directory holds the whole copy. The process may have exited; the agent then starts it."""
     error: str | None = None
+    activity: ActivitySample | None = None
+    """None if `copied_bytes` is the only measure of progress."""
 
 
 class Engine(ABC):
@@ -138,6 +140,14 @@ class Engine(ABC):
     @abstractmethod
     def get_process_state(self) -> ProcessState:
         """Work also for a process that an earlier agent started."""
+
+    def read_start_sample(self) -> ActivitySample | None:
+        """Return None unless a process exists and is starting, recovering or shutting down."""
+        return None
+
+    def has_complete_clone(self) -> bool:
+        """Return whether the files hold a whole clone. It holds at least until that clone first answers."""
+        return False
 
     def read_last_error(self) -> str:
         """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""

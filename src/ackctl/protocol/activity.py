@@ -7,7 +7,7 @@ from msgspec import Struct
 
 class ActivityKind(StrEnum):
     START = "start"
-    """From the start of the process until it accepts sessions. It includes crash recovery."""
+    """From the start of the process until it accepts sessions. It includes crash recovery, and a shutdown."""
     CLONE = "clone"
     LOG_WRITE = "log_write"
     RECEIVE = "receive"

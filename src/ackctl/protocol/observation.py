@@ -7,6 +7,7 @@ from msgspec import Struct
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.provisioning import ProvisioningPhase
 
 
 class InstanceState(StrEnum):
@@ -32,7 +33,7 @@ class CloneProgress(Struct, frozen=True, kw_only=True):
     """Measured bytes per second."""
     rate_limit: float = 0.0
     error: str | None = None
-    """Set when this attempt has failed or stalled. The agent does not retry it."""
+    """Set when this attempt has failed. The agent does not retry it."""
 
 
 class CloneTiming(Struct, frozen=True, kw_only=True):
@@ -99,6 +100,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Omits idle activities, and those that progress without a detail."""
     is_log_failed: bool = False
     """The engine cannot write its log."""
+    provisioning_phase: ProvisioningPhase = ProvisioningPhase.READY
     clone: CloneProgress | None = None
     clone_timing: CloneTiming | None = None
     notices: tuple[Notice, ...] = ()

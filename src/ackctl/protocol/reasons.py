@@ -98,6 +98,37 @@ class Cloning(Reason, frozen=True):
     donor: str
 
 
+class CloneStalled(Reason, frozen=True):
+    message_template = (
+        "the clone of {instance} from {donor} makes no progress, and restarts after {timeout:.0f} s"
+    )
+    action_template = "check the disks of {instance} and {donor}, and the network between them"
+    instance: str
+    donor: str
+    timeout: float
+
+
+class CloneBlocked(Reason, frozen=True):
+    message_template = "the clone of {instance} from {donor} waits for {blocker}"
+    instance: str
+    donor: str
+    blocker: str
+
+
+class RetryingClone(Reason, frozen=True):
+    message_template = "{progress}; clone attempt {failure_count} of {instance} failed: {error}"
+    action_template = "if the next attempts fail too, correct the cause or cancel the resize"
+    instance: str
+    failure_count: int
+    error: str
+    progress: str
+
+
+class Recovering(Reason, frozen=True):
+    message_template = "{instance} is starting and recovering its data"
+    instance: str
+
+
 class WaitingForDonor(Reason, frozen=True):
     message_template = "{instance} waits for a free donor"
     instance: str

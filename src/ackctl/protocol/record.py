@@ -64,6 +64,11 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     failed_donors: tuple[str, ...] = ()
     """The donor of each failed clone attempt."""
     clone_failed_at: float = 0.0
+    clone_error: str | None = None
+    """The cause of the last failed clone attempt."""
+    clone_started_at: float = 0.0
+    clone_stalled_since: float | None = None
+    """Since when the agent has reported, without interruption, that the clone does not progress."""
     is_caught_up: bool = False
     """The configured incarnation has applied, in time, a barrier written after it attached."""
     required_barrier: Version | None = None

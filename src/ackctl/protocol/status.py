@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from enum import StrEnum
 
+from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.reasons import Blocked, Converged, Wait
@@ -62,6 +63,9 @@ def get_instance_state(
         return "removing"
     if observation is None:
         return "unreachable" if instance.has_data else "provisioning"
+    if observation.state is InstanceState.DOWN:
+        start = observation.activities.get(ActivityKind.START)
+        return "recovering" if start and start.state is ActivityState.PROGRESSING else "down"
     if not instance.has_data:
         return "cloning" if instance.clone_order else "provisioning"
     if observation.state is not InstanceState.RUNNING:

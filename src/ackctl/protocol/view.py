@@ -3,9 +3,11 @@
 import functools
 from collections.abc import Mapping
 
+from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.evidence import ClusterEvidence
 from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import (
     ClusterRecord,
     InstanceRecord,
@@ -31,11 +33,31 @@ class ClusterView(ClusterEvidence):
         super().__init__(record, observations)
         self.now = now
 
+    def get_activity(self, instance: InstanceRecord, kind: ActivityKind) -> Activity | None:
+        observation = self.observations.get(instance.name)
+        return observation.activities.get(kind) if observation else None
+
+    def is_starting(self, instance: InstanceRecord) -> bool:
+        """Return whether a start, a crash recovery or the shutdown before them makes progress."""
+        activity = self.get_activity(instance, ActivityKind.START)
+        return activity is not None and activity.state is ActivityState.PROGRESSING
+
+    def is_in_first_recovery(self, instance: InstanceRecord) -> bool:
+        """Return whether the instance holds a complete copy from which no process has answered yet."""
+        observation = self.observations.get(instance.name)
+        return observation is not None and observation.provisioning_phase is ProvisioningPhase.RECOVERING
+
     def get_problem(self, instance: InstanceRecord) -> str | None:
         """Return why the instance is unhealthy, or None."""
         observation = self.observations.get(instance.name)
         if observation is None:
             return "its agent is unreachable"
+        if observation.state is InstanceState.DOWN and (
+            start := self.get_activity(instance, ActivityKind.START)
+        ):
+            if start.state is ActivityState.FAILED:
+                return start.detail
+            return None if self.is_starting(instance) else "its start makes no progress"
         if not instance.has_data and observation.state not in (
             InstanceState.DOWN,
             InstanceState.UNRESPONSIVE,

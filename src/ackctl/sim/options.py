@@ -9,6 +9,8 @@ import msgspec
 OPTIONS_FILE = "sim.json"
 PID_FILE = "sim.pid"
 ERROR_LOG_FILE = "sim.log"
+STARTING_FILE = "sim.starting"
+"""Exists from the start of a process until it listens."""
 SHUTDOWN_FILE = "sim.shutdown"
 """Created when a graceful shutdown begins."""
 
@@ -28,6 +30,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     link_bandwidth: int = 1024**3
     log_retention: int = 256 * 1024**2
     sync_before_ack: bool = True
+    start_time: float = 0.1
+    recovery_time: float = 0.2
     ack_timeout: float | None = 10.0
     """Semi-sync falls back to async when a commit has waited this long. None never falls back."""
     replication_timeout: float = 3.0

@@ -16,7 +16,7 @@ import msgspec
 import uvloop
 
 from ackctl.sim.files import initialize_data_directory
-from ackctl.sim.options import ERROR_LOG_FILE, PID_FILE, SHUTDOWN_FILE, read_options
+from ackctl.sim.options import ERROR_LOG_FILE, PID_FILE, SHUTDOWN_FILE, STARTING_FILE, read_options
 from ackctl.sim.server import serve_instance
 
 LOCK_ATTEMPT_COUNT = 20
@@ -37,6 +37,7 @@ def lock_pid_file(runtime_directory: Path) -> int:
         else:
             os.ftruncate(descriptor, 0)
             (runtime_directory / SHUTDOWN_FILE).unlink(missing_ok=True)
+            (runtime_directory / STARTING_FILE).touch()
             return descriptor
     os.close(descriptor)
     raise BlockingIOError(f"another process is running in {runtime_directory}")

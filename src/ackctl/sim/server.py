@@ -4,15 +4,17 @@ import asyncio
 import logging
 import signal
 import socket
+import time
 from pathlib import Path
 
 from ackctl.sim import files
 from ackctl.sim.admin import Admin
 from ackctl.sim.client import ClientConnection
 from ackctl.sim.database import Database
-from ackctl.sim.options import SHUTDOWN_FILE, read_options
+from ackctl.sim.options import SHUTDOWN_FILE, STARTING_FILE, read_options
 
 LISTEN_BACKLOG = 1024
+START_STEP_DURATION = 0.05
 SHUTDOWN_FLUSH_DELAY = 0.05
 
 logger = logging.getLogger(__name__)
@@ -21,6 +23,8 @@ logger = logging.getLogger(__name__)
 async def serve_instance(runtime_directory: Path) -> None:
     options = read_options(runtime_directory)
     database = Database(options)
+    has_data = bool(database.storage.table.applied.get_set())
+    _simulate_start(runtime_directory, options.start_time + options.recovery_time * has_data)
     admin = Admin(database)
     loop = asyncio.get_running_loop()
     shutdown_requested = asyncio.Event()
@@ -31,6 +35,7 @@ async def serve_instance(runtime_directory: Path) -> None:
         sock=_bind_socket(options.bind_host, options.port),
         backlog=LISTEN_BACKLOG,
     )
+    (runtime_directory / STARTING_FILE).unlink(missing_ok=True)
     logger.info("%s is listening on port %d as %s", options.instance, options.port, database.incarnation)
     await shutdown_requested.wait()
 
@@ -44,6 +49,14 @@ async def serve_instance(runtime_directory: Path) -> None:
     database.committer.set_ack_count(None)
     database.storage.log.sync_records()
     await asyncio.sleep(SHUTDOWN_FLUSH_DELAY)
+
+
+def _simulate_start(runtime_directory: Path, duration: float) -> None:
+    """As MySQL does, refuse connections and do I/O. A suspended process makes no progress."""
+    while duration > 0:
+        (runtime_directory / STARTING_FILE).write_text(f"{duration:.2f}\n")
+        time.sleep(min(duration, START_STEP_DURATION))
+        duration -= START_STEP_DURATION
 
 
 def _bind_socket(host: str, port: int) -> socket.socket:

@@ -9,6 +9,7 @@ from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import Progress
+from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.status import get_cluster_state, get_instance_state
 
@@ -106,7 +107,9 @@ def _create_instance_status(
         data_size=observation.data_size,
         clone=_create_clone_status(instance, observation, queue_position),
         replacement_cause=instance.replacement_cause,
-        error=observation.error or (observation.clone.error if observation.clone else None),
+        error=observation.error
+        or (observation.clone.error if observation.clone else None)
+        or instance.clone_error,
     )
 
 
@@ -114,6 +117,8 @@ def _create_clone_status(
     instance: InstanceRecord, observation: Observation, queue_position: int | None
 ) -> CloneStatus | None:
     order, progress = instance.clone_order, observation.clone
+    if observation.provisioning_phase is ProvisioningPhase.RECOVERING:
+        return None
     if order is None:
         return CloneStatus(queue_position=queue_position) if queue_position else None
     if progress is None or progress.attempt != order.attempt:

@@ -1,10 +1,12 @@
 """The recipient's side of the clone plugin."""
 
 import asyncio
+from pathlib import Path
 
 from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
 from ackctl.engines.mysql.credentials import CLONE_USER, derive_password
-from ackctl.engines.mysql.sessions import Connector, Session, StatementError
+from ackctl.engines.mysql.sessions import Connector, Row, Session, StatementError
+from ackctl.protocol.activity import ActivitySample
 from ackctl.transport.addresses import parse_address
 
 RESTART_FAILED_ERROR = 3707
@@ -16,9 +18,36 @@ MAX_RATE_MIB = 4095
 START_POLL_INTERVAL = 0.02
 _STATUS_QUERIES = """
     SELECT state, error_no, error_message FROM performance_schema.clone_status;
-    SELECT COALESCE(SUM(data), 0) AS copied, COALESCE(SUM(estimate), 0) AS total
-        FROM performance_schema.clone_progress
+    SELECT stage, state, estimate, data, data_speed FROM performance_schema.clone_progress
 """
+_BLOCKERS_BY_STAGE = {
+    "FILE COPY": "the donor's start of the page copy",
+    "PAGE COPY": "the donor's start of the redo copy",
+    "REDO COPY": "the sync of the copied files",
+    "FILE SYNC": "the sync of the copied files",
+}
+"""What follows the last byte of a stage."""
+
+
+def has_complete_clone(data_directory: Path) -> bool:
+    """InnoDB writes the recovery file at the end of the copy, and then removes the error file."""
+    directory = data_directory / "#clone"
+    return (directory / "#status_recovery").exists() and not (directory / "#status_error").exists()
+
+
+def create_activity_sample(stages: list[Row]) -> ActivitySample:
+    """`stages` are the rows of clone_progress."""
+    started = [row for row in stages if row["state"] != "Not Started"]
+    if not started:
+        return ActivitySample()
+    current = started[-1]
+    # The row is updated when data arrives, at most once per second, so it can lack a stage's last bytes.
+    is_received = current["estimate"] - current["data"] <= 2 * current["data_speed"]
+    return ActivitySample(
+        position=tuple(row["data"] for row in started),
+        detail=current["stage"].lower(),
+        blocker=_BLOCKERS_BY_STAGE.get(current["stage"]) if is_received else None,
+    )
 
 
 async def set_clone_rate(session: Session, rate_limit: int) -> None:
@@ -60,8 +89,8 @@ class CloneRecipient:
 
     async def read_status(self, session: Session) -> CloneStatus | None:
         error = self._get_error()
-        states, (progress,) = await session.execute_batch(_STATUS_QUERIES)
-        copied_bytes, total_bytes = int(progress["copied"]), int(progress["total"])
+        states, stages = await session.execute_batch(_STATUS_QUERIES)
+        copied_bytes, total_bytes = (sum(row[column] for row in stages) for column in ("data", "estimate"))
         if not states or states[0]["state"] == "Not Started":
             return CloneStatus(copied_bytes=0, total_bytes=0, error=str(error)) if error else None
         state = states[0]
@@ -73,6 +102,7 @@ class CloneRecipient:
             total_bytes=self._total_bytes,
             is_complete=is_complete,
             error=f"error {state['error_no']}: {state['error_message']}" if is_failed else None,
+            activity=create_activity_sample(stages),
         )
 
     def detach(self) -> None:

@@ -23,6 +23,7 @@ from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
 from ackctl.engines.mysql.process import ServerProcess
 from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
+from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
 
 INCOMPLETE_MARKER_NAME = ".initializing"
@@ -146,6 +147,12 @@ class MysqlEngine(Engine):
 
     def get_process_state(self) -> ProcessState:
         return self._process.get_state()
+
+    def read_start_sample(self) -> ActivitySample | None:
+        return self._process.read_start_sample()
+
+    def has_complete_clone(self) -> bool:
+        return clone.has_complete_clone(self.context.data_directory)
 
     def read_last_error(self) -> str:
         return self._process.read_errors()

@@ -16,6 +16,8 @@ import psutil
 from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
 from ackctl.engines.mysql.adopted import AdoptedServer, find_server_process
 from ackctl.engines.mysql.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.process_work import ProcessWorkMeter
+from ackctl.protocol.activity import ActivitySample
 
 PID_FILE_NAME = "mysqld.pid"
 
@@ -34,6 +36,8 @@ class ServerProcess:
         has_original_log = adopted_server and self._error_log_path.is_symlink()
         self._error_log_offset = adopted_server.error_log_offset if adopted_server and has_original_log else 0
         self._has_begun_shutdown = False
+        self._is_ready = False
+        self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
 
     def find_program(self) -> str:
@@ -50,7 +54,7 @@ class ServerProcess:
         with contextlib.suppress(FileNotFoundError):
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0
-        self._has_begun_shutdown = False
+        self._has_begun_shutdown = self._is_ready = False
         # mysqld refuses to start if the PID in a stale lock file has been reused.
         Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
         with self._error_log_path.open("ab") as error_log:
@@ -73,6 +77,13 @@ class ServerProcess:
         if self._read_shutdown_flag():
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
+
+    def read_start_sample(self) -> ActivitySample | None:
+        process, has_begun_shutdown = self._find_process(), self._read_shutdown_flag()
+        if process is None or (self._is_ready and not has_begun_shutdown):
+            return None
+        position = self._work_meter.read_position(process.pid)
+        return ActivitySample(position=position, detail="shutdown" if has_begun_shutdown else "start")
 
     def ignore_earlier_runs(self) -> None:
         """Call when the server answers: a shutdown before its last start belongs to an earlier run."""
@@ -147,4 +158,5 @@ class ServerProcess:
             new_text = error_log.read()
             self._error_log_offset += new_text.rfind(b"\n") + 1
             self._has_begun_shutdown |= _SHUTDOWN_PATTERN.search(new_text) is not None
+            self._is_ready |= _READY_PATTERN.search(new_text) is not None
         return self._has_begun_shutdown

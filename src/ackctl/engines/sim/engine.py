@@ -20,8 +20,10 @@ from ackctl.engines.interface import (
     InstanceContext,
     ProcessState,
 )
+from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.engines.sim import process as sim_process
 from ackctl.engines.sim.session import AdminSession
+from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.files import write_private_file
 
@@ -29,6 +31,7 @@ EVIDENCE_DIRECTORY_VARIABLE = "ACKCTL_SIM_EVIDENCE_DIRECTORY"
 OPTIONS_FILE = "sim.json"
 ERROR_LOG_FILE = "sim.log"
 SHUTDOWN_FILE = "sim.shutdown"
+STARTING_FILE = "sim.starting"
 SNAPSHOT_FILE = "snapshot"
 CLONE_STATUS_FILES = ("clone.complete/clone.json", "clone.json")
 """Before and after the next run has installed the clone."""
@@ -42,6 +45,7 @@ class SimEngine(Engine):
         super().__init__(context)
         self._runtime_directory = context.runtime_directory
         self._session: AdminSession | None = None
+        self._work_meter = ProcessWorkMeter()
 
     def _derive_admin_password(self) -> str:
         account = f"admin:{self.context.instance}"
@@ -110,6 +114,17 @@ class SimEngine(Engine):
         if (self._runtime_directory / SHUTDOWN_FILE).exists():
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
+
+    def read_start_sample(self) -> ActivitySample | None:
+        state = self.get_process_state()
+        is_starting = state is ProcessState.RUNNING and (self._runtime_directory / STARTING_FILE).exists()
+        if not is_starting and state is not ProcessState.SHUTTING_DOWN:
+            return None
+        position = self._work_meter.read_position(sim_process.find_pid(self._runtime_directory))
+        return ActivitySample(position=position, detail="start" if is_starting else "shutdown")
+
+    def has_complete_clone(self) -> bool:
+        return self._read_stored_clone_status() is not None
 
     async def wait_for_exit(self) -> None:
         await sim_process.wait_for_exit(self._runtime_directory)

@@ -109,7 +109,7 @@ class InstanceScanner:
             address=f"{node.host}:{state.port}",
             directory=Path(path).parent,
             configuration=state.configuration,
-            has_data=state.has_had_data,
+            has_data=state.provisioning.has_had_data,
         )
         self._cache[path] = (file_version, instance)
         return instance

@@ -33,6 +33,7 @@ from ackctl.protocol.reasons import (
     InstanceUnhealthy,
     Paused,
     Provisioning,
+    Recovering,
     Wait,
 )
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
@@ -192,3 +193,5 @@ def _explain_problems(view: ClusterView) -> Decisions:
             and (problem := view.get_problem(instance))
         ):
             yield Wait(InstanceUnhealthy(instance.name, instance.placement.host, problem))
+        elif instance.has_data and not instance.is_defective and view.is_starting(instance):
+            yield Wait(Recovering(instance.name))

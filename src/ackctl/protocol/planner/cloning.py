@@ -1,13 +1,26 @@
 """Choose donors and supervise clones. Each finished clone is a donor at once, so copies double per wave."""
 
+from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import CloneOrder
-from ackctl.protocol.observation import Observation
+from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
-from ackctl.protocol.reasons import CloneQueued, Cloning, Wait, WaitingForDonor
+from ackctl.protocol.reasons import (
+    CloneBlocked,
+    CloneQueued,
+    CloneStalled,
+    Cloning,
+    Recovering,
+    RetryingClone,
+    Wait,
+    WaitingForDonor,
+)
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.resources import Resources
-from ackctl.protocol.steps import FailClone, StartClone, UpdateClone
+from ackctl.protocol.steps import FailClone, StartClone, UpdateClone, UpdateCloneStall
 from ackctl.protocol.view import ClusterView, get_peer
+
+BLOCKED_TIMEOUT_FACTOR = 30
+"""Multiplies `clone_stall_timeout` for a wait whose cause is known. MySQL's own limit is 30 minutes."""
 
 
 def plan_clones(
@@ -15,11 +28,25 @@ def plan_clones(
 ) -> Decisions:
     recipients = [replica for replica in view.replicas if not replica.has_data]
     for recipient in recipients:
-        if order := recipient.clone_order:
-            yield _supervise_clone(view, primary, recipient, order)
+        if view.is_in_first_recovery(recipient):
+            # A complete copy no longer depends on its donor.
+            yield Wait(Recovering(recipient.name))
+        elif order := recipient.clone_order:
+            yield _explain_failures(recipient, _supervise_clone(view, primary, recipient, order))
     for recipient in recipients:
-        if not recipient.clone_order and not recipient.replacement_cause and not view.record.is_paused:
-            yield _plan_clone_start(view, primary, observation, recipient, resources)
+        is_idle = not recipient.clone_order and not view.is_in_first_recovery(recipient)
+        if is_idle and not recipient.replacement_cause and not view.record.is_paused:
+            decision = _plan_clone_start(view, primary, observation, recipient, resources)
+            yield _explain_failures(recipient, decision)
+
+
+def _explain_failures(recipient: InstanceRecord, decision: Decision) -> Decision:
+    if not isinstance(decision, Wait) or recipient.clone_error is None:
+        return decision
+    is_delayed = isinstance(decision.reason, WaitingForDonor) and decision.until is not None
+    progress = f"{recipient.name} waits before its retry" if is_delayed else decision.reason.describe()
+    reason = RetryingClone(recipient.name, len(recipient.failed_donors), recipient.clone_error, progress)
+    return Wait(reason, decision.until)
 
 
 def _build_order(
@@ -44,7 +71,37 @@ def _supervise_clone(
         return FailClone(recipient.name, order.donor.instance, "the donor is no longer a valid copy")
     if (desired_order := _build_order(view, primary, recipient, donor)) != order:
         return UpdateClone(recipient.name, desired_order)
+    activity = view.get_activity(recipient, ActivityKind.CLONE)
+    if (
+        progress
+        and progress.attempt == order.attempt
+        and activity
+        and activity.state is not ActivityState.PROGRESSING
+    ):
+        return _plan_stall(view, recipient, order, activity, progress.copied_bytes)
+    if recipient.clone_stalled_since is not None:
+        return UpdateCloneStall(recipient.name, is_stalled=False)
     return Wait(Cloning(recipient.name, donor.name))
+
+
+def _plan_stall(
+    view: ClusterView, recipient: InstanceRecord, order: CloneOrder, activity: Activity, copied_bytes: int
+) -> Decision:
+    """Wait for as long as a new clone needs to copy `copied_bytes`. That at most doubles the least delay."""
+    if recipient.clone_stalled_since is None:
+        return UpdateCloneStall(recipient.name, is_stalled=True)
+    donor_name, is_blocked = order.donor.instance, activity.state is ActivityState.BLOCKED
+    donor = view.observations.get(donor_name)
+    if not is_blocked and donor and donor.state is InstanceState.DOWN:
+        return FailClone(recipient.name, donor_name, "the donor's process has exited")
+    min_timeout = order.stall_timeout * (BLOCKED_TIMEOUT_FACTOR if is_blocked else 1)
+    timeout = max(min_timeout, copied_bytes / order.max_rate)
+    if view.now >= (deadline := recipient.clone_stalled_since + timeout):
+        detail = f": {activity.detail}" if activity.detail else ""
+        return FailClone(recipient.name, donor_name, f"it was {activity.state} for {timeout:.0f} s{detail}")
+    if is_blocked:
+        return Wait(CloneBlocked(recipient.name, donor_name, str(activity.detail)), deadline)
+    return Wait(CloneStalled(recipient.name, donor_name, timeout), deadline)
 
 
 def _plan_clone_start(

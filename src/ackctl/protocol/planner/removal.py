@@ -73,6 +73,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
         return (
             replica.placement.host in get_requested_hosts(view),
             replica.has_data,
+            view.is_in_first_recovery(replica),
             replica.clone_order is not None,
             observation.clone.copied_bytes
             if observation and observation.clone and not replica.has_data

@@ -22,7 +22,6 @@ from ackctl.protocol.view import ClusterView
 
 URGENT_REPLACEMENT_TIMEOUT = 10.0
 """Replaces `replace_after` while writes are stopped, and for an instance that cannot be created."""
-MIN_RECOVERY_TIMEOUT = 300.0
 MAX_CLONE_ATTEMPTS = 5
 MAX_PROVISIONING_FAILURES = 3
 """After this many in sequence the cause is unlikely to be one host, so an operator must look."""
@@ -58,34 +57,46 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
 
 
 def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources) -> Decisions:
-    if not instance.has_data and len(instance.failed_donors) >= MAX_CLONE_ATTEMPTS:
-        yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED)
+    if view.is_starting(instance):
+        return
+    record, host = view.record, instance.placement.host
+    observation = view.observations.get(instance.name)
+    has_copy = instance.has_data or (view.primary is not None and view.is_in_first_recovery(instance))
+    if not has_copy and len(instance.failed_donors) >= MAX_CLONE_ATTEMPTS:
+        yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED, instance.clone_error)
+    error = None
+    if observation and not instance.has_data:
+        is_copying = observation.clone is not None and observation.clone.copied_bytes > 0
+        error = observation.error or (None if is_copying else instance.clone_error)
+    is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
+    if error and record.provisioning_failure_count >= MAX_PROVISIONING_FAILURES:
+        yield Blocked(ProvisioningFailed(instance.name, host, record.provisioning_failure_count, error))
+        is_urgent &= record.established_ack_count > 0
+    elif error and not has_copy:
+        is_urgent = True
     if instance.unhealthy_since is None:
         return
-    timeout = view.record.spec.replace_after
-    failure_count = view.record.provisioning_failure_count
-    if not instance.has_data and (observation := view.observations.get(instance.name)):
-        is_urgent = observation.error is not None
-        if observation.error is None:
-            # The finished copy is in its first recovery. Its successor would need as long, so it gets longer.
-            timeout = max(timeout, MIN_RECOVERY_TIMEOUT) * 2 ** min(failure_count, MAX_PROVISIONING_FAILURES)
-        elif failure_count >= MAX_PROVISIONING_FAILURES:
-            host = instance.placement.host
-            yield Blocked(ProvisioningFailed(instance.name, host, failure_count, observation.error))
-            is_urgent = view.record.established_ack_count > 0 and not view.has_ack_quorum()
-    else:
-        is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
-    if is_urgent:
-        deadline = instance.unhealthy_since + min(timeout, URGENT_REPLACEMENT_TIMEOUT)
-    else:
-        deadline = max(
-            instance.unhealthy_since + timeout, resources.get_rebuild_hold(instance.placement.host) or 0.0
-        )
+    timeout = (
+        min(record.spec.replace_after, URGENT_REPLACEMENT_TIMEOUT) if is_urgent else record.spec.replace_after
+    )
+    deadline = instance.unhealthy_since + max(
+        timeout, _estimate_clone_loss(view, instance, instance.unhealthy_since)
+    )
+    if not is_urgent:
+        deadline = max(deadline, resources.get_rebuild_hold(host) or 0.0)
     if view.now < deadline:
         yield Timer(deadline)
     else:
         cause = ReplacementCause.LOST if instance.has_data else ReplacementCause.PROVISIONING_FAILED
-        yield ScheduleReplacement(instance.name, cause)
+        yield ScheduleReplacement(instance.name, cause, view.get_problem(instance))
+
+
+def _estimate_clone_loss(view: ClusterView, instance: InstanceRecord, unhealthy_since: float) -> float:
+    """Return the seconds of copying that the replacement of a clone's recipient discards."""
+    if instance.clone_order is None or view.primary_observation is None:
+        return 0.0
+    full_duration = view.primary_observation.data_size / instance.clone_order.max_rate
+    return min(unhealthy_since - instance.clone_started_at, full_duration)
 
 
 def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:

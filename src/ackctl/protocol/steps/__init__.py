@@ -27,6 +27,7 @@ from ackctl.protocol.steps.membership import (
     StartClone,
     StopInstance,
     UpdateClone,
+    UpdateCloneStall,
 )
 from ackctl.protocol.steps.promotion import (
     AbortFailover,
@@ -100,6 +101,7 @@ __all__ = [
     "StopAcking",
     "StopInstance",
     "UpdateClone",
+    "UpdateCloneStall",
     "UpdateEngineSettings",
     "UpdateHealth",
 ]

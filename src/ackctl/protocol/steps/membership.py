@@ -52,6 +52,8 @@ class StartClone(Step, frozen=True):
     order: CloneOrder
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if record.instances[self.instance].clone_order is None:
+            record = record_updates.update_instance(record, self.instance, clone_started_at=now)
         return record_updates.configure_instance(record, self.instance, provisioning=self.order)
 
     def describe(self) -> str:
@@ -65,6 +67,20 @@ class UpdateClone(StartClone, frozen=True):
         return f"update the rate limit and the latency source of the clone of {self.instance}"
 
 
+class UpdateCloneStall(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    is_stalled: bool
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        since = now if self.is_stalled else None
+        return record_updates.update_instance(record, self.instance, clone_stalled_since=since)
+
+    def describe(self) -> str:
+        return f"{'start' if self.is_stalled else 'stop'} the stall timer of the clone of {self.instance}"
+
+
 class FailClone(Step, frozen=True):
     instance: str
     donor: str
@@ -73,7 +89,13 @@ class FailClone(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         failed_donors = (*record.instances[self.instance].failed_donors, self.donor)
         record = record_updates.update_instance(
-            record, self.instance, failed_donors=failed_donors, clone_failed_at=now
+            record,
+            self.instance,
+            failed_donors=failed_donors,
+            clone_failed_at=now,
+            clone_error=self.error,
+            clone_started_at=0.0,
+            clone_stalled_since=None,
         )
         return record_updates.configure_instance(record, self.instance, provisioning=None)
 
@@ -84,6 +106,7 @@ class FailClone(Step, frozen=True):
 class ScheduleReplacement(Step, frozen=True):
     instance: str
     cause: ReplacementCause
+    detail: str | None = None
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if self.cause in DEFECTS:
@@ -98,7 +121,9 @@ class ScheduleReplacement(Step, frozen=True):
         return record_updates.update_instance(record, self.instance, detected_cause=self.cause)
 
     def describe(self) -> str:
-        return f"replace {self.instance}: {self.cause.replace('_', ' ')}"
+        return f"replace {self.instance}: {self.cause.replace('_', ' ')}" + (
+            f" ({self.detail})" if self.detail else ""
+        )
 
 
 class CancelReplacement(Step, frozen=True):

@@ -47,7 +47,14 @@ class RegisterIncarnation(Step, frozen=True):
 
 class FinishProvisioning(RegisterIncarnation, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = record_updates.update_instance(record, self.member.instance, unhealthy_since=None)
+        record = record_updates.update_instance(
+            record,
+            self.member.instance,
+            unhealthy_since=None,
+            clone_error=None,
+            clone_started_at=0.0,
+            clone_stalled_since=None,
+        )
         return super().apply(replace(record, provisioning_failure_count=0), now)
 
     def describe(self) -> str:

@@ -96,7 +96,7 @@ function createTopology(cluster) {
 }
 
 function createInstanceCard(instance) {
-  const isInTransition = ["provisioning", "cloning", "catching_up", "removing"].includes(instance.state);
+  const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "removing"].includes(instance.state);
   const state = instance.state === "serving" ? "ready" : isInTransition ? "resizing" : "blocked";
   const facts = instance.role === "primary" ? ["primary"] : [instance.acking ? "acking" : "not acking"];
   if (instance.lag_seconds !== null) facts.push(`lag ${formatDuration(instance.lag_seconds)}`);

@@ -1,0 +1,169 @@
+"""Clones of three hours and recoveries of an hour, on a simulated clock."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.observation import CloneProgress, InstanceState
+from ackctl.protocol.provisioning import ProvisioningPhase
+from ackctl.protocol.status import get_instance_state
+from tests.support.planned_cluster import PlannedCluster, get_kinds
+
+HOUR = 3600
+CLONE_RATE = 1000
+RECIPIENT = "db-4"
+
+
+class LargeCluster(PlannedCluster):
+    """`overrides` maps an instance to the fields in which its observation differs from a healthy one."""
+
+    def __init__(self, **settings):
+        self.overrides = {}
+        super().__init__(**settings)
+
+    def get_observations(self):
+        return {
+            name: observation
+            if self.record.instances[name].is_removed
+            else replace(observation, data_size=3 * HOUR * CLONE_RATE, **self.overrides.get(name, {}))
+            for name, observation in super().get_observations().items()
+        }
+
+    def list_kinds(self, duration):
+        return get_kinds(self.run_for(duration, interval=duration / 100))
+
+
+def create_start_fields(state, phase=ProvisioningPhase.RECOVERING):
+    return {
+        "state": InstanceState.DOWN,
+        "incarnation": None,
+        "provisioning_phase": phase,
+        "activities": {ActivityKind.START: Activity(state, "detail")},
+    }
+
+
+def create_clone_fields(state, copy_seconds=0, attempt=1, error=None):
+    return {
+        "state": InstanceState.PROVISIONING,
+        "incarnation": None,
+        "provisioning_phase": ProvisioningPhase.COPYING,
+        "clone": CloneProgress(attempt=attempt, copied_bytes=copy_seconds * CLONE_RATE, error=error),
+        "activities": {ActivityKind.CLONE: Activity(state, "detail")},
+    }
+
+
+def start_clone(**settings):
+    cluster = LargeCluster(**settings)
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.PROGRESSING)
+    cluster.declare(replicas=3)
+    assert cluster.list_kinds(2 * HOUR) == "add_instance start_clone"
+    return cluster, cluster.record.instances[RECIPIENT].clone_order.donor.instance
+
+
+def assert_converges_without_a_clone(cluster):
+    cluster.overrides.clear()
+    cluster.unreachable.clear()
+    assert "start_clone" not in cluster.list_kinds(10)
+    assert cluster.outcome.reason.code == "converged"
+
+
+def test_first_recovery_is_kept_and_shown_while_it_progresses():
+    cluster, _ = start_clone(replace_after=1)
+    cluster.overrides[RECIPIENT] = create_start_fields(ActivityState.PROGRESSING)
+
+    assert cluster.list_kinds(24 * HOUR) == ""
+    assert (cluster.outcome.reason.code, cluster.outcome.reason.next_action) == ("recovering", None)
+    assert get_instance_state(cluster.record, RECIPIENT, cluster.get_observations()) == "recovering"
+    assert_converges_without_a_clone(cluster)
+
+
+def test_complete_copy_outlives_its_donor():
+    cluster, donor = start_clone()
+    cluster.overrides[RECIPIENT] = create_start_fields(ActivityState.PROGRESSING)
+    cluster.overrides[donor] = {"state": InstanceState.WIPED, "incarnation": None}
+
+    assert "fail_clone" not in cluster.list_kinds(10)
+    assert cluster.record.instances[donor].is_defective
+
+
+@pytest.mark.parametrize("state", [ActivityState.STALLED, ActivityState.FAILED])
+def test_first_recovery_without_progress_is_discarded_after_the_time_of_a_clone(state):
+    cluster, _ = start_clone()
+    cluster.overrides[RECIPIENT] = create_start_fields(state)
+
+    assert cluster.list_kinds(HOUR) == ""
+    assert cluster.outcome.reason.code == "instance_unhealthy"
+    assert "discard_instance" in cluster.list_kinds(1.2 * HOUR)
+
+
+def test_recovering_acker_is_not_replaced_although_writes_wait_for_it():
+    cluster = LargeCluster(ack_count=2, ack_floor=2)
+    cluster.overrides["db-2"] = create_start_fields(ActivityState.PROGRESSING, ProvisioningPhase.READY)
+
+    assert "add_instance" not in cluster.list_kinds(HOUR)
+    cluster.overrides["db-2"] = {"is_source_connected": False}
+    assert "add_instance" not in cluster.list_kinds(2)
+    assert_converges_without_a_clone(cluster)
+
+
+@pytest.mark.parametrize(
+    ("state", "copy_seconds", "timeout", "code"),
+    [
+        (ActivityState.STALLED, 2 * HOUR, 2 * HOUR, "clone_stalled"),
+        (ActivityState.STALLED, 1, 60, "clone_stalled"),
+        (ActivityState.BLOCKED, 1, 1800, "clone_blocked"),
+    ],
+)
+def test_clone_without_progress_restarts_only_when_that_costs_less_than_the_wait(
+    state, copy_seconds, timeout, code
+):
+    cluster, _ = start_clone()
+    cluster.overrides[RECIPIENT] = create_clone_fields(state, copy_seconds)
+    assert cluster.list_kinds(0.9 * timeout) == ""
+    assert cluster.outcome.reason.code == code
+
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.PROGRESSING, copy_seconds)
+    assert cluster.list_kinds(1) == ""
+    cluster.overrides[RECIPIENT] = create_clone_fields(state, copy_seconds)
+    assert cluster.list_kinds(0.9 * timeout) == ""
+    assert "fail_clone" in cluster.list_kinds(0.2 * timeout)
+
+
+def test_stalled_clone_of_an_exited_donor_restarts_at_once():
+    cluster, donor = start_clone()
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.STALLED, 2 * HOUR)
+    cluster.overrides[donor] = create_start_fields(ActivityState.PROGRESSING, ProvisioningPhase.READY)
+
+    assert "fail_clone" in cluster.list_kinds(1)
+
+
+def test_clone_outlasts_an_unreachable_agent_for_as_long_as_it_has_run():
+    cluster, _ = start_clone()
+    cluster.unreachable.add(RECIPIENT)
+
+    assert cluster.list_kinds(1.8 * HOUR) == ""
+    assert "discard_instance" in cluster.list_kinds(0.4 * HOUR)
+
+
+def test_failing_clones_show_their_cause_in_every_pass_and_then_block():
+    cluster, codes, taken = LargeCluster(), set(), []
+    cluster.declare(replicas=3)
+    cluster.run_for(0.01)
+    for _ in range(400):
+        cluster.overrides = {
+            name: create_clone_fields(ActivityState.FAILED, attempt=order.attempt, error="disk error")
+            for name, instance in cluster.record.instances.items()
+            if (order := instance.clone_order)
+        }
+        taken += cluster.run_for(0.25, interval=0.25)
+        if any(
+            instance.failed_donors and not instance.is_removed
+            for instance in cluster.record.instances.values()
+        ):
+            assert "disk error" in cluster.outcome.reason.describe()
+            codes.add(cluster.outcome.reason.code)
+
+    assert codes == {"retrying_clone", "provisioning_failed"}
+    assert {"disk error" in step.describe() for step in taken if step.kind == "schedule_replacement"} == {
+        True
+    }
