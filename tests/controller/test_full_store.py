@@ -16,6 +16,7 @@ from ackctl.controller.state.event_log import EventLog
 from ackctl.controller.state.schema import REQUEST_PREFIX, StoredCluster, StoredRequest, create_put
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.commands import create_record
+from ackctl.protocol.guard import Command
 from ackctl.store.interface import Entry, StoreUnavailableError
 from tests.support.controller_records import SPEC, create_resources
 from tests.support.event_logs import read_event_log
@@ -28,7 +29,9 @@ REQUEST = api.ResizeRequest(clusters=("*",), replicas=3, expected_generation=1, 
 async def cache(store):
     cache, resources = StoreCache(store), create_resources("")
     for name in CLUSTER_NAMES:
-        await commit_cluster(cache, resources, StoredCluster(record=create_record(name, SPEC, "x")), "", [])
+        await commit_cluster(
+            cache, resources, StoredCluster(record=create_record(name, SPEC, "x")), Command(), "", []
+        )
     return cache
 
 

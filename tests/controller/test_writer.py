@@ -1,10 +1,19 @@
 """Transactions of two controllers whose caches do not follow each other."""
 
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
 from ackctl.controller.state.cache import StoreCache
-from ackctl.controller.state.schema import CLAIM_PREFIX, NewEvent, StoredCluster
+from ackctl.controller.state.schema import CLAIM_PREFIX, CLUSTER_PREFIX, NewEvent, StoredCluster, create_put
 from ackctl.controller.state.writer import commit_cluster
+from ackctl.protocol.commands import create_record
+from ackctl.protocol.guard import Command, StepSequence, Transition, UnsafeTransitionError
 from tests.support.controller_records import create_placed_record, create_resources, start_clone
 from tests.support.event_logs import read_event_log
+
+ANY_TRANSITION = mock.Mock(Transition)
 
 
 def create_writer(store, **options):
@@ -13,9 +22,15 @@ def create_writer(store, **options):
         lambda name: resources.ledger.set_claims(name, cache.clusters.values[name].claims)
     )
 
-    async def write_record(record, *messages):
+    async def write_record(record, *messages, transition=ANY_TRANSITION):
         events = [NewEvent("test", message) for message in messages]
-        return await commit_cluster(cache, resources, StoredCluster(record=record), "tester", events)
+        if record.name not in cache.clusters.values:
+            empty_cluster = StoredCluster(record=create_record(record.name, record.spec, "secret"))
+            if not await commit_cluster(cache, resources, empty_cluster, Command(), "tester", []):
+                return False
+        return await commit_cluster(
+            cache, resources, StoredCluster(record=record), transition, "tester", events
+        )
 
     return write_record
 
@@ -41,6 +56,18 @@ async def test_stale_controller_cannot_overwrite_a_record(store):
     first, second = create_writer(store, slots=10_000), create_writer(store, slots=10_000)
     assert await first(create_placed_record("pay", "a1"))
     assert not await second(create_placed_record("pay", "a2"))
+
+
+async def test_unchecked_record_is_not_stored(store):
+    write_record, record = create_writer(store), create_placed_record("pay", "a1")
+    assert await write_record(record)
+    snapshot = await store.read_prefix("")
+    for transition in (Command(), StepSequence(record, {})):
+        with pytest.raises(UnsafeTransitionError):
+            await write_record(replace(record, ack_count=8), "raise", transition=transition)
+    assert await store.read_prefix("") == snapshot
+    with pytest.raises(TypeError, match="create_cluster_put"):
+        create_put(CLUSTER_PREFIX + "pay", StoredCluster(record=record))
 
 
 async def test_event_cursor_resumes_inside_a_batch(store):

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ackctl.protocol import commands, steps
 from ackctl.protocol.configuration import Version
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.guard import UnsafeStepError, check_transition
+from ackctl.protocol.guard import UnsafeTransitionError, check_step
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Blocked
 from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, get_kinds
@@ -133,8 +133,8 @@ def test_guard_refuses_writes_at_an_unconfirmed_floor_before_the_catch_up(is_pro
         cluster.run_for(ROUND_TRIP_SECONDS / 2)
     writable_record = steps.EnableWrites(2).apply(cluster.record, cluster.now)
     previous_record = fenced_record if is_promotion else cluster.record
-    with pytest.raises(UnsafeStepError, match="rule 12"):
-        check_transition(previous_record, writable_record, observations, cluster.now)
+    with pytest.raises(UnsafeTransitionError, match="rule 12"):
+        check_step(previous_record, writable_record, observations)
     assert "enable_writes" in get_kinds(cluster.run_for(1))
 
 
@@ -161,5 +161,5 @@ def test_version_above_the_record_blocks_the_cluster():
 def test_guard_refuses_an_unsafe_step(create_step, rule):
     cluster = PlannedCluster(ack_count=2, ack_floor=2)
     successor = create_step(cluster.record).apply(cluster.record, cluster.now)
-    with pytest.raises(UnsafeStepError, match=rule):
-        check_transition(cluster.record, successor, cluster.get_observations(), cluster.now)
+    with pytest.raises(UnsafeTransitionError, match=rule):
+        check_step(cluster.record, successor, cluster.get_observations())

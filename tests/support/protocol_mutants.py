@@ -9,7 +9,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from ackctl.lab.model import agent, safety
-from ackctl.protocol import planner, record_updates, steps
+from ackctl.protocol import guard, record_updates, steps
 from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.planner import acks, failover, removal, replication, switchover
@@ -42,7 +42,7 @@ def apply_mutant(name: str) -> Iterator[None]:
     original = getattr(owner, attribute)
     with (
         mock.patch.object(owner, attribute, lambda *arguments: replacement(original, *arguments)),
-        mock.patch.object(planner, "check_transition", lambda *_: None),
+        mock.patch.object(guard, "check_step", lambda *_: None),
         mock.patch.object(safety, "check_invariant", lambda *_: None),
     ):
         yield

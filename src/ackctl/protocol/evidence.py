@@ -137,6 +137,11 @@ class ClusterEvidence:
     def is_acker(self, instance: InstanceRecord) -> bool:
         return instance.member in self.active_members
 
+    def is_ack_eligible(self, instance: InstanceRecord) -> bool:
+        if not self.record.spec.cross_zone_acks or self.primary is None:
+            return True
+        return instance.placement.zone != self.primary.placement.zone
+
     def get_attachable_replicas(self) -> list[InstanceRecord]:
         return [
             replica

@@ -110,11 +110,6 @@ class ClusterView(ClusterEvidence):
         primary = self.primary_observation
         return min(primary.connected_acker_count, self.working_acker_count) if primary else 0
 
-    def is_ack_eligible(self, instance: InstanceRecord) -> bool:
-        if not self.record.spec.cross_zone_acks or self.primary is None:
-            return True
-        return instance.placement.zone != self.primary.placement.zone
-
     def is_ready(self, replica: InstanceRecord) -> bool:
         """Return whether the replica is healthy and caught up, and acks if it is eligible to."""
         role = replica.configuration.role

@@ -5,7 +5,7 @@ import hashlib
 import random
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import msgspec
@@ -28,6 +28,7 @@ from ackctl.controller.state.schema import (
 )
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.commands import CommandError
+from ackctl.protocol.guard import Command, Transition, UnsafeTransitionError
 from ackctl.store.interface import ABSENT, Delete, Entry, Put
 
 MAX_CONCURRENT_EDITS = 512
@@ -44,6 +45,8 @@ class Edit:
     """The name in the cache's table."""
     compute_value: Callable[[], tuple[StoredValue | None, NewEvent]]
     """Derives the new value, or None for a deletion, from the cache. It runs again after a conflict."""
+    transition: Transition = field(default_factory=Command)
+    """How the guard checks the edit of a cluster."""
 
 
 class IdempotentRequest:
@@ -137,9 +140,13 @@ class IdempotentRequest:
             key_details = {"idempotency_key": self._idempotency_key}
             events = [replace(event, details=event.details | key_details) for event in events]
         if isinstance(value, StoredCluster):
-            return await commit_cluster(
-                self._cache, self._resources, value, self._actor, events, created_keys
-            )
+            try:
+                return await commit_cluster(
+                    self._cache, self._resources, value, edit.transition, self._actor, events, created_keys
+                )
+            except UnsafeTransitionError as error:
+                message = f"{edit.name}: the safety guard refused the change: {error}"
+                raise RequestError("conflict", message) from error
         table = self._get_table(edit)
         key = table.prefix + edit.name
         writes: list[Put | Delete] = [Delete(key) if value is None else create_put(key, value)]

@@ -27,6 +27,8 @@ from ackctl.engines.mysql.takeover.report import AdoptionReport
 from ackctl.protocol import commands
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import Configuration, Peer, PrimaryRole, ReplicaRole, Role
+from ackctl.protocol.guard import Transition
+from ackctl.protocol.guard.recovery import ImportReservation, Rebuild
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.rebuild import adopt_cluster
 
@@ -141,14 +143,16 @@ class ForeignAdoption:
             raise RequestError(error.code, message) from error
 
     async def _commit_record(
-        self, create_record: Callable[[], ClusterRecord], message: str
+        self, create_record: Callable[[], ClusterRecord], transition: Transition, message: str
     ) -> api.ChangeResult:
         def compute_value() -> tuple[StoredCluster, NewEvent]:
             record, cluster = create_record(), self._cache.clusters.values.get(self._name)
             event = NewEvent("adopt", message, {"hosts": list(self._request.servers)})
             return replace(cluster, record=record) if cluster else StoredCluster(record=record), event
 
-        (result,) = await self._transaction.commit_edits([Edit("cluster", self._name, compute_value)])
+        (result,) = await self._transaction.commit_edits(
+            [Edit("cluster", self._name, compute_value, transition)]
+        )
         return result
 
     async def _reserve_cluster(self, hosts: tuple[str, ...], report: AdoptionReport) -> ClusterRecord:
@@ -166,7 +170,9 @@ class ForeignAdoption:
             return replace(record, needs_adoption=True, adoption_hosts=hosts, last_instance_number=len(hosts))
 
         await self._commit_record(
-            create_record, f"adopt: changing the servers on {', '.join(report.instances)}"
+            create_record,
+            ImportReservation(),
+            f"adopt: changing the servers on {', '.join(report.instances)}",
         )
         record = self._get_record()
         assert record is not None
@@ -227,4 +233,6 @@ class ForeignAdoption:
                 return record
             return adopt_cluster(replace(record, adoption_hosts=(), is_adopted=True), inventory, time.time())
 
-        return await self._commit_record(create_record, "adopt: the agents manage every server")
+        return await self._commit_record(
+            create_record, Rebuild(inventory), "adopt: the agents manage every server"
+        )

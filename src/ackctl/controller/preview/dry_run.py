@@ -7,7 +7,7 @@ from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources, RecordingResources
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.protocol import steps
-from ackctl.protocol.guard import UnsafeStepError
+from ackctl.protocol.guard import UnsafeTransitionError
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Converged, Paused, Reason
@@ -46,7 +46,7 @@ class ClusterRun:
         observations = self._agents.create_observations(self._record, now)
         try:
             progress = advance_record(self._record, observations, now, recording)
-        except UnsafeStepError as error:
+        except UnsafeTransitionError as error:
             self._error = str(error)
         if self.step_count > MAX_STEP_COUNT:
             self._error = f"the dry run did not finish within {MAX_STEP_COUNT} steps"

@@ -17,6 +17,7 @@ from ackctl.controller.reconcile.reconciler import ReconcilerContext
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.state.schema import HOST_PREFIX, NewEvent
 from ackctl.controller.state.writer import commit_cluster
+from ackctl.protocol.guard.recovery import OrphanListing, Suspension
 from ackctl.protocol.record import Placement
 from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.protocol.recovery.rebuild import adopt_orphan, is_orphan
@@ -67,6 +68,7 @@ class OrphanCollector:
         message = f"host {placement.host} has the instance {name}, which the record does not list; {result}"
         event = NewEvent("orphan", message, {"host": placement.host, "instance": name})
         cluster = replace(cluster, record=record)
+        transition = Suspension() if record.needs_adoption else OrphanListing()
         return await commit_cluster(
-            context.cache, context.resources, cluster, context.controller_name, [event]
+            context.cache, context.resources, cluster, transition, context.controller_name, [event]
         )

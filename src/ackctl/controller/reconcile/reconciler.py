@@ -214,7 +214,12 @@ class Reconciler:
             return None
         events = _create_events(cluster, updated_cluster, progress)
         if await commit_cluster(
-            context.cache, context.resources, updated_cluster, context.controller_name, events
+            context.cache,
+            context.resources,
+            updated_cluster,
+            progress.transition,
+            context.controller_name,
+            events,
         ):
             self._committed_at = time.monotonic()
             for event in events:

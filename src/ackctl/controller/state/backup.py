@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import create_event_batch
+from ackctl.controller.state.writer import create_cluster_put
 from ackctl.protocol.configuration import Version
+from ackctl.protocol.guard.recovery import Suspension
 from ackctl.store import Store, open_store
 from ackctl.store.interface import Delete, Put, StoreError, write_batches
 from ackctl.transport.files import create_private_file
@@ -100,7 +102,7 @@ def _create_restored_put(key: str, content: bytes) -> Put:
     record = replace(
         record, needs_adoption=True, is_restored=True, version=Version(record.version.epoch + 1, 0)
     )
-    return schema.create_put(key, schema.StoredCluster(record=record))
+    return create_cluster_put(value, schema.StoredCluster(record=record), Suspension())
 
 
 async def _replace_contents(config_path: Path, puts: list[Put], created_at: float, overwrites: bool) -> None:

@@ -147,4 +147,6 @@ def decode_entry(entry: Entry, value_type: type[ValueT]) -> ValueT:
 
 
 def create_put(key: str, value: StoredValue, lease_id: int | None = None) -> Put:
+    if isinstance(value, StoredCluster):
+        raise TypeError(f"key={key} holds a record, which only `create_cluster_put` may write")
     return Put(key, msgspec.json.encode(value), lease_id)

@@ -1,21 +1,30 @@
-"""The transaction that stores a cluster's record together with its claims and events."""
+"""The only writer of cluster records. It stores a record, after the guard, with its claims and events."""
 
 import secrets
 from collections.abc import Mapping, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.event_log import create_event_batch
-from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster, create_put
+from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
+from ackctl.protocol.guard import Transition, check_transition
 from ackctl.store.interface import ABSENT, Delete, Put
+
+
+def create_cluster_put(previous: StoredCluster | None, cluster: StoredCluster, transition: Transition) -> Put:
+    """Raise `UnsafeTransitionError` unless `transition` leads from `previous` to `cluster`."""
+    check_transition(previous.record if previous else None, cluster.record, transition)
+    return Put(CLUSTER_PREFIX + cluster.record.name, msgspec.json.encode(cluster))
 
 
 async def commit_cluster(
     cache: StoreCache,
     resources: FleetResources,
     cluster: StoredCluster,
+    transition: Transition,
     actor: str,
     events: Sequence[NewEvent],
     created_keys: Mapping[str, bytes] | None = None,
@@ -31,7 +40,8 @@ async def commit_cluster(
     new_values = dict.fromkeys(claims - held_claims, name.encode()) | dict(created_keys or {})
     expected_revisions = dict.fromkeys(new_values, ABSENT)
     expected_revisions[CLUSTER_PREFIX + name] = cache.clusters.get_revision(name)
-    writes: list[Put | Delete] = [create_put(CLUSTER_PREFIX + name, replace(cluster, claims=claims))]
+    previous = cache.clusters.values.get(name)
+    writes: list[Put | Delete] = [create_cluster_put(previous, replace(cluster, claims=claims), transition)]
     writes += (Put(key, value) for key, value in new_values.items())
     writes += map(Delete, held_claims - claims)
     event_batch = create_event_batch(name, actor, events) if events else None

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ackctl.lab.model import controller
 from ackctl.lab.model.state import World
 from ackctl.protocol import commands
+from ackctl.protocol.guard import Command, check_transition
 from ackctl.protocol.record import ClusterRecord
 
 Arguments = ParamSpec("Arguments")
@@ -27,6 +28,7 @@ def _run_command(
         return False
     if record == world.record:
         return False
+    check_transition(world.record, record, Command())
     controller.store_record(world, record)
     return True
 

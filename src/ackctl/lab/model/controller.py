@@ -12,7 +12,7 @@ from ackctl.lab.model.state import (
     World,
 )
 from ackctl.protocol import planner
-from ackctl.protocol.guard import UnsafeStepError
+from ackctl.protocol.guard import UnsafeTransitionError
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 
@@ -85,7 +85,7 @@ def run_planner(world: World, controller_index: int) -> planner.Progress | None:
         return None
     try:
         progress = planner.advance_record(world.record, controller.observations, now, ModelResources(world))
-    except UnsafeStepError as error:
+    except UnsafeTransitionError as error:
         raise ViolationError("guard", str(error)) from error
     if progress.outcome.until is not None and progress.outcome.until <= now:
         raise ViolationError("liveness", f"the planner waits until {progress.outcome.until}, at now={now}")

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from ackctl.protocol.configuration import Bootstrap, PrimaryRole, WriteMode
-from ackctl.protocol.guard import UnsafeStepError, check_transition
+from ackctl.protocol.guard import StepSequence, UnsafeTransitionError
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import (
     acks,
@@ -50,6 +50,7 @@ class Progress(Struct, frozen=True):
     record: ClusterRecord
     steps: tuple[Step, ...]
     outcome: Wait | Blocked
+    transition: StepSequence
 
 
 def advance_record(
@@ -60,17 +61,20 @@ def advance_record(
     The steps can share one compare-and-swap, because no observation confirms a version before it is stored.
     """
     steps: list[Step] = []
+    transition = StepSequence(record, observations)
     while isinstance(decision := plan_next_step(record, observations, now, resources), Step):
         successor = decision.apply(record, now)
         try:
-            check_transition(record, successor, observations, now)
-        except UnsafeStepError as error:
-            raise UnsafeStepError(f"{record.name}: refused to {decision.describe()}: {error}") from None
+            transition.add_step(successor)
+        except UnsafeTransitionError as error:
+            raise UnsafeTransitionError(f"{record.name}: refused to {decision.describe()}: {error}") from None
         record = successor
         steps.append(decision)
         if len(steps) > MAX_STEPS_PER_ADVANCE:
-            raise UnsafeStepError(f"{record.name}: the planner repeats {[step.kind for step in steps[-6:]]}")
-    return Progress(record, tuple(steps), decision)
+            raise UnsafeTransitionError(
+                f"{record.name}: the planner repeats {[step.kind for step in steps[-6:]]}"
+            )
+    return Progress(record, tuple(steps), decision, transition)
 
 
 def plan_next_step(

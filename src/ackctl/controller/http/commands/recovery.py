@@ -1,5 +1,6 @@
 """The handler of `adopt`, which recovers clusters after a loss or restore of the store."""
 
+import dataclasses
 import time
 
 from ackctl.api import types as api
@@ -9,6 +10,7 @@ from ackctl.controller.http.commands.common import (
 )
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts, select_clusters
+from ackctl.protocol.guard.recovery import Rebuild
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.rebuild import adopt_cluster, is_adoption_required
 
@@ -26,4 +28,7 @@ async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> li
             return record
         return adopt_cluster(record, cluster_inventory, time.time())
 
-    return create_cluster_edits(cache, "adopt", request, adopt_if_required)
+    return [
+        dataclasses.replace(edit, transition=Rebuild(inventory.get_inventory(edit.name, request.lost_hosts)))
+        for edit in create_cluster_edits(cache, "adopt", request, adopt_if_required)
+    ]

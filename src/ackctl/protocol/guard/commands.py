@@ -1,0 +1,49 @@
+"""The checks of an operator's command, which declares intent and changes no configuration."""
+
+from ackctl.protocol.guard.errors import require
+from ackctl.protocol.guard.fields import COMMAND, check_changed_fields
+from ackctl.protocol.record import ClusterRecord, Durability
+
+
+def check_new_record(record: ClusterRecord) -> None:
+    _check_spec(record)
+    require(
+        not (record.instances or record.primary or record.failover or record.established_ack_count)
+        and record.ack_count == record.spec.ack_count
+        and record.durability == Durability(min_ack_count=record.ack_count),
+        f"the new record of {record.name} claims more than its spec",
+    )
+
+
+class Command:
+    def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
+        check_changed_fields(before, after, COMMAND)
+        _check_spec(after)
+        changed_names = sorted(before.instances.keys() ^ after.instances.keys())
+        require(not changed_names, f"a command adds or drops the instances {changed_names}")
+        is_declaration = after.spec != before.spec or after.instances != before.instances
+        require(
+            after.generation >= before.generation + is_declaration,
+            f"generation={after.generation} does not follow generation={before.generation}",
+        )
+        require(
+            after.established_ack_count <= before.established_ack_count,
+            f"rule 6: a command raises established_ack_count to {after.established_ack_count}",
+        )
+        require(after.failover or not before.failover, "rule 9: a command ends a failover")
+        require(
+            after.switchover == before.switchover or not (_is_gated(before) or _is_gated(after)),
+            "rule 11: a command changes a switchover whose gate is closed",
+        )
+
+
+def _check_spec(record: ClusterRecord) -> None:
+    spec = record.spec
+    require(
+        1 <= spec.ack_floor <= spec.ack_count <= spec.replicas,
+        f"expected 1 <= ack_floor={spec.ack_floor} <= ack_count={spec.ack_count} <= replicas={spec.replicas}",
+    )
+
+
+def _is_gated(record: ClusterRecord) -> bool:
+    return record.switchover is not None and record.switchover.gated_at is not None

@@ -1,0 +1,143 @@
+"""Which kind of transition may change which field of a record. A field that is not listed never changes.
+
+Each comment names the rule whose check governs a step's change of the field. "Policy" marks a field that
+decides only when a step is tried, so that no value of it can break a promise.
+"""
+
+import functools
+from collections.abc import Callable
+from enum import Flag, auto
+from operator import attrgetter
+
+from msgspec import Struct
+
+from ackctl.protocol.configuration import Configuration, PrimaryRole, ReplicaRole
+from ackctl.protocol.guard.errors import UnsafeTransitionError
+from ackctl.protocol.record import ClusterRecord, Durability, InstanceRecord
+
+
+class TransitionKind(Flag):
+    STEP = auto()
+    COMMAND = auto()
+    SUSPENSION = auto()
+    ORPHAN = auto()
+    REBUILD = auto()
+    """It replaces `instances` and `durability` whole, so only the fields of `ClusterRecord` list it."""
+
+
+STEP, COMMAND, SUSPENSION, ORPHAN, REBUILD = TransitionKind
+IMMUTABLE = TransitionKind(0)
+
+PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
+    ClusterRecord: {
+        "name": IMMUTABLE,
+        "spec": COMMAND | REBUILD,
+        "previous_spec": COMMAND | REBUILD,
+        "generation": COMMAND | REBUILD,
+        "completed_generation": STEP,  # Intent
+        "is_paused": COMMAND,
+        "cluster_secret": REBUILD,
+        "version": STEP | SUSPENSION | ORPHAN | REBUILD,  # Rule 1
+        "last_instance_number": STEP | REBUILD,  # Rule 3
+        "provisioning_failure_count": STEP,  # Policy
+        "instances": STEP | COMMAND | ORPHAN | REBUILD,  # Rules 3 and 10
+        "primary": STEP | REBUILD,  # Rules 9 and 11
+        "promoted_at": STEP,  # Policy
+        "ack_count": STEP | REBUILD,  # Rules 6, 7 and 12
+        "established_ack_count": STEP | COMMAND | REBUILD,  # Rule 6
+        "durability": STEP | REBUILD,
+        "barrier_requested_at": STEP | REBUILD,  # Policy
+        "barrier_generation": STEP,  # Policy
+        "failover": STEP | COMMAND | REBUILD,  # Intent
+        "switchover": STEP | COMMAND | REBUILD,  # Policy
+        "needs_adoption": SUSPENSION | REBUILD,
+        "is_restored": COMMAND | SUSPENSION,
+        "adoption_hosts": REBUILD,
+        "is_adopted": REBUILD,
+    },
+    Durability: {
+        "ack_set": STEP,  # Rules 4 and 5
+        "min_ack_count": STEP,  # Rules 6 and 7
+        "checkpoint": STEP,  # Rules 5 and 9
+        "retiring": STEP,  # Rule 5
+        "passed_barrier": STEP,  # Rules 2 and 5
+        "is_exposed": STEP,  # Rules 5 and 9
+    },
+    InstanceRecord: {
+        "placement": IMMUTABLE,
+        "configuration": STEP,
+        "is_repair": IMMUTABLE,
+        "has_data": STEP,  # Rule 10
+        "peer_address": STEP,  # Policy
+        "failed_donors": STEP,  # Policy
+        "clone_failed_at": STEP,  # Policy
+        "is_caught_up": STEP,  # Rule 3
+        "required_barrier": STEP,  # Rule 2
+        "unhealthy_since": STEP,  # Policy
+        "ack_failure_count": STEP,  # Policy
+        "ack_failed_at": STEP,  # Policy
+        "request": STEP | COMMAND,  # Intent
+        "detected_cause": STEP,  # Rule 9
+        "is_leaving": STEP,  # Policy
+        "stopped_at": STEP,  # Policy
+        "notice_sequence": STEP,  # Policy
+    },
+    Configuration: {
+        "cluster": IMMUTABLE,
+        "instance": IMMUTABLE,
+        "version": STEP,  # Rule 1
+        "engine_settings": STEP,  # Policy
+        "cluster_secret": IMMUTABLE,
+        "lifecycle": STEP,  # Rule 10
+        "provisioning": STEP,  # Rule 10
+        "incarnation": STEP,  # Rule 3
+        "role": STEP,  # Rule 9
+        "errant_set": STEP,  # Rule 9
+    },
+    PrimaryRole: {
+        "ack_count": STEP,  # Rule 7
+        "commit_timeout": STEP,  # Policy
+        "write_mode": STEP,  # Rule 12
+        "allowed_replicas": STEP,  # Rule 8
+        "retains_logs": STEP,  # Policy
+        "is_donor": STEP,  # Policy
+        "passed_barrier": STEP,  # Rule 2
+    },
+    ReplicaRole: {
+        "source": STEP,  # Rule 8
+        "acking": STEP,  # Rule 4
+        "serving": STEP,  # Rule 3
+    },
+}
+
+
+def check_changed_fields(before: ClusterRecord, after: ClusterRecord, kind: TransitionKind) -> None:
+    """Compare the records and the instances that both list."""
+    check_struct_fields(before.name, before, after, kind)
+    check_struct_fields(before.name, before.durability, after.durability, kind)
+    for name, old in before.instances.items():
+        if (new := after.instances.get(name, old)) is not old:
+            check_struct_fields(name, old, new, kind)
+            check_struct_fields(name, old.configuration, new.configuration, kind)
+            check_struct_fields(name, old.configuration.role, new.configuration.role, kind)
+
+
+def check_struct_fields(owner: str, old: Struct, new: Struct, kind: TransitionKind) -> None:
+    if old is new or type(old) is not type(new):
+        return
+    names, get_values = _get_protected_fields(old.__class__, kind)
+    if get_values(old) != get_values(new):
+        # The values are left out, because some hold the cluster's secret.
+        changed_names = ", ".join(name for name in names if getattr(old, name) != getattr(new, name))
+        raise UnsafeTransitionError(f"a transition of kind={kind.name} changes {changed_names} of {owner}")
+
+
+@functools.cache
+def _get_protected_fields(
+    struct_type: type[Struct], kind: TransitionKind
+) -> tuple[list[str], Callable[[Struct], object]]:
+    permitted_kinds = PERMITTED_KINDS[struct_type]
+    names = [
+        name for name in struct_type.__struct_fields__ if kind not in permitted_kinds.get(name, IMMUTABLE)
+    ]
+    return names, attrgetter(*names) if names else lambda _: None

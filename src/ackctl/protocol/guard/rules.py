@@ -1,0 +1,389 @@
+"""The checks of one step against the protocol rules in docs/safety.md.
+
+Invariant: every acknowledged transaction is in `checkpoint`, or was received by at least `min_ack_count`
+members of `ack_set`. The guard compares the records before and after a step, so it does not depend on how
+the planner chose the step or on what the step claims to do. It reads no clock.
+"""
+
+from collections.abc import Mapping
+
+from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
+from ackctl.protocol.evidence import ClusterEvidence
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.guard.errors import UnsafeTransitionError, require
+from ackctl.protocol.guard.fields import STEP, check_changed_fields
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedReplacement
+
+NEXT_LIFECYCLE = {Lifecycle.RUNNING: Lifecycle.STOPPED, Lifecycle.STOPPED: Lifecycle.DELETED}
+
+
+def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mapping[str, Observation]) -> None:
+    view = ClusterEvidence(before, observations)
+    require(not before.needs_adoption, "rule 2: a step changes a record that awaits its rebuild")
+    check_changed_fields(before, after, STEP)
+    check_versions(before, after)
+    check_record(after)
+    _check_intent(before, after)
+    _check_ack_count(view, after)
+    _check_write_start(view, after)
+    if after.primary != before.primary:
+        _check_promotion(view, after)
+    else:
+        _check_durability(view, after)
+        _check_acks(view, after)
+    for name, instance in after.instances.items():
+        if (previous := before.instances.get(name)) is None:
+            _check_new_instance(before, after, instance)
+        elif instance is not previous:
+            _check_incarnation(view, after, previous, instance)
+            _check_replica(view, after, previous, instance)
+            _check_lifecycle(view, previous, instance)
+    for name in before.instances.keys() - after.instances.keys():
+        require(before.instances[name].is_removed, f"rule 10: {name} leaves the record while it runs")
+
+
+def check_versions(before: ClusterRecord, after: ClusterRecord) -> None:
+    """Rule 1: a changed configuration has a version that no other has had. Names are not reused either."""
+    if after.version < before.version or after.version.epoch != before.version.epoch:
+        raise UnsafeTransitionError(f"rule 1: {after.version} does not follow {before.version}")
+    if after.last_instance_number < before.last_instance_number:
+        raise UnsafeTransitionError(f"rule 3: last_instance_number falls to {after.last_instance_number}")
+    for name, instance in after.instances.items():
+        configuration = instance.configuration
+        is_changed = name not in before.instances or configuration != before.instances[name].configuration
+        if is_changed and not before.version < configuration.version <= after.version:
+            raise UnsafeTransitionError(f"rule 1: {name} changes, but {configuration.version} is not new")
+
+
+def check_record(record: ClusterRecord) -> None:
+    """What holds for every record, whatever preceded it."""
+    ack_count, durability = record.ack_count, record.durability
+    require(
+        1 <= durability.min_ack_count <= ack_count,
+        f"rule 7: min_ack_count={durability.min_ack_count} is outside 1 to ack_count={ack_count}",
+    )
+    for name, instance in record.instances.items():
+        if instance.has_data and instance.configuration.provisioning:
+            raise UnsafeTransitionError(f"rule 10: {name} has data already")
+        if isinstance(role := instance.configuration.role, PrimaryRole):
+            require(
+                instance.member and instance.member == record.primary,
+                f"rule 9: {name} is not the recorded primary",
+            )
+            require(
+                role.ack_count == ack_count, f"rule 7: {name} has ack_count={role.ack_count}, not {ack_count}"
+            )
+            if role.passed_barrier > durability.passed_barrier:
+                raise UnsafeTransitionError(f"rule 2: the barrier of {role.passed_barrier} has not passed")
+
+
+def _check_intent(before: ClusterRecord, after: ClusterRecord) -> None:
+    """A step carries out what an operator has declared, and declares nothing itself."""
+    if (failover := after.failover) and failover != before.failover:
+        require(
+            not (failover.is_ordered or failover.accepts_data_loss),
+            f"rule 9: only a command orders {failover}",
+        )
+    require(
+        after.completed_generation in (before.completed_generation, before.generation),
+        f"completed_generation={after.completed_generation} is not generation={before.generation}",
+    )
+    for name, instance in before.instances.items():
+        if (request := after.instances.get(name, instance).request) != instance.request:
+            host = instance.replacement_host
+            require(
+                host and request == RequestedReplacement(host, has_host_failed=True),
+                f"only a command gives {name} request={request}",
+            )
+
+
+def _check_ack_count(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rules 6 and 7: K stays between the floor and the declared value, and rises only with enough ackers."""
+    before, ack_count, spec = view.record, after.ack_count, after.spec
+    if ack_count < before.ack_count:
+        require(
+            ack_count >= spec.ack_floor, f"rule 7: ack_count={ack_count} is below ack_floor={spec.ack_floor}"
+        )
+    elif ack_count > before.ack_count:
+        require(
+            ack_count <= spec.ack_count,
+            f"rule 6: ack_count={ack_count} exceeds the declared {spec.ack_count}",
+        )
+        barrier = view.get_barrier()
+        caught_up_count = sum(
+            barrier is not None and view.is_acker(replica) and view.has_applied(replica, barrier)
+            for replica in view.replicas
+        )
+        require(
+            caught_up_count >= ack_count,
+            f"rule 6: caught_up_count={caught_up_count} is below ack_count={ack_count}",
+        )
+    require(
+        after.established_ack_count <= max(before.established_ack_count, after.durability.min_ack_count),
+        f"rule 6: no barrier has confirmed established_ack_count={after.established_ack_count}",
+    )
+
+
+def _can_commit(record: ClusterRecord) -> bool:
+    return (role := record.primary_role) is not None and role.write_mode is not WriteMode.READ_ONLY
+
+
+def _check_write_start(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rule 12: a primary starts to commit at a confirmed K, or with K replicas caught up."""
+    before = view.record
+    is_same_primary = after.primary == before.primary
+    is_uninterrupted = (
+        is_same_primary and _can_commit(before) and not (before.failover and not after.failover)
+    )
+    if is_uninterrupted or not _can_commit(after) or after.ack_count <= before.durability.min_ack_count:
+        return
+    is_read_only = is_same_primary and before.primary_role and not _can_commit(before)
+    primary = view.get_evidence(view.primary) if is_read_only else None
+    caught_up_count = sum(
+        view.is_ack_eligible(replica)
+        and evidence.is_source_connected
+        and primary.held_set <= evidence.applied_set
+        for replica in view.get_attachable_replicas()
+        if primary and (evidence := view.get_evidence(replica))
+    )
+    require(
+        caught_up_count >= after.ack_count,
+        f"rule 12: the primary starts at ack_count={after.ack_count} with caught_up_count={caught_up_count}",
+    )
+
+
+def _check_durability(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rules 5 and 6: only a passed barrier strengthens what the record claims."""
+    old, new, ack_count = view.record.durability, after.durability, view.record.ack_count
+    if (
+        old.ack_set <= new.ack_set
+        and new.min_ack_count <= old.min_ack_count
+        and new.checkpoint == old.checkpoint
+        and new.passed_barrier == old.passed_barrier
+        and new.is_exposed >= old.is_exposed
+    ):
+        return
+    barrier = view.get_barrier()
+    if barrier is None or view.primary is None:
+        raise UnsafeTransitionError("rules 5 and 6: no barrier follows the primary's recorded configuration")
+    holder_count = sum(
+        view.is_acker(replica) and view.has_received(replica, barrier) for replica in view.replicas
+    )
+    require(holder_count >= ack_count, f"rule 6: holder_count={holder_count} is below ack_count={ack_count}")
+    require(
+        new.min_ack_count <= ack_count,
+        f"rule 6: min_ack_count={new.min_ack_count} exceeds the barrier's ack_count={ack_count}",
+    )
+    dropped_members = sorted(old.active_members - new.ack_set)
+    require(not dropped_members, f"rule 5: {dropped_members} can still ack, but leave ack_set")
+    require(
+        old.checkpoint | barrier == new.checkpoint,
+        f"rule 5: checkpoint={new.checkpoint} must gain exactly barrier={barrier}",
+    )
+    require(
+        new.passed_barrier == view.primary.configuration.version,
+        f"rule 2: passed_barrier={new.passed_barrier} is not the version of the barrier",
+    )
+
+
+def _check_acks(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rules 4, 5 and 8: the primary counts acks from active members only."""
+    before = view.record
+    allowed_before = before.primary_role.allowed_replicas if before.primary_role else frozenset()
+    allowed = after.primary_role.allowed_replicas if after.primary_role else frozenset()
+    active_members = after.durability.active_members
+    for member in after.durability.retiring - before.durability.retiring:
+        require(member.instance not in allowed, f"rule 5: retiring {member.instance} is still allowed")
+    for name in allowed:
+        instance = after.instances.get(name)
+        if instance is None or instance.is_defective:
+            raise UnsafeTransitionError(f"rule 8: {name} is unlisted or defective and must not attach")
+        if instance.member not in active_members:
+            role = instance.configuration.role
+            require(isinstance(role, ReplicaRole) and not role.acking, f"rule 4: {name} acks outside ack_set")
+            require(
+                name in allowed_before or view.get_evidence(instance),
+                f"rule 8: {name} is not confirmed as not acking",
+            )
+    for member in active_members - view.active_members:
+        evidence = view.get_evidence(before.instances.get(member.instance))
+        require(
+            evidence and evidence.incarnation == member.incarnation,
+            f"rule 3: {member} joins ack_set without evidence that its predecessor has ended",
+        )
+
+
+def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rules 9 and 11: the new primary holds every acknowledged write, and the old one commits no more."""
+    before, durability = view.record, after.durability
+    candidate = before.instances.get(after.primary.instance) if after.primary else None
+    evidence = view.get_evidence(candidate)
+    if candidate is None or evidence is None or candidate.member != after.primary:
+        raise UnsafeTransitionError(f"rule 2: primary={after.primary} has not confirmed its configuration")
+    name, held_set = candidate.name, evidence.held_set
+    accepts_data_loss = before.failover and before.failover.accepts_data_loss
+    is_errant = candidate.is_defective or view.get_errant_set(evidence)
+    require(accepts_data_loss or not is_errant, f"rule 9: {name} is errant or defective")
+    require(
+        held_set <= evidence.applied_set, f"rule 9: {name} has not applied {held_set - evidence.applied_set}"
+    )
+    require(
+        durability.checkpoint == held_set,
+        f"rule 9: checkpoint={durability.checkpoint} is not held_set={held_set}",
+    )
+    require(
+        after.primary_role and not after.primary_role.allowed_replicas and not durability.ack_set,
+        f"rule 8: {name} must start with an empty allow list and ack_set",
+    )
+    require(
+        durability.min_ack_count <= before.durability.min_ack_count,
+        f"rule 6: a promotion raises min_ack_count to {durability.min_ack_count} without a barrier",
+    )
+    require(
+        durability.passed_barrier < after.instances[name].configuration.version,
+        f"rule 2: passed_barrier={durability.passed_barrier} claims a barrier that {name} has yet to write",
+    )
+    if before.failover:
+        require(candidate.configuration.role == FENCED_ROLE, f"rule 9: {name} is not fenced")
+        require(not view.may_primary_hold_lease(), "rule 13: the lease of the old primary has not expired")
+        if not accepts_data_loss:
+            _check_failover(view, candidate, held_set)
+    elif before.primary:
+        old_primary = view.get_evidence(view.primary)
+        is_read_only = before.primary_role and before.primary_role.write_mode is WriteMode.READ_ONLY
+        if not (before.switchover and is_read_only and old_primary):
+            raise UnsafeTransitionError(f"rule 11: {before.primary.instance} is not confirmed as read-only")
+        require(old_primary.held_set <= held_set, f"rule 11: {name} lacks {old_primary.held_set - held_set}")
+
+
+def _check_failover(view: ClusterEvidence, candidate: InstanceRecord, held_set: GtidSet) -> None:
+    durability = view.record.durability
+
+    def is_covered(instance: InstanceRecord) -> bool:
+        evidence = view.get_evidence(instance)
+        if evidence is None or instance.configuration.role != FENCED_ROLE:
+            return False
+        return evidence.held_set - view.get_errant_set(evidence) <= held_set
+
+    missing_set = durability.checkpoint - held_set
+    require(not missing_set, f"rule 9: {candidate.name} lacks {missing_set} of the checkpoint")
+    if durability.is_exposed:
+        require(
+            view.primary and is_covered(view.primary),
+            "rule 9: an exposed cluster fails over without the primary's log",
+        )
+    covered_count = sum(
+        is_covered(replica) for replica in view.replicas if replica.member in durability.ack_set
+    )
+    quorum_size = len(durability.ack_set) + 1 - durability.min_ack_count
+    can_resume = candidate is view.primary and all(map(is_covered, view.get_possible_holders()))
+    continued_ackers = view.find_continued_quorum()
+    require(
+        covered_count >= quorum_size
+        or (continued_ackers and all(map(is_covered, continued_ackers)))
+        or can_resume,
+        f"rule 9: covered_count={covered_count} of the fenced ackers is below quorum_size={quorum_size}",
+    )
+
+
+def _check_new_instance(before: ClusterRecord, after: ClusterRecord, instance: InstanceRecord) -> None:
+    name, configuration = instance.name, instance.configuration
+    numbers = range(before.last_instance_number + 1, after.last_instance_number + 1)
+    require(
+        name in (f"{after.name}-{number}" for number in numbers),
+        f"rule 3: {name} is not a new name after last_instance_number={before.last_instance_number}",
+    )
+    require(
+        (configuration.cluster, configuration.cluster_secret) == (after.name, after.cluster_secret)
+        and configuration.role == FENCED_ROLE
+        and not (instance.has_data or instance.member or instance.is_removed or instance.is_caught_up),
+        f"rule 3: {name} must start as an empty, fenced instance of {after.name}",
+    )
+
+
+def _check_incarnation(
+    view: ClusterEvidence, after: ClusterRecord, old: InstanceRecord, new: InstanceRecord
+) -> None:
+    """Rule 3. An instance has data from its first incarnation on, and then only rule 10 removes it."""
+    name, incarnation = new.name, new.configuration.incarnation
+    is_new = incarnation != old.configuration.incarnation
+    require(new.has_data == (old.has_data or is_new), f"rule 10: {name} cannot have has_data={new.has_data}")
+    if is_new:
+        observation = view.get_current_observation(old)
+        require(
+            incarnation and observation and observation.incarnation == incarnation,
+            f"rule 3: {name} has not reported incarnation={incarnation}",
+        )
+        require(
+            new.configuration.role == FENCED_ROLE
+            and not new.is_caught_up
+            and old.member not in after.durability.active_members,
+            f"rule 3: {name} must restart fenced and not caught up, and its predecessor must retire",
+        )
+
+
+def _check_replica(
+    view: ClusterEvidence, after: ClusterRecord, old: InstanceRecord, new: InstanceRecord
+) -> None:
+    """A replica follows the recorded primary, serves after it has caught up, and keeps its defects."""
+    name, role, primary = new.name, new.configuration.role, after.primary_instance
+    if new.required_barrier is not None and new.required_barrier != old.required_barrier:
+        require(
+            primary and view.record.version < new.required_barrier <= primary.configuration.version,
+            f"rule 2: required_barrier={new.required_barrier} of {name} is not a new version of the primary",
+        )
+    if new.is_caught_up and not old.is_caught_up:
+        barrier = view.get_barrier()
+        require(
+            barrier is not None and view.has_applied(old, barrier),
+            f"rule 3: {name} has not applied barrier={barrier}",
+        )
+    if isinstance(role, ReplicaRole) and role != old.configuration.role:
+        require(new.is_caught_up or not role.serving, f"rule 3: {name} serves before it has caught up")
+        if role.source:
+            require(
+                primary and role.source.instance == primary.name,
+                f"rule 8: source={role.source.instance} of {name} is not the primary",
+            )
+    if old.is_defective and not (
+        new.is_defective and old.configuration.errant_set <= new.configuration.errant_set
+    ):
+        require(
+            new is primary and view.record.failover and view.record.failover.accepts_data_loss,
+            f"rule 9: {name} loses its defect={old.detected_cause} without an accepted data loss",
+        )
+
+
+def _check_lifecycle(view: ClusterEvidence, old: InstanceRecord, new: InstanceRecord) -> None:
+    """Rule 10: a copy is stopped and then deleted, each time with a proof."""
+    previous, lifecycle = old.configuration.lifecycle, new.configuration.lifecycle
+    if lifecycle is not previous:
+        require(
+            lifecycle is (NEXT_LIFECYCLE.get(previous) if new.has_data else Lifecycle.DELETED),
+            f"rule 10: {new.name} cannot go from lifecycle={previous} to lifecycle={lifecycle}",
+        )
+        if new.has_data:
+            _check_removal_proof(view, old)
+
+
+def _check_removal_proof(view: ClusterEvidence, instance: InstanceRecord) -> None:
+    durability, name, ack_count = view.record.durability, instance.name, view.record.ack_count
+    require(
+        instance is not view.primary and not view.record.failover, f"rule 10: {name} may be needed as primary"
+    )
+    require(all(member.instance != name for member in durability.ack_set), f"rule 10: {name} is in ack_set")
+    barrier = view.get_barrier()
+    if barrier is None or view.primary is None or instance.required_barrier is None:
+        raise UnsafeTransitionError(f"rule 10: no barrier was written for the removal of {name}")
+    require(
+        view.has_applied(view.primary, barrier), f"rule 10: the primary has not applied barrier={barrier}"
+    )
+    ackers = [replica for replica in view.replicas if replica.member in durability.ack_set]
+    ended_count = len(durability.ack_set) - len(ackers)
+    require(not ended_count, f"rule 10: {ended_count} members of ack_set have ended")
+    holder_count = sum(view.has_applied(acker, barrier) for acker in ackers)
+    require(
+        holder_count >= ack_count,
+        f"rule 10: holder_count={holder_count} is below ack_count={ack_count} at the removal of {name}",
+    )
