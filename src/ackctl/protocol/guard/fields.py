@@ -71,6 +71,9 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "peer_address": STEP,  # Policy
         "failed_donors": STEP,  # Policy
         "clone_failed_at": STEP,  # Policy
+        "clone_error": STEP,  # Policy
+        "clone_started_at": STEP,  # Policy
+        "clone_stalled_since": STEP,  # Policy
         "is_caught_up": STEP,  # Rule 3
         "required_barrier": STEP,  # Rule 2
         "unhealthy_since": STEP,  # Policy
