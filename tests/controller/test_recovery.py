@@ -1,4 +1,4 @@
-"""Adoption from inventories in which the agents disagree or do not answer."""
+"""Recovery from configurations without a manifest, as format version 1 and an import leave them."""
 
 import pytest
 from msgspec.structs import replace
@@ -16,12 +16,13 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import Member
+from ackctl.protocol.record import Managed, Member, Recovering
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
-from ackctl.protocol.recovery.rebuild import SKIPPED_NAME_COUNT, adopt_cluster, adopt_orphan, is_orphan
+from ackctl.protocol.recovery.orphans import review_host
+from ackctl.protocol.recovery.rebuild import SKIPPED_NAME_COUNT, recover_cluster
 from tests.support.controller_records import create_placed_record, get_placement
 
-RECORD = replace(create_placed_record("pay", "a1 a2 a3"), needs_adoption=True)
+RECORD = replace(create_placed_record("pay", "a1 a2 a3"), mode=Recovering())
 PLACEMENTS = {f"a{number}": get_placement(f"a{number}") for number in range(1, 5)}
 
 
@@ -32,7 +33,7 @@ def create_entry(number, role, version=10, lifecycle=Lifecycle.RUNNING):
         instance=name,
         version=Version(1, version),
         engine_settings=SimSettings(),
-        cluster_secret="agents' secret",
+        cluster_secret=RECORD.cluster_secret,
         incarnation=incarnation,
         role=role,
         lifecycle=lifecycle,
@@ -58,19 +59,18 @@ def create_acker(number, source, version=10):
     )
 
 
-def adopt_entries(entries, lost_hosts=()):
-    return adopt_cluster(RECORD, Inventory(PLACEMENTS, entries, lost_hosts), now=100.0)
+def recover_entries(entries, lost_hosts=()):
+    return recover_cluster(RECORD, Inventory(PLACEMENTS, entries, lost_hosts), now=100.0)
 
 
 def test_unreachable_acker_counts_for_failover_until_a_barrier_passes():
-    record = adopt_entries(create_primary(1, [2, 4]) | create_acker(2, source=1) | {"a3": []})
+    record = recover_entries(create_primary(1, [2, 4]) | create_acker(2, source=1) | {"a3": []})
     assert record.primary_role.allowed_replicas == {"pay-2"}
     assert {member.instance for member in record.durability.ack_set} == {"pay-2", "pay-4"}
     assert record.durability.active_members == {Member("pay-2", "run2")}
     assert record.durability.is_exposed and record.failover is None
-    assert record.instances.keys() == {"pay-1", "pay-2"}
+    assert record.instances.keys() == {"pay-1", "pay-2", "pay-4"}
     assert record.last_instance_number > 4
-    assert record.cluster_secret == "agents' secret"
     assert all(instance.configuration.version.epoch > 1 for instance in record.instances.values())
 
 
@@ -78,7 +78,7 @@ def test_former_primary_that_missed_its_fence_is_fenced():
     entries = (
         create_primary(1, [2, 3]) | create_primary(2, [3], version=20) | create_acker(3, source=2, version=21)
     )
-    record = adopt_entries(entries)
+    record = recover_entries(entries)
     assert record.primary == Member("pay-2", "run2")
     assert record.instances["pay-1"].configuration.role == FENCED_ROLE
 
@@ -86,68 +86,56 @@ def test_former_primary_that_missed_its_fence_is_fenced():
 def test_primary_without_ackers_is_refused_while_a_host_may_hide_its_successor():
     entries = create_primary(1, [2, 3]) | create_entry(3, FENCED_ROLE, version=20) | {"a4": []}
     with pytest.raises(CommandError, match="on a2 the agent does not answer"):
-        adopt_entries(entries)
+        recover_entries(entries)
 
 
 def test_lost_primary_leaves_a_failover_that_has_no_quorum():
     entries = create_acker(2, source=4) | create_acker(3, source=4) | {"a1": []}
-    record = adopt_entries(entries, lost_hosts={"a4"})
+    record = recover_entries(entries, lost_hosts={"a4"})
     assert record.primary.instance == "pay-4" and record.failover
     assert record.durability.active_members == frozenset() != record.durability.ack_set
     assert {instance.configuration.role for instance in record.instances.values()} == {FENCED_ROLE}
 
 
-def test_no_empty_cluster_is_created_while_two_lost_hosts_may_hold_it():
-    with pytest.raises(CommandError, match=r"on a3, a4 the agent does not answer.*; bring them back$"):
-        adopt_cluster(
-            replace(RECORD, primary=None),
-            Inventory(PLACEMENTS, {"a1": [], "a2": []}, lost_hosts={"a3", "a4"}),
-            now=100.0,
-        )
+def test_no_empty_cluster_replaces_a_recorded_one_whose_hosts_are_lost():
+    record = replace(RECORD, primary=Member("pay-1", "run1"))
+    with pytest.raises(CommandError, match="no reachable agent has a copy"):
+        recover_cluster(record, Inventory(PLACEMENTS, {"a4": []}, lost_hosts={"a1", "a2", "a3"}), now=100.0)
 
 
 @pytest.mark.parametrize(("silent_number", "allowed_numbers"), [(3, [2, 4]), (4, [2, 3, 4])])
-def test_replica_on_a_silent_host_counts_toward_the_adopted_size(silent_number, allowed_numbers):
+def test_replica_on_a_silent_host_counts_toward_the_recovered_size(silent_number, allowed_numbers):
     entries = create_primary(1, allowed_numbers)
     for number in {2, 3, 4} - {silent_number}:
         entries |= create_acker(number, source=1)
-    assert (RECORD.spec.replicas, adopt_entries(entries).spec.replicas) == (2, 3)
+    assert (RECORD.spec.replicas, recover_entries(entries).spec.replicas) == (2, 3)
 
 
-@pytest.mark.parametrize(
-    ("entries", "expected_text"),
-    [
-        (create_primary(1, [2]) | create_entry(2, FENCED_ROLE), "no primary with its ackers was found"),
-        (create_primary(1, [2, 7]) | create_acker(2, source=1), "no agent reports pay-7"),
-    ],
-)
-def test_restored_record_needs_the_current_hosts_unless_every_member_is_found(entries, expected_text):
-    inventory = Inventory(PLACEMENTS, {"a3": [], "a4": []} | entries)
-    with pytest.raises(CommandError, match=f"{expected_text}, and the backup may lack newer hosts"):
-        adopt_cluster(replace(RECORD, is_restored=True), inventory, now=100.0)
-    assert adopt_cluster(RECORD, inventory, now=100.0).primary.instance == "pay-1"
+def test_restored_record_needs_the_current_hosts_unless_the_primary_has_its_ackers():
+    inventory = Inventory(
+        PLACEMENTS, {"a3": [], "a4": []} | create_primary(1, [2]) | create_entry(2, FENCED_ROLE)
+    )
+    with pytest.raises(CommandError, match="the backup may lack newer hosts"):
+        recover_cluster(replace(RECORD, mode=Recovering(needs_fleet_file=True)), inventory, now=100.0)
+    assert recover_cluster(RECORD, inventory, now=100.0).primary.instance == "pay-1"
 
 
 def test_names_on_unregistered_hosts_are_not_reused():
     entries = create_primary(1, [2]) | create_acker(2, source=1) | {"a3": [], "a4": []}
-    record = adopt_cluster(replace(RECORD, is_restored=True), Inventory(PLACEMENTS, entries), now=100.0)
+    record = recover_cluster(
+        replace(RECORD, mode=Recovering(needs_fleet_file=True)), Inventory(PLACEMENTS, entries), now=100.0
+    )
     assert record.last_instance_number >= SKIPPED_NAME_COUNT
-
-
-def test_second_instance_with_a_listed_name_blocks_the_cluster():
-    record = replace(RECORD, needs_adoption=False, cluster_secret="agents' secret")
-    (entry,) = create_primary(1, [2], version=0)["a1"]
-    assert not is_orphan(record, PLACEMENTS["a1"], entry) and is_orphan(record, PLACEMENTS["a4"], entry)
-    assert adopt_orphan(record, PLACEMENTS["a4"], entry, 0.0) == replace(record, needs_adoption=True)
 
 
 def test_name_of_a_deleted_instance_is_not_reused():
     tombstone = create_entry(4, FENCED_ROLE, lifecycle=Lifecycle.DELETED)
-    record = adopt_entries(create_primary(1, [2]) | create_acker(2, source=1) | {"a3": []} | tombstone)
-    assert record.last_instance_number == 4 and "pay-4" not in record.instances
+    record = recover_entries(create_primary(1, [2]) | create_acker(2, source=1) | {"a3": []} | tombstone)
+    assert record.last_instance_number >= 4 and "pay-4" not in record.instances
 
 
 def test_unlisted_instance_that_is_newer_than_the_record_blocks_the_cluster():
-    record = replace(RECORD, needs_adoption=False, cluster_secret="agents' secret")
-    (entry,) = create_primary(4, [2], version=record.version.number + 1)["a4"]
-    assert adopt_orphan(record, PLACEMENTS["a4"], entry, 0.0) == replace(record, needs_adoption=True)
+    instances = Inventory(
+        PLACEMENTS, create_primary(4, [2], version=RECORD.version.number + 1)
+    ).list_instances()
+    assert review_host(replace(RECORD, mode=Managed()), "a4", instances) == RECORD

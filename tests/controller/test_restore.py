@@ -1,4 +1,4 @@
-"""Backup, restore and re-adoption with real processes under write load."""
+"""Backup, restore and recovery with real processes under write load."""
 
 import shutil
 import stat
@@ -40,7 +40,7 @@ def get_names(status):
 
 
 @pytest.mark.parametrize("store", ["sqlite", pytest.param("etcd", marks=pytest.mark.etcd)])
-def test_adoption_keeps_what_changed_after_the_backup(tmp_path, store):
+def test_recovery_keeps_what_changed_after_the_backup(tmp_path, store):
     with run_experiment(
         tmp_path / "fleet", FLEET_FILE, FleetOptions(host_count=6, store=store)
     ) as experiment:
@@ -105,7 +105,7 @@ def test_only_lost_host_gives_up_a_host_that_may_hide_a_successor(start_fleet, t
     for lost_hosts, expected_text in (
         ([], f"on {', '.join(hosts)} the agent does not answer"),
         (hosts[:1], f"on {hosts[1]} the agent does not answer"),
-        (["host-99"], "no host matches 'host-99'"),
+        (["host-99"], f"on {', '.join(hosts)} the agent does not answer"),
     ):
         options = (f"--lost-host={host}" for host in lost_hosts)
         assert expected_text in fleet.run_command("adopt", "pay", *options, check=False).stderr
@@ -132,7 +132,7 @@ def test_cluster_that_the_backup_lacks_is_not_created_while_a_host_may_hold_it(
     if is_first_apply_partial:
         fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec}))
     fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec, "newer": status.spec}))
-    fleet.wait_for_status("newer", lambda status: status.reason_code == "adoption_required")
+    fleet.wait_for_status("newer", lambda status: status.reason_code == "awaiting_hosts")
     assert f"on {spare_host} the agent" in fleet.run_command("adopt", "*", check=False).stderr
     fleet.run_command("adopt", "*", f"--lost-host={spare_host}")
     fleet.wait_until_ready()
@@ -146,7 +146,9 @@ def test_restore_is_refused_while_a_controller_runs(start_fleet, tmp_path):
     fleet.wait_until_ready()
 
 
-def test_deleted_instance_that_returns_with_an_old_disk_is_deleted_again(tmp_path):
+def test_deleted_instance_that_returns_with_an_old_disk_is_stopped_and_kept_until_an_operator_deletes_it(
+    tmp_path,
+):
     with run_experiment(tmp_path / "fleet", FLEET_FILE, FleetOptions(host_count=3)) as experiment:
         fleet = experiment.fleet
         instance = fleet.get_instance("pay-3")
@@ -157,4 +159,17 @@ def test_deleted_instance_that_returns_with_an_old_disk_is_deleted_again(tmp_pat
         wait_until(lambda: "pay-3" not in read_record(fleet, "pay").instances, "the record to drop pay-3")
         experiment.inject(RestoreDisk()).heal()
         wait_until(lambda: "orphan" in {event.kind for event in fleet.get_events()}, "the orphan event")
+        wait_until(
+            lambda: '"stopped"' in (instance.data_directory.parent / "state.json").read_text(), "the stop"
+        )
+        wait_until(lambda: not fleet.find_process("pay-3"), "the exit of pay-3")
+        experiment.wait_for_writes("pay", 400)
+        assert f"orphan:   pay-3 on {instance.host}" in fleet.run_command("status", "pay").stdout
+        assert instance.data_directory.exists()
+        assert (
+            "is no orphan"
+            in fleet.run_command("delete-orphan", "pay", "pay-1", instance.host, check=False).stderr
+        )
+        fleet.run_command("delete-orphan", "pay", "pay-3", instance.host)
         wait_until(lambda: not instance.data_directory.exists(), "the second deletion")
+        fleet.wait_for_status("pay", lambda status: not status.orphans)

@@ -22,6 +22,10 @@ def commit_write(world):
     run_until(world, lambda: not world.nodes["db-1"].waiting_writes)
 
 
+def apply_and_recover(world):
+    return restore.apply_fleet_file(world) and restore.recover_cluster(world)
+
+
 def test_detached_replica_is_no_witness_of_a_lost_primary():
     world = liveness.create_ready_world(2, 1, 1)
     commands.resize_cluster(world, 1, 1, 1)
@@ -61,7 +65,7 @@ def test_finished_clone_that_never_answers_is_replaced():
     assert "db-3" not in world.record.instances
 
 
-def test_adoption_keeps_the_writes_that_a_primary_with_an_old_disk_has_lost():
+def test_recovery_keeps_the_writes_that_a_primary_with_an_old_disk_has_lost():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)
     commands.request_switchover(world, "db-2")
@@ -69,13 +73,13 @@ def test_adoption_keeps_the_writes_that_a_primary_with_an_old_disk_has_lost():
     faults.restore_old_disk(world, "db-2", 100)
     restore.restore_store(world, world.record)
     liveness.run_until_idle(Execution(world))
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
     liveness.run_until_idle(Execution(world))
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
     assert not world.record.instances["db-1"].is_defective
 
 
-def test_copy_that_returns_after_an_adoption_is_not_errant():
+def test_copy_that_returns_after_a_recovery_is_not_errant():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)
     faults.add_permanent_condition(world, "db-1", state.LOG_FAILED)
@@ -84,13 +88,13 @@ def test_copy_that_returns_after_an_adoption_is_not_errant():
     liveness.run_until_idle(Execution(world))
     faults.kill_process(world, "db-1")
     restore.restore_store(world, world.record)
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
     liveness.run_until_idle(Execution(world))
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
     assert not world.record.instances["db-1"].is_defective
 
 
-def test_adoption_keeps_the_writes_that_only_a_finished_clone_holds():
+def test_recovery_keeps_the_writes_that_only_a_finished_clone_holds():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)
     liveness.run_until_idle(Execution(world))
@@ -100,36 +104,36 @@ def test_adoption_keeps_the_writes_that_only_a_finished_clone_holds():
     for name in ("db-1", "db-2"):
         faults.restore_old_disk(world, name, 100)
     liveness.run_until_idle(Execution(world))
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
     faults.partition_host(world, "db-3")
     liveness.run_until_idle(Execution(world))
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
 
 
-def assert_adoption_with_an_empty_allow_list_blocks_an_old_primary(world):
+def assert_recovery_with_an_empty_allow_list_blocks_an_old_primary(world):
     run_until(world, lambda: not world.nodes["db-1"].role.allowed_replicas)
     restore.restore_store(world, world.record)
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
     faults.restore_old_disk(world, "db-1", 100)
     liveness.run_until_idle(Execution(world))
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
 
 
-def test_adoption_keeps_the_writes_of_a_replica_that_left_the_allow_list():
+def test_recovery_keeps_the_writes_of_a_replica_that_left_the_allow_list():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)
     faults.write_errant_transaction(world, "db-2")
-    assert_adoption_with_an_empty_allow_list_blocks_an_old_primary(world)
+    assert_recovery_with_an_empty_allow_list_blocks_an_old_primary(world)
 
 
-def test_second_adoption_keeps_the_writes_of_a_paused_acker():
+def test_second_recovery_keeps_the_writes_of_a_paused_acker():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)
     faults.add_permanent_condition(world, "db-2", state.PAUSED)
     restore.restore_store(world, world.record)
     liveness.run_until_idle(Execution(world))
-    assert restore.adopt_cluster(world)
-    assert_adoption_with_an_empty_allow_list_blocks_an_old_primary(world)
+    assert apply_and_recover(world)
+    assert_recovery_with_an_empty_allow_list_blocks_an_old_primary(world)
 
 
 def create_world_with_a_write_in_the_checkpoint():
@@ -141,16 +145,16 @@ def create_world_with_a_write_in_the_checkpoint():
 
 
 @pytest.mark.parametrize("is_primary_serving", [False, True])
-def test_adoption_blocks_if_every_copy_lacks_the_checkpoint_of_the_backup(is_primary_serving):
+def test_recovery_blocks_if_every_copy_lacks_the_checkpoint_of_the_backup(is_primary_serving):
     world = create_world_with_a_write_in_the_checkpoint()
     restore.restore_store(world, world.record)
     if is_primary_serving:
-        assert restore.adopt_cluster(world)
+        assert apply_and_recover(world)
     for name in ("db-1", "db-2"):
         faults.restore_old_disk(world, name, 100)
     liveness.run_until_idle(Execution(world))
     if not is_primary_serving:
-        assert restore.adopt_cluster(world)
+        assert apply_and_recover(world)
         liveness.run_until_idle(Execution(world))
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
 
@@ -162,13 +166,13 @@ def test_loss_that_was_accepted_after_the_backup_does_not_block_a_later_failover
         faults.restore_old_disk(world, name, 100)
     assert liveness.check_completion(Execution(world)) == "ready after accepted data loss"
     restore.restore_store(world, backup)
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
     liveness.run_until_idle(Execution(world))
     faults.kill_process(world, world.record.primary.instance)
     assert liveness.check_completion(Execution(world)) == "ready"
 
 
-def test_adoption_does_not_resume_a_deposed_primary_while_its_successor_is_fenced():
+def test_recovery_does_not_resume_a_deposed_primary_while_its_successor_is_fenced():
     world = liveness.create_ready_world(2, 1, 1)
     backup = world.record
     faults.partition_host(world, "db-1")
@@ -180,19 +184,19 @@ def test_adoption_does_not_resume_a_deposed_primary_while_its_successor_is_fence
     run_until(world, lambda: world.nodes["db-2"].role == world.nodes["db-3"].role == FENCED_ROLE)
     restore.restore_store(world, backup)
     faults.heal_node(world, "db-1")
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
     liveness.run_until_idle(Execution(world))
     assert world.record.primary.instance != "db-1" or world.record.failover
     assert not any(world.record.instances[name].is_defective for name in ("db-2", "db-3"))
 
 
-def test_errant_write_is_not_hidden_by_a_primary_that_was_paused_during_an_adoption():
+def test_errant_write_is_not_hidden_by_a_primary_that_was_paused_during_a_recovery():
     world = liveness.create_ready_world(1, 1, 1)
     restore.restore_store(world, world.record)
     faults.add_condition(world, "db-1", state.PAUSED)
     faults.write_errant_transaction(world, "db-2")
     faults.add_permanent_condition(world, "db-1", state.APPLIER_STALLED)
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
     assert liveness.check_completion(Execution(world)).startswith("ready")
 
 
@@ -272,21 +276,21 @@ def order_failover_that_is_aborted(world):
     faults.skip_time(world, 6.0)
 
 
-def restore_and_adopt(world):
+def restore_and_recover(world):
     faults.heal_node(world, "db-1")
     restore.restore_store(world, world.record)
-    assert restore.adopt_cluster(world)
+    assert apply_and_recover(world)
 
 
 @pytest.mark.parametrize(
     "run_event",
     [
         order_switchover_that_times_out,
-        restore_and_adopt,
+        restore_and_recover,
         lambda world: faults.kill_process(world, "db-2"),
         order_failover_that_is_aborted,
     ],
-    ids=["switchover", "adoption", "restart", "failover"],
+    ids=["switchover", "recovery", "restart", "failover"],
 )
 def test_later_event_does_not_enable_writes_at_an_unconfirmed_floor(run_event):
     world = interrupt_raise_of_floor(is_raise_applied=False)

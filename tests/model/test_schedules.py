@@ -33,7 +33,7 @@ def test_every_fault_at_every_step(operation_name):
 def test_random_schedules_with_restores():
     result = campaign.run_random_campaign(range(500), job_count=1, favors_restores=True)
     assert not result.failures, "\n".join([*result.failures[0].trace, result.failures[0].replay_command])
-    assert result.endings["adoption refused after a permanent failure"] > 0
+    assert result.endings["ready after accepted data loss"] > 0
 
 
 def test_seed_replays_identically_in_other_processes():

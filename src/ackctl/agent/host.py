@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import re
+import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager
@@ -21,7 +22,9 @@ from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.messages import Watch
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.recovery.identity import find_identity_conflict
 from ackctl.transport.client import create_session
+from ackctl.transport.files import write_private_file
 from ackctl.transport.settings import SettingsError
 from ackctl.transport.tokens import ensure_token
 
@@ -53,6 +56,7 @@ class Host:
         )
         self._directory = Path(settings.state_directory).absolute() / "instances"
         self._directory.mkdir(exist_ok=True)
+        self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()
         self.instances = {
             path.parent.name: Instance(StateFile.load(path), self._services)
@@ -106,6 +110,9 @@ class Host:
             raise InvalidMessageError(
                 f"instance={name} belongs to cluster={instance.cluster}, not cluster={configuration.cluster}"
             )
+        elif conflict := find_identity_conflict(instance.state_file.current.configuration, configuration):
+            instance.log.warning("configuration_rejected", detail=conflict)
+            instance.push_observation()
         elif instance.accept_configuration(configuration):
             self._start_task(self._store_configuration(instance))
         elif instance.observation and instance.observation.accepted_version >= configuration.version:
@@ -144,6 +151,15 @@ class Host:
     def _push_observation(self, observation: Observation) -> None:
         for listener in self.listeners:
             listener(observation)
+
+
+def _ensure_agent_id(path: Path) -> str:
+    try:
+        if not path.exists():
+            write_private_file(path, secrets.token_hex(8), is_durable=True)
+        return path.read_text().strip()
+    except OSError as error:
+        raise SettingsError(f"{path}: cannot store the agent's ID: {error.strerror}") from error
 
 
 async def _close_gate_and_stop(instance: Instance) -> None:

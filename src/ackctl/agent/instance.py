@@ -169,6 +169,7 @@ class Instance:
         self.observation = Observation(
             cluster=self.cluster,
             instance=self.name,
+            instance_id=stored.configuration.instance_id,
             state=state,
             accepted_version=durable.configuration.version if durable else INITIAL_VERSION,
             client_address=address if stored.port else "",

@@ -15,12 +15,14 @@ from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
 from ackctl.agent.transfer.throttle import ACK_WAITS_PATH
 from ackctl.protocol.recovery.inventory import InventoryEntry
+from ackctl.transport.headers import AGENT_ID_HEADER
 from ackctl.transport.server import create_application, start_server
 
 
 class AgentRoutes:
     def __init__(self, host: Host) -> None:
         self._host = host
+        self._id_headers = {AGENT_ID_HEADER: host.agent_id}
 
     async def serve_stream(self, request: web.Request) -> web.StreamResponse:
         return await ControllerStream(self._host).serve(request)
@@ -37,7 +39,9 @@ class AgentRoutes:
             for instance in self._host.instances.values()
             if instance.observation and instance.state_file.durable
         ]
-        return web.Response(body=msgspec.json.encode(entries), content_type="application/json")
+        return web.Response(
+            body=msgspec.json.encode(entries), content_type="application/json", headers=self._id_headers
+        )
 
     async def read_ack_waits(self, request: web.Request) -> web.Response:
         name = request.match_info["instance"]
@@ -52,7 +56,7 @@ class AgentRoutes:
         return web.Response(body=msgspec.json.encode(sample), content_type="application/json")
 
     async def check_agent(self, request: web.Request) -> web.Response:
-        return web.Response(text="ok\n")
+        return web.Response(text="ok\n", headers=self._id_headers)
 
     async def check_primary(self, request: web.Request) -> web.Response:
         return check_health(self._host, request, is_writable_primary)

@@ -147,10 +147,17 @@ class CancelRequest(ClusterChange, frozen=True, kw_only=True):
 
 
 class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
-    """Adopt clusters again from the state of their agents, after a restore of the store."""
+    """Recover clusters from the state of their agents, after a loss or restore of the store."""
 
     lost_hosts: Names = ()
-    """Hosts that the adoption does not wait for. Writes that only they hold are lost."""
+    """Hosts that the recovery does not wait for. Writes that only they hold are lost."""
+    keep_history: str | None = None
+    """The ID of the history to continue, if the status reports `conflicting_histories`."""
+
+
+class DeleteOrphanRequest(ClusterChange, frozen=True, kw_only=True):
+    instance: str
+    host: str
 
 
 class AdoptServersRequest(Request, frozen=True, kw_only=True):
@@ -198,6 +205,11 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     error: str | None = None
 
 
+class OrphanStatus(Struct, frozen=True):
+    instance: str
+    host: str
+
+
 class ClusterStatus(Struct, frozen=True, kw_only=True):
     name: str
     state: ClusterStateName
@@ -219,6 +231,8 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     controller: str | None = None
     """The controller that owns the cluster. None if it did not answer."""
     instances: tuple[InstanceStatus, ...] = ()
+    orphans: tuple[OrphanStatus, ...] = ()
+    """Stopped instances that are no members. Only an operator deletes their data."""
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):
@@ -350,7 +364,8 @@ FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order
 PAUSE = Route("POST", "/v1/pause", PauseRequest, ChangeResponse, "Pause resize steps, clones and deletions")
 RESUME = Route("POST", "/v1/resume", ResumeRequest, ChangeResponse, "Resume paused clusters")
 CANCEL = Route("POST", "/v1/cancel", CancelRequest, ChangeResponse, "Declare the previous spec again")
-ADOPT = Route("POST", "/v1/adopt", AdoptRequest, ChangeResponse, "Adopt clusters")
+ADOPT = Route("POST", "/v1/adopt", AdoptRequest, ChangeResponse, "Recover clusters")
+DELETE_ORPHAN = Route("POST", "/v1/delete-orphan", DeleteOrphanRequest, ChangeResponse, "Delete an orphan")
 ADOPT_SERVERS = Route(
     "POST", "/v1/adopt-servers", AdoptServersRequest, AdoptServersResponse, "Take over running MySQL servers"
 )
@@ -374,6 +389,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     CANCEL,
     ADOPT,
     ADOPT_SERVERS,
+    DELETE_ORPHAN,
     CORDON,
     UNCORDON,
     DRAIN,

@@ -1,4 +1,4 @@
-"""`ackctl adopt`: take over a foreign MySQL cluster, or adopt clusters again after a restore of the store."""
+"""`ackctl adopt`: import a running MySQL cluster, or recover clusters after a loss of the store."""
 
 import json
 from pathlib import Path
@@ -45,16 +45,25 @@ _SEVERITY_TITLES = {
     metavar="HOST",
     help="Continue without this host, and lose the writes that only it holds. Repeatable.",
 )
+@click.option(
+    "--keep-history", metavar="ID", help="Continue this one of the histories that the status lists."
+)
 @change_options
 def adopt_clusters(
-    servers: tuple[str, ...], admin_accounts: tuple[str, ...], lost_hosts: tuple[str, ...], **arguments: Any
+    servers: tuple[str, ...],
+    admin_accounts: tuple[str, ...],
+    lost_hosts: tuple[str, ...],
+    keep_history: str | None,
+    **arguments: Any,
 ) -> None:
     """Take over a running MySQL cluster, or take control again after a restore of the store."""
     if not servers:
         if admin_accounts:
             raise ValidationError("--admin-account needs --server")
-        submit_change(types.ADOPT, lost_hosts=lost_hosts, **arguments)
+        submit_change(types.ADOPT, lost_hosts=lost_hosts, keep_history=keep_history, **arguments)
         return
+    if keep_history is not None:
+        raise ValidationError("--keep-history cannot be combined with --server")
     if lost_hosts:
         raise ValidationError(
             "--lost-host cannot be combined with --server; omit that host's --server instead"
@@ -73,6 +82,18 @@ def adopt_clusters(
     _adopt_servers(
         request, arguments["config"], arguments["as_json"], arguments["wait"], arguments["timeout"]
     )
+
+
+@click.command("delete-orphan")
+@options.cluster_argument
+@click.argument("instance")
+@click.argument("host")
+@options.idempotency_option
+@options.json_option
+@options.config_option
+def delete_orphan(cluster: str, **arguments: Any) -> None:
+    """Delete the data of an orphan, including any transaction that only it holds."""
+    submit_change(types.DELETE_ORPHAN, clusters=(cluster,), **arguments)
 
 
 def _parse_servers(texts: tuple[str, ...]) -> dict[str, str]:

@@ -30,6 +30,7 @@ _SECTIONS = {
         "resume": "changes.resume_clusters",
         "cancel": "changes.cancel_resizes",
         "adopt": "adopt.adopt_clusters",
+        "delete-orphan": "adopt.delete_orphan",
     },
     "Change hosts": {
         "cordon": "hosts.cordon_hosts",

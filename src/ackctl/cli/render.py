@@ -125,6 +125,7 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         f"{format_count(cluster.connected_acker_count, 'acker')} connected, "
         f"{cluster.commit_rate:,.0f} commits/s{latency}",
         format_table(header, map(_format_instance, cluster.instances), indent="  "),
+        *(f"  orphan:   {orphan.instance} on {orphan.host}" for orphan in cluster.orphans),
     ]
     return "\n".join(lines)
 

@@ -16,7 +16,8 @@ from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.http.command_service import ChangeService
 from ackctl.controller.http.queries import QueryService
 from ackctl.controller.http.server import create_api
-from ackctl.controller.reconcile.orphans import OrphanCollector
+from ackctl.controller.reconcile.modes import update_modes_periodically
+from ackctl.controller.reconcile.orphans import OrphanScanner
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.settings import ControllerSettings
@@ -68,8 +69,8 @@ async def serve_controller(
         stack.push_async_callback(store.close)
         agent_session = await stack.enter_async_context(create_session(settings.agent_security or security))
         peer_session = await stack.enter_async_context(create_session(security))
-        agents = AgentClient(settings, agent_session)
         cache = StoreCache(store)
+        agents = AgentClient(settings, agent_session, cache.hosts.values)
         membership = Membership(cache, settings.name, settings.lease_ttl)
         stack.push_async_callback(membership.revoke_lease)
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
@@ -85,7 +86,8 @@ async def serve_controller(
         await check_upgrade_order(cache, supervisor.streams, membership.address)
         tasks.create_task(membership.keep_lease(supervisor.reaches_most_hosts))
         tasks.create_task(prune_periodically(cache, membership, settings.max_event_batches))
-        tasks.create_task(OrphanCollector(supervisor.context, membership, agents).check_hosts_periodically())
+        tasks.create_task(OrphanScanner(supervisor.context, membership, agents).check_hosts_periodically())
+        tasks.create_task(update_modes_periodically(supervisor.context, membership, agents))
         logger.info("controller is listening", name=settings.name, address=server.address)
         if on_listening:
             on_listening(server.address)

@@ -1,5 +1,6 @@
 """The whole desired state of one instance, as a controller records it and an agent applies it."""
 
+import hashlib
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 
 class Version(NamedTuple):
-    """Orders the configurations of a cluster. Adopting a cluster starts a new epoch."""
+    """Orders the configurations of a cluster. A recovery starts a new epoch."""
 
     epoch: int
     number: int
@@ -90,9 +91,50 @@ FENCED_ROLE = ReplicaRole()
 Role = PrimaryRole | ReplicaRole
 
 
+def derive_id(cluster_secret: str, subject: str) -> str:
+    """Return an ID that is as random as the secret and does not reveal it."""
+    return hashlib.sha256(f"id/{subject}/{cluster_secret}".encode()).hexdigest()[:16]
+
+
+class ManifestMember(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    instance_id: str
+    host: str
+    zone: str
+    agent_address: str
+    has_data: bool
+    is_removed: bool = False
+    is_replacement_requested: bool = False
+
+
+class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The part of a stored record that agents keep, so that a recovery can read it."""
+
+    cluster_id: str
+    version: Version
+    """The record's version, which is at least the configuration's."""
+    term: Version = INITIAL_VERSION
+    earlier_terms: tuple[Version, ...] = ()
+    abandoned_cluster_ids: tuple[str, ...] = ()
+    primary: tuple[str, str] | None
+    """The instance and incarnation."""
+    checkpoint: GtidSet
+    ack_count: int
+    replica_count: int
+    last_instance_number: int
+    members: tuple[tuple[str, ManifestMember], ...]
+
+    def includes_term(self, term: Version) -> bool:
+        """Return whether the promotion `term` of an older manifest is part of this history."""
+        return term.epoch in (INITIAL_VERSION.epoch, self.version.epoch) or any(
+            term.epoch == earlier_term.epoch and term <= earlier_term for earlier_term in self.earlier_terms
+        )
+
+
 class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cluster: str
     instance: str
+    instance_id: str = ""
+    """Empty for an imported instance, and for one that format version 1 created."""
     version: Version
     engine_settings: EngineSettings
     cluster_secret: str
@@ -105,3 +147,12 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     role: Role = FENCED_ROLE
     errant_set: GtidSet = EMPTY_GTID_SET
     """Transactions that the agent exports before it stops or deletes the instance."""
+    manifest: Manifest | None = None
+    """Attached when the configuration is sent, so that a changed member list causes no new version."""
+
+    @property
+    def cluster_id(self) -> str | None:
+        """None for a tombstone of format version 1, which has neither a manifest nor a secret."""
+        if self.manifest:
+            return self.manifest.cluster_id
+        return derive_id(self.cluster_secret, "cluster") if self.cluster_secret else None

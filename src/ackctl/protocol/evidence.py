@@ -126,7 +126,7 @@ class ClusterEvidence:
         return errant_set
 
     def _is_history_unknown(self) -> bool:
-        """An adoption found no serving primary, so the checkpoint covers only the copies that answered.
+        """A recovery without a manifest found no running primary, so the checkpoint may be incomplete.
 
         Another copy can hold acknowledged writes beyond it. Marking that copy errant would discard them.
         """
@@ -161,6 +161,16 @@ class ClusterEvidence:
         return [
             replica
             for replica in self.replicas
-            if replica.has_data
+            if (replica.has_data or self.may_clone_exceed_donor(replica))
             and (not replica.is_defective or (replica.name in acker_names and not is_wiped(replica)))
         ]
+
+    def may_clone_exceed_donor(self, recipient: InstanceRecord) -> bool:
+        """Return whether the clone has not failed, and its donor may have restarted with an older disk."""
+        if (order := recipient.clone_order) is None:
+            return False
+        observation = self.observations.get(recipient.name)
+        progress = observation.clone if observation else None
+        donor = self.record.instances.get(order.donor.instance)
+        has_failed = progress is not None and progress.attempt == order.attempt and progress.error is not None
+        return not has_failed and not (donor and donor.is_caught_up)

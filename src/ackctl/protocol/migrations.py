@@ -12,10 +12,19 @@ Document = dict[str, Any]
 def migrate_record_v1(record: Document) -> None:
     del record["format_version"]
     record["last_instance_number"] = record.pop("instance_count")
+    record["is_imported"] = record.pop("is_adopted")
+    record["mode"] = _extract_mode(record)
     previous_spec = record["previous_spec"]
     is_shrinking = previous_spec is not None and previous_spec["replicas"] > record["spec"]["replicas"]
     for instance in record["instances"].values():
         _split_replacement_cause(instance, is_shrinking)
+
+
+def _extract_mode(record: Document) -> Document:
+    is_unmanaged, is_restored = record.pop("needs_adoption"), record.pop("is_restored")
+    if hosts := record.pop("adoption_hosts"):
+        return {"type": "Importing", "hosts": hosts}
+    return {"type": "Recovering", "needs_fleet_file": is_restored} if is_unmanaged else {"type": "Managed"}
 
 
 def _split_replacement_cause(instance: Document, is_shrinking: bool) -> None:

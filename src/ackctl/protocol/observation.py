@@ -73,6 +73,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     cluster: str
     instance: str
+    instance_id: str = ""
     state: InstanceState
     accepted_version: Version = INITIAL_VERSION
     """The highest version that the agent has fsynced."""

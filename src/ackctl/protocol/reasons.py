@@ -41,10 +41,34 @@ class Paused(Reason, frozen=True):
     cluster: str
 
 
-class AdoptionRequired(Reason, frozen=True):
+class RecoveryRequired(Reason, frozen=True):
     message_template = "the record is older than the state of the agents, as after a restore of the store"
     action_template = "run `ackctl adopt {cluster}`"
     cluster: str
+
+    @property
+    def code(self) -> str:
+        return "adoption_required"
+
+
+class ImportIncomplete(RecoveryRequired, frozen=True):
+    message_template = "the import of the servers on {hosts} is incomplete"
+    action_template = "repeat `ackctl adopt {cluster}` with its --server options"
+    hosts: tuple[str, ...]
+
+
+class AwaitingHosts(Reason, frozen=True):
+    message_template = "the cluster is not created until {hosts} reports that it has no cluster of this name"
+    action_template = "start those agents, or give up each with `ackctl adopt {cluster} --lost-host HOST`"
+    cluster: str
+    hosts: tuple[str, ...]
+
+
+class ConflictingHistories(Reason, frozen=True):
+    message_template = "separate histories have this name, and none is changed: {histories}"
+    action_template = "choose one with `ackctl adopt {cluster} --keep-history ID`"
+    cluster: str
+    histories: tuple[str, ...]
 
 
 class AgentOutdated(Reason, frozen=True):

@@ -13,6 +13,7 @@ from ackctl.protocol.configuration import (
     Lifecycle,
     PrimaryRole,
     Version,
+    derive_id,
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
@@ -154,6 +155,55 @@ class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     gated_at: float | None = None
 
 
+class HistorySummary(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    history_id: str
+    primary: str | None
+    hosts: tuple[str, ...]
+    transaction_count: int
+
+    def describe(self) -> str:
+        return (
+            f"{self.history_id} (primary={self.primary}, hosts={' '.join(self.hosts)}, "
+            f"transactions={self.transaction_count})"
+        )
+
+
+class Managed(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """The only mode in which the planner takes steps and configurations are sent."""
+
+
+class CreationDeferred(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """The cluster is new to the store, but one of `unreachable_hosts` may have a cluster of that name."""
+
+    unreachable_hosts: tuple[str, ...]
+
+
+class Recovering(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """The agents may know a newer state than the record."""
+
+    needs_fleet_file: bool = False
+    """No `apply` has named the cluster since a restore, so the store may lack hosts."""
+    conflicting_histories: tuple[HistorySummary, ...] = ()
+
+
+class Importing(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """The agents are taking over servers that ackctl did not create."""
+
+    hosts: tuple[str, ...]
+    """By instance number, the primary first."""
+
+
+Mode = Managed | CreationDeferred | Recovering | Importing
+
+
+class Orphan(Struct, frozen=True, forbid_unknown_fields=True):
+    """An instance that an agent holds under the cluster's name and that is no member. It is kept stopped."""
+
+    instance: str
+    host: str
+    is_deletion_requested: bool = False
+
+
 class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: str
     spec: ClusterSpec
@@ -169,6 +219,10 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """The instances that were replaced before they had data, since one last received its data."""
     instances: dict[str, InstanceRecord] = {}
     primary: Member | None = None
+    term: Version = INITIAL_VERSION
+    """The version at which `primary` was promoted."""
+    earlier_terms: tuple[Version, ...] = ()
+    """The highest term of each earlier epoch that this history continues or an operator has abandoned."""
     promoted_at: float = 0.0
     ack_count: int
     """K in the primary's recorded configuration."""
@@ -181,14 +235,20 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """The current barrier was requested in this generation or a later one."""
     failover: Failover | None = None
     switchover: Switchover | None = None
-    needs_adoption: bool = False
-    """The record comes from a backup. The planner takes no step until the cluster is adopted again."""
-    is_restored: bool = False
-    """No `apply` has named the cluster since a restore, so the store may lack some of its hosts."""
-    adoption_hosts: tuple[str, ...] = ()
-    """While a foreign cluster is being adopted: its hosts by instance number, the primary first."""
-    is_adopted: bool = False
+    mode: Mode = Managed()
+    abandoned_cluster_ids: tuple[str, ...] = ()
+    """Other clusters of this name, against which an operator has decided."""
+    orphans: tuple[Orphan, ...] = ()
+    is_imported: bool = False
     """ackctl did not create the cluster."""
+
+    @property
+    def cluster_id(self) -> str:
+        return derive_id(self.cluster_secret, "cluster")
+
+    @property
+    def is_managed(self) -> bool:
+        return isinstance(self.mode, Managed)
 
     @property
     def primary_instance(self) -> InstanceRecord | None:

@@ -7,6 +7,8 @@ from ackctl.transport.settings import SecuritySettings
 from ackctl.transport.tokens import read_token
 
 USER_HEADER = "X-Ackctl-User"
+AGENT_ID_HEADER = "X-Ackctl-Agent-Id"
+"""In an agent's responses."""
 
 
 def create_headers(security: SecuritySettings) -> dict[str, str]:

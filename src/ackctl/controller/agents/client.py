@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -15,42 +15,55 @@ from ackctl.controller.state.schema import StoredHost
 from ackctl.protocol.record import Placement
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.transport.client import get_base_url
+from ackctl.transport.headers import AGENT_ID_HEADER
 from ackctl.transport.settings import SettingsError
 
 MAX_FRAME_SIZE = 64 * 1024**2
 SOCKET_CLOSE_TIMEOUT = 0.1
-ADOPTION_INVENTORY_TIMEOUT = 5.0
+INVENTORY_TIMEOUT = 5.0
 INSTANCE_START_TIMEOUT = 30.0
 INSTANCE_START_POLL_INTERVAL = 0.25
 
 ResponseT = TypeVar("ResponseT")
 
 
+class HostInventory(NamedTuple):
+    agent_id: str | None
+    entries: list[InventoryEntry]
+
+
+def find_agent_host(hosts: Mapping[str, StoredHost], agent_id: str | None) -> str | None:
+    """Return the host name under which the agent is stored."""
+    return min((name for name, host in hosts.items() if agent_id and host.agent_id == agent_id), default=None)
+
+
 class FleetInventory:
     """The instances that the agents hold, whatever the store says."""
 
-    def __init__(self, hosts: Mapping[str, StoredHost], entries: Mapping[str, list[InventoryEntry]]) -> None:
+    def __init__(self, hosts: Mapping[str, StoredHost], answers: Mapping[str, HostInventory]) -> None:
         self._placements = {
             name: Placement(name, host.spec.zone, host.spec.address) for name, host in hosts.items()
         }
-        self._answering_hosts = list(entries)
-        self.has_silent_host = len(entries) < len(hosts)
+        self.agent_ids = {host: answer.agent_id for host, answer in answers.items()}
+        self.answering_hosts = [
+            host
+            for host, answer in answers.items()
+            if find_agent_host(hosts, answer.agent_id) in (None, host)
+        ]
         self._entries: defaultdict[str, dict[str, list[InventoryEntry]]] = defaultdict(dict)
-        for host, host_entries in entries.items():
-            for entry in host_entries:
+        for host in self.answering_hosts:
+            for entry in answers[host].entries:
                 self._entries[entry.configuration.cluster].setdefault(host, []).append(entry)
-
-    def has_cluster(self, cluster: str) -> bool:
-        return cluster in self._entries
+        self.cluster_names = set(self._entries)
 
     def get_inventory(self, cluster: str, lost_hosts: Collection[str] = ()) -> Inventory:
         entries = self._entries.get(cluster, {})
-        answers = {host: entries.get(host, []) for host in self._answering_hosts}
+        answers = {host: entries.get(host, []) for host in self.answering_hosts}
         return Inventory(self._placements, answers, lost_hosts)
 
     def has_starting_instance(self, clusters: Collection[str], lost_hosts: Collection[str]) -> bool:
         return any(
-            entry.is_starting
+            entry.is_starting and entry.configuration.manifest is None
             for cluster in clusters
             for host, entries in self._entries.get(cluster, {}).items()
             if host not in lost_hosts
@@ -59,11 +72,25 @@ class FleetInventory:
 
 
 class AgentClient:
-    def __init__(self, settings: ControllerSettings, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self,
+        settings: ControllerSettings,
+        session: aiohttp.ClientSession,
+        stored_hosts: Mapping[str, StoredHost],
+    ) -> None:
         self._settings = settings
         self._session = session
+        self._stored_hosts = stored_hosts
 
-    async def open_stream(self, address: str) -> aiohttp.ClientWebSocketResponse[bool]:
+    async def open_stream(self, host: str, address: str) -> aiohttp.ClientWebSocketResponse[bool]:
+        """A second name of an agent stays unreachable, so it gets no instance."""
+        async with self._session.get(self._get_url(address, "/healthz")) as response:
+            await response.read()
+        stored_host = find_agent_host(self._stored_hosts, response.headers.get(AGENT_ID_HEADER))
+        if stored_host not in (None, host):
+            raise SettingsError(
+                f"address={address} is the agent of host {stored_host}; retire one of the names"
+            )
         return await self._session.ws_connect(
             self._get_url(address, "/v1/stream"),
             max_msg_size=MAX_FRAME_SIZE,
@@ -72,23 +99,24 @@ class AgentClient:
 
     async def read_inventory(self, hosts: Mapping[str, StoredHost], timeout: float) -> FleetInventory:
         answers = await asyncio.gather(
-            *(self.read_entries(host.spec.address, timeout) for host in hosts.values())
+            *(self._read_host_inventory(host.spec.address, timeout) for host in hosts.values())
         )
-        entries = {name: answer for name, answer in zip(hosts, answers, strict=True) if answer is not None}
-        return FleetInventory(hosts, entries)
+        return FleetInventory(
+            hosts, {name: answer for name, answer in zip(hosts, answers, strict=True) if answer}
+        )
 
     async def wait_for_inventory(
         self, hosts: Mapping[str, StoredHost], clusters: Collection[str], lost_hosts: Collection[str]
     ) -> FleetInventory:
-        """Give the instances of `clusters` time to start, because an adoption may need their GTID sets."""
+        """Give instances without a manifest time to start, because a recovery needs their GTID sets."""
         deadline = time.monotonic() + INSTANCE_START_TIMEOUT
         while True:
-            inventory = await self.read_inventory(hosts, ADOPTION_INVENTORY_TIMEOUT)
+            inventory = await self.read_inventory(hosts, INVENTORY_TIMEOUT)
             if time.monotonic() >= deadline or not inventory.has_starting_instance(clusters, lost_hosts):
                 return inventory
             await asyncio.sleep(INSTANCE_START_POLL_INTERVAL)
 
-    async def read_entries(self, address: str, timeout: float) -> list[InventoryEntry] | None:
+    async def _read_host_inventory(self, address: str, timeout: float) -> HostInventory | None:
         try:
             # The entries hold secrets, and only a POST requires the operator role.
             async with (
@@ -97,7 +125,8 @@ class AgentClient:
             ):
                 response.raise_for_status()
                 body = await response.read()
-            return msgspec.json.decode(body, type=list[InventoryEntry])
+            entries = msgspec.json.decode(body, type=list[InventoryEntry])
+            return HostInventory(response.headers.get(AGENT_ID_HEADER), entries)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError):
             return None
 

@@ -8,6 +8,7 @@ from ackctl.protocol.configuration import INITIAL_VERSION
 from ackctl.protocol.messages import Configure, Watch
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.recovery.identity import attach_manifest, is_same_instance
 
 RESEND_INTERVAL = 1.0
 
@@ -47,6 +48,7 @@ class ClusterLink:
             for name, instance in record.instances.items()
             if (stream := self._streams.get(instance.placement.host))
             and (observation := stream.get_observations(self._cluster).get(name))
+            and is_same_instance(observation.instance_id, instance.configuration.instance_id)
         }
 
     def send_orders(self, record: ClusterRecord, observations: Mapping[str, Observation]) -> bool:
@@ -68,7 +70,7 @@ class ClusterLink:
                 identity: object = (stream.connection_count, version)
                 sent_identity, sent_at = self._sent_configurations.get(name, (None, 0.0))
                 if identity != sent_identity or now - sent_at >= RESEND_INTERVAL:
-                    stream.send_message(name, Configure(instance.configuration))
+                    stream.send_message(name, Configure(attach_manifest(record, name)))
                     sent_at = now
                 sent_configurations[name] = (identity, sent_at)
             if primary and primary.barrier_set and observation and observation is not primary:

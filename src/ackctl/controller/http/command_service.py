@@ -12,7 +12,7 @@ from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit, IdempotentRequest
 from ackctl.controller.http.queries import QueryService
-from ackctl.controller.http.server_import import ForeignAdoption
+from ackctl.controller.http.server_import import ServerImport
 from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredCluster, StoredHost, StoredLimits
@@ -48,7 +48,7 @@ class ChangeService:
         transaction = IdempotentRequest(
             self._cache, self._resources, api.Change(), actor, api.ADOPT_SERVERS.path
         )
-        return await ForeignAdoption(self._cache, self._agents, transaction, request).execute_request()
+        return await ServerImport(self._cache, self._agents, transaction, request).execute_request()
 
     async def _preview_edits(
         self, transaction: IdempotentRequest, edits: Sequence[Edit]

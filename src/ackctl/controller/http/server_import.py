@@ -1,7 +1,7 @@
-"""Adopts a MySQL cluster that ackctl did not create. A repeated request resumes an interrupted adoption.
+"""Imports a MySQL cluster that ackctl did not create. A repeated request resumes an interrupted import.
 
 The record is stored first, blocked, so that it reserves the name, the secret and the instance numbers. The
-agents then change the servers step by step. Once each holds a configuration, `core.adoption` builds the
+agents then change the servers step by step. Once each holds a configuration, a recovery builds the
 record as after a lost store, so no failover or removal precedes a barrier.
 """
 
@@ -14,7 +14,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from ackctl.api import types as api
-from ackctl.controller.agents.client import ADOPTION_INVENTORY_TIMEOUT, AgentClient
+from ackctl.controller.agents.client import INVENTORY_TIMEOUT, AgentClient
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit, IdempotentRequest
 from ackctl.controller.http.selection import require_known_hosts
@@ -29,15 +29,19 @@ from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import Configuration, Peer, PrimaryRole, ReplicaRole, Role
 from ackctl.protocol.guard import Transition
 from ackctl.protocol.guard.recovery import ImportReservation, Rebuild
-from ackctl.protocol.record import ClusterRecord
-from ackctl.protocol.recovery.rebuild import adopt_cluster
+from ackctl.protocol.record import ClusterRecord, Importing, Recovering
+from ackctl.protocol.recovery.rebuild import recover_cluster
 
 AGENT_TIMEOUT = messages.STEP_TIMEOUT + 5.0
 
 ResponseT = TypeVar("ResponseT")
 
 
-class ForeignAdoption:
+def _get_import_hosts(record: ClusterRecord) -> tuple[str, ...]:
+    return record.mode.hosts if isinstance(record.mode, Importing) else ()
+
+
+class ServerImport:
     def __init__(
         self,
         cache: StoreCache,
@@ -51,11 +55,9 @@ class ForeignAdoption:
     async def execute_request(self) -> api.AdoptServersResponse:
         require_known_hosts(self._request.servers, self._cache.hosts.values)
         record = self._get_record()
-        if record and not record.adoption_hosts:
+        if record and not _get_import_hosts(record):
             return self._describe_managed_cluster(record)
-        inventory = await self._agents.read_inventory(
-            dict(self._cache.hosts.values), ADOPTION_INVENTORY_TIMEOUT
-        )
+        inventory = await self._agents.read_inventory(dict(self._cache.hosts.values), INVENTORY_TIMEOUT)
         managed_hosts = {
             host for host, entries in inventory.get_inventory(self._name).entries.items() if entries
         }
@@ -64,8 +66,8 @@ class ForeignAdoption:
                 f"{self._name}: the agents on {', '.join(sorted(managed_hosts))} already have this cluster; "
                 f"apply the fleet file and run `ackctl adopt {self._name}` without --server"
             )
-        if record and record.adoption_hosts[0] in managed_hosts:
-            instances = self._name_instances(record.adoption_hosts)
+        if record and _get_import_hosts(record)[0] in managed_hosts:
+            instances = self._name_instances(_get_import_hosts(record))
             report = AdoptionReport(cluster=self._name, spec=record.spec, instances=instances)
             if self._request.dry_run:
                 return api.AdoptServersResponse(report=report)
@@ -88,7 +90,7 @@ class ForeignAdoption:
             for name, instance in record.instances.items()
             if not instance.is_removed
         }
-        if not record.is_adopted or instances.keys() != self._request.servers.keys():
+        if not record.is_imported or instances.keys() != self._request.servers.keys():
             raise CommandError(
                 f"{self._name}: this cluster exists already; adopt the servers under another name"
             )
@@ -113,10 +115,10 @@ class ForeignAdoption:
         answers = await asyncio.gather(*map(self._inspect_server, foreign_hosts))
         servers = dict(zip(foreign_hosts, answers, strict=True))
         primary_host = find_primary_host(self._name, servers)
-        hosts = record.adoption_hosts if record else (primary_host,)
+        hosts = _get_import_hosts(record) if record else (primary_host,)
         if hosts[0] != primary_host:
             raise CommandError(
-                f"{self._name}: the adoption began with the primary on {hosts[0]}, not on {primary_host}; "
+                f"{self._name}: the import began with the primary on {hosts[0]}, not on {primary_host}; "
                 "make that server the primary again"
             )
         # Only a primary that is read after its replicas holds all that they have received from it.
@@ -159,15 +161,15 @@ class ForeignAdoption:
         def create_record() -> ClusterRecord:
             previous = self._get_record()
             if previous and (
-                not previous.adoption_hosts
-                or previous.adoption_hosts != hosts[: len(previous.adoption_hosts)]
+                not _get_import_hosts(previous)
+                or _get_import_hosts(previous) != hosts[: len(_get_import_hosts(previous))]
             ):
                 raise RequestError(
                     "conflict", f"{self._name}: another request changed the cluster; repeat the command"
                 )
             secret = previous.cluster_secret if previous else secrets.token_hex(32)
             record = commands.create_record(self._name, report.spec, secret)
-            return replace(record, needs_adoption=True, adoption_hosts=hosts, last_instance_number=len(hosts))
+            return replace(record, mode=Importing(hosts), last_instance_number=len(hosts))
 
         await self._commit_record(
             create_record,
@@ -229,9 +231,12 @@ class ForeignAdoption:
         def create_record() -> ClusterRecord:
             record = self._get_record()
             assert record is not None
-            if not record.adoption_hosts:
+            if not _get_import_hosts(record):
                 return record
-            return adopt_cluster(replace(record, adoption_hosts=(), is_adopted=True), inventory, time.time())
+            imported = recover_cluster(
+                replace(record, mode=Recovering(), is_imported=True), inventory, time.time()
+            )
+            return replace(imported, last_instance_number=record.last_instance_number)
 
         return await self._commit_record(
             create_record, Rebuild(inventory), "adopt: the agents manage every server"

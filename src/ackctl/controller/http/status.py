@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from ackctl.api.types import CloneStatus, ClusterStateName, ClusterStatus, InstanceStatus
+from ackctl.api.types import CloneStatus, ClusterStateName, ClusterStatus, InstanceStatus, OrphanStatus
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import ReplicaRole
@@ -73,6 +73,7 @@ def create_cluster_status(
         commit_rate=primary.apply_rate if primary else 0.0,
         queue_position=min(queue_positions.values(), default=None),
         controller=controller,
+        orphans=tuple(OrphanStatus(orphan.instance, orphan.host) for orphan in record.orphans),
         instances=tuple(
             _create_instance_status(record, instance, observations, queue_positions.get(name))
             for name, instance in record.instances.items()

@@ -179,7 +179,7 @@ class Reconciler:
         if context.clock.is_stalled:
             return self.schedule_pass(RETRY_INTERVAL)
         observations = self.link.get_observations(record)
-        if not record.needs_adoption and self.link.send_orders(record, observations):
+        if record.is_managed and self.link.send_orders(record, observations):
             self.schedule_pass(RESEND_INTERVAL)
         if self.link.get_pending_hosts():
             return None

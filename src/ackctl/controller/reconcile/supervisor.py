@@ -115,7 +115,7 @@ class Supervisor:
             self._pending_hosts.discard(name)
             self.resources.unreachable_since.pop(name, None)
         if host and name not in self.streams:
-            connect = functools.partial(self._agents.open_stream, host.spec.address)
+            connect = functools.partial(self._agents.open_stream, name, host.spec.address)
             stream = HostStream(name, connect, self.context.clock, self._settings.host_timeout, self)
             self.streams[name] = stream
             self._pending_hosts.add(name)

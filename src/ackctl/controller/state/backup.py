@@ -13,8 +13,8 @@ from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.writer import create_cluster_put
-from ackctl.protocol.configuration import Version
 from ackctl.protocol.guard.recovery import Suspension
+from ackctl.protocol.record import Recovering
 from ackctl.store import Store, open_store
 from ackctl.store.interface import Delete, Put, StoreError, write_batches
 from ackctl.transport.files import create_private_file
@@ -49,7 +49,7 @@ def back_up_store(config_path: Path, output_path: Path) -> int:
 
 
 def restore_store(config_path: Path, backup_path: Path, *, overwrites: bool = False) -> int:
-    """Load a backup while no controller runs. Return the number of clusters, all of which need adoption."""
+    """Load a backup while no controller runs. Return the number of clusters, each in need of a recovery."""
     try:
         backup = msgspec.json.decode(backup_path.read_bytes(), type=Backup)
         schema.check_format_version(backup.format_version)
@@ -98,10 +98,7 @@ def _create_restored_put(key: str, content: bytes) -> Put:
     value = schema.decode_value(content, value_type)
     if not isinstance(value, schema.StoredCluster):
         return schema.create_put(key, value)
-    record = value.record
-    record = replace(
-        record, needs_adoption=True, is_restored=True, version=Version(record.version.epoch + 1, 0)
-    )
+    record = replace(value.record, mode=Recovering(needs_fleet_file=True))
     return create_cluster_put(value, schema.StoredCluster(record=record), Suspension())
 
 

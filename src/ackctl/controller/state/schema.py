@@ -75,6 +75,8 @@ class StoredHost(StoredValue, frozen=True, kw_only=True):
     spec: HostSpec
     is_cordoned: bool = False
     is_draining: bool = False
+    agent_id: str | None = None
+    """The agent that last answered at the address. No other host name may use it."""
 
 
 class StoredLimits(StoredValue, frozen=True, kw_only=True):

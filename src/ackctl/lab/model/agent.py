@@ -26,6 +26,7 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
+from ackctl.protocol.recovery import identity
 
 
 def is_agent_up(node: Node) -> bool:
@@ -35,6 +36,8 @@ def is_agent_up(node: Node) -> bool:
 def accept_configuration(node: Node, configuration: Configuration) -> bool:
     previous = node.configuration
     if previous is not None and configuration.version <= previous.version:
+        return False
+    if previous is not None and identity.find_identity_conflict(previous, configuration):
         return False
     if previous is not None and previous.lifecycle is Lifecycle.DELETED:
         configuration = replace(previous, version=configuration.version)
@@ -233,6 +236,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         return Observation(
             cluster=configuration.cluster,
             instance=node.name,
+            instance_id=configuration.instance_id,
             state=state,
             accepted_version=configuration.version,
             incarnation=node.incarnation,
@@ -247,6 +251,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
     return Observation(
         cluster=configuration.cluster,
         instance=node.name,
+        instance_id=configuration.instance_id,
         state=state,
         accepted_version=configuration.version,
         confirmed_version=node.confirmed_version,

@@ -20,7 +20,7 @@ def _run_command(
     *arguments: Arguments.args,
     **keyword_arguments: Arguments.kwargs,
 ) -> bool:
-    if world.restored_record:
+    if world.store:
         return False
     try:
         record = command(world.record, *arguments, **keyword_arguments)

@@ -15,6 +15,7 @@ from ackctl.protocol import planner
 from ackctl.protocol.guard import UnsafeTransitionError
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
+from ackctl.protocol.recovery import identity
 
 ZONES = ("a", "b", "c")
 
@@ -81,7 +82,7 @@ def store_record(world: World, record: ClusterRecord) -> None:
 def run_planner(world: World, controller_index: int) -> planner.Progress | None:
     controller = world.controllers[controller_index]
     now, outcome = world.now + controller.clock_offset, controller.outcome
-    if world.restored_record or (outcome is not None and (outcome.until is None or now < outcome.until)):
+    if world.store or (outcome is not None and (outcome.until is None or now < outcome.until)):
         return None
     try:
         progress = planner.advance_record(world.record, controller.observations, now, ModelResources(world))
@@ -103,7 +104,9 @@ def is_reachable(node: Node) -> bool:
 def send_configuration(world: World, name: str) -> bool:
     """Deliver the recorded configuration. Controllers repeat it until the agent has accepted it."""
     node, instance = world.nodes[name], world.record.instances.get(name)
-    if instance is None or instance.configuration is node.configuration:
+    if instance is None or (
+        node.configuration and node.configuration.version == instance.configuration.version
+    ):
         return False
     return CONFIGURATIONS_HELD not in node.conditions and deliver_configurations(world, world.record, (name,))
 
@@ -111,7 +114,7 @@ def send_configuration(world: World, name: str) -> bool:
 def deliver_configurations(world: World, record: ClusterRecord, names: tuple[str, ...]) -> bool:
     """`record` is any that was ever stored."""
     changes = [
-        agent.accept_configuration(world.nodes[name], record.instances[name].configuration)
+        agent.accept_configuration(world.nodes[name], identity.attach_manifest(record, name))
         for name in names
         if name in record.instances and is_reachable(world.nodes[name])
     ]
@@ -128,6 +131,9 @@ def send_report(world: World, name: str, controller_index: int) -> bool:
 
 def deliver_report(world: World, name: str, controller_index: int, observation: Observation | None) -> bool:
     controller = world.controllers[controller_index]
+    instance = world.record.instances.get(name)
+    if observation and instance and observation.instance_id != instance.configuration.instance_id:
+        observation = None
     if controller.observations.get(name) == observation:
         return False
     if observation is None:
@@ -141,7 +147,7 @@ def deliver_report(world: World, name: str, controller_index: int, observation: 
 def wait_for_timer(world: World) -> bool:
     """Advance the clock to the first controller's next deadline."""
     controller = world.controllers[0]
-    if world.restored_record or controller.outcome is None or controller.outcome.until is None:
+    if world.store or controller.outcome is None or controller.outcome.until is None:
         return False
     # The millisecond is the timer's own delay.
     world.now = max(world.now, controller.outcome.until - controller.clock_offset + 0.001)

@@ -63,12 +63,8 @@ def check_completion(execution: Execution) -> str:
     execution.run_actions([(faults.heal_node, (name,)) for name in world.nodes])
     if not world.has_capacity:
         execution.run_action((faults.toggle_capacity, ()))
-    if world.restored_record:
-        run_until_idle(execution)
-        if not execution.run_action((restore.adopt_cluster, ())):
-            if any(node.lost or node.conditions for node in world.nodes.values()):
-                return "adoption refused after a permanent failure"
-            raise ViolationError("liveness", "the adoption is refused although every instance is intact")
+    if (world.store or world.is_recovered or world.foreign_entry) and not _complete_recovery(execution):
+        return "recovery refused without a copy"
     execution.run_action((commands.set_paused, (False,)))
     run_until_idle(execution)
     ending = "ready"
@@ -91,6 +87,21 @@ def check_completion(execution: Execution) -> str:
     return ending
 
 
+def _complete_recovery(execution: Execution) -> bool:
+    """Follow docs/recovery.md. Return whether the cluster is managed afterward."""
+    world = execution.world
+    if world.store:
+        run_until_idle(execution)
+    execution.run_action((restore.apply_fleet_file, ()))
+    execution.run_action((restore.review_hosts, ()))
+    execution.run_action((restore.recover_cluster, ()))
+    execution.run_action((restore.choose_history, (0,)))
+    execution.run_action((restore.review_hosts, ()))
+    if world.store and not any(node.lost for node in world.nodes.values()):
+        raise ViolationError("liveness", "the recovery is refused although no disk has lost data")
+    return world.store is None
+
+
 def _is_failover_blocked(world: World) -> bool:
     outcome = world.controllers[0].outcome
     return isinstance(outcome, Blocked) and isinstance(
@@ -110,17 +121,8 @@ def _has_lost_too_many_copies(world: World) -> bool:
         world.has_errant_write
         or any(node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values())
         or any(instance.is_defective for instance in record.instances.values())
-        # After an adoption, the unacknowledged commits of a deposed primary look like writes that the
-        # current primary has lost.
-        or (world.is_adopted and _is_primary_behind(world))
     )
     return is_damaged and world.failure_count > (world.lowest_ack_count if is_protected else 0)
-
-
-def _is_primary_behind(world: World) -> bool:
-    assert world.record.primary is not None
-    primary = world.nodes[world.record.primary.instance]
-    return any(node.held & ~primary.held for node in world.nodes.values())
 
 
 def _has_usable_copy(world: World) -> bool:
@@ -136,9 +138,9 @@ def _check_ready_cluster(execution: Execution) -> None:
     assert record.primary is not None
     primary = world.nodes[record.primary.instance]
     replicas = database.get_connected_replicas(world, primary)
-    # An adoption leaves out the instances on hosts that did not answer.
+    # A recovery leaves out the instances on hosts that did not answer.
     copies = [
-        name for name in (record.instances if world.is_adopted else world.nodes) if world.nodes[name].held
+        name for name in (record.instances if world.is_recovered else world.nodes) if world.nodes[name].held
     ]
     ack_count = primary.role.ack_count if isinstance(primary.role, PrimaryRole) else None
     if (len(copies) - 1, len(replicas), ack_count) != (*[record.spec.replicas] * 2, record.spec.ack_count):

@@ -54,6 +54,13 @@ class RandomSchedule:
 
     def run_schedule(self) -> str:
         """Return how the cluster ends, or raise `ViolationError`."""
+        try:
+            self._run_events()
+            return liveness.check_completion(self.execution)
+        except state.ClusterLostError:
+            return "no usable copy"
+
+    def _run_events(self) -> None:
         generator = self._random
         # Each schedule draws from a few kinds of event, so that it can repeat and combine them.
         choosers = [self._choose_command]
@@ -67,10 +74,11 @@ class RandomSchedule:
         events = generator.choices(choosers, k=generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 8)))
         if generator.random() < 0.75 or not events:
             events.insert(0, self._choose_command)
+        if self._favors_restores:
+            events.insert(generator.randint(0, len(events)), self._choose_store_loss)
         if self._starts_with_deposed_primary and self.world.record.primary:
             self._archive_messages()
-            self.execution.run_action((faults.partition_host, (self.world.record.primary.instance,)))
-            liveness.run_until_idle(self.execution)
+            self._depose_primary(self.world.record.primary.instance)
         for choose_action in events:
             self._archive_messages()
             if self.world.record.instances:
@@ -81,7 +89,19 @@ class RandomSchedule:
                 self._run_rounds(generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 9)))
         if self.world.record.primary and generator.random() < 0.5:
             self._force_failover()
-        return liveness.check_completion(self.execution)
+
+    def _depose_primary(self, name: str) -> None:
+        """Fail over, at times by force while the old primary keeps its ackers, and write to the successor."""
+        run_action = self.execution.run_action
+        if self._random.random() < 0.3:
+            run_action(self._choose_split())
+            run_action((commands.order_failover, (True,)))
+            for _ in range(12):
+                self.execution.run_actions(list_system_actions(self.world))
+        else:
+            run_action((faults.partition_host, (name,)))
+            liveness.run_until_idle(self.execution)
+        self._run_rounds(2)
 
     def _force_failover(self) -> None:
         """Only a failover turns a wrong record into a lost write, so half of all schedules end with one."""
@@ -118,8 +138,10 @@ class RandomSchedule:
                 actions.insert(int(draw() ** 2 * len(actions)), (database.submit_write, (name,)))
         self.execution.run_actions(actions)
         world.now += ROUND_DURATION
-        if world.restored_record and draw() < 0.5:
-            self.execution.run_action((restore.adopt_cluster, ()))
+        if world.store and draw() < 0.5:
+            self.execution.run_action(self._choose_recovery_command())
+        if (world.is_recovered or world.foreign_entry) and draw() < 0.1:
+            self.execution.run_action((restore.review_hosts, ()))
         if world.has_faults and draw() < 0.2:
             self.execution.run_action((controller.wait_for_timer, ()))
         if draw() < 0.3:
@@ -215,14 +237,31 @@ class RandomSchedule:
         return generator.choices(actions, (4, 1, 2, 1, 1, 2))[0]
 
     def _choose_restore_fault(self) -> Action:
-        """A wrong adoption loses a write only together with an old disk or an instance that stays away."""
+        """A wrong recovery loses a write only together with an old disk or an instance that stays away."""
         generator, name = self._random, self._choose_name()
         actions: tuple[Action, ...] = (
-            (restore.restore_store, (generator.choice(self._stored_records),)),
+            self._choose_store_loss(),
+            (restore.reveal_foreign_cluster, (generator.choice((1, 50, 5000)),)),
+            (faults.wipe_host, (name,)),
             (faults.restore_old_disk, (name, generator.choice((1, 2, 100)))),
             (faults.add_permanent_condition, (name, generator.choice(PERMANENT_CONDITIONS))),
         )
-        return generator.choices(actions, (6, 3, 2))[0]
+        return generator.choices(actions, (5, 1, 1, 3, 2))[0]
+
+    def _choose_store_loss(self) -> Action:
+        generator = self._random
+        backup = generator.choice(self._stored_records) if generator.random() < 0.6 else None
+        return restore.restore_store, (backup, generator.choice((None, self._choose_names())))
+
+    def _choose_recovery_command(self) -> Action:
+        """The operator works in any order, while the agents return in any order."""
+        actions: tuple[Action, ...] = (
+            (restore.recover_cluster, ()),
+            (restore.apply_fleet_file, ()),
+            (restore.choose_history, (self._random.randrange(2),)),
+            self._choose_recovery() if self.world.record.instances else (restore.apply_fleet_file, ()),
+        )
+        return self._random.choices(actions, (5, 3, 1, 2))[0]
 
     def _choose_recovery(self) -> Action:
         names = [name for name, node in self.world.nodes.items() if node.conditions]

@@ -1,39 +1,182 @@
-"""A store that is restored from a backup, and the real adoption that follows. Each function is an action."""
+"""A lost or restored store, and the real `apply`, recovery and orphan scan. Each function is an action.
+
+`World.record` keeps the lost record until the recovery: the checks use it, and its configurations may still
+arrive. The operator's fleet file lists every host, and the operator gives up only hosts that have lost data.
+"""
 
 from msgspec.structs import replace
 
 from ackctl.lab.model import agent, controller
-from ackctl.lab.model.state import Node, World
-from ackctl.protocol.commands import CommandError
-from ackctl.protocol.configuration import Version
-from ackctl.protocol.record import ClusterRecord, Placement
-from ackctl.protocol.recovery import rebuild
+from ackctl.lab.model.state import (
+    AGENT_UNREACHABLE,
+    ClusterLostError,
+    Node,
+    UnmanagedStore,
+    ViolationError,
+    World,
+    combine_writes,
+)
+from ackctl.protocol import steps
+from ackctl.protocol.commands import CommandError, create_record
+from ackctl.protocol.configuration import Lifecycle, Version
+from ackctl.protocol.guard import check_transition
+from ackctl.protocol.guard.recovery import Rebuild
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.record import ClusterRecord, Placement, Recovering
+from ackctl.protocol.recovery import histories, identity, modes, orphans, rebuild
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 
+FOREIGN_HOST = "foreign"
 
-def restore_store(world: World, backup: ClusterRecord) -> bool:
-    """`World.record` keeps the lost record: the checks use it, and its configurations may still arrive."""
-    world.restored_record = replace(backup, needs_adoption=True, version=Version(backup.version.epoch + 1, 0))
-    world.has_faults = True
+
+def restore_store(
+    world: World, backup: ClusterRecord | None, unreachable_names: tuple[str, ...] | None = None
+) -> bool:
+    """Without `backup` the store is empty. `unreachable_names` replaces the set of unreachable agents."""
+    world.store = UnmanagedStore(backup and replace(backup, mode=Recovering(needs_fleet_file=True)))
+    world.unregistered_hosts = frozenset(
+        name
+        for name in world.nodes
+        if backup is None or int(name.rpartition("-")[2]) > backup.last_instance_number
+    )
+    if unreachable_names is not None:
+        for name, node in world.nodes.items():
+            node.conditions -= {AGENT_UNREACHABLE}
+            node.conditions |= {AGENT_UNREACHABLE} if name in unreachable_names else set()
+    # A restore takes longer than the millisecond that separates two epochs.
+    world.now, world.has_faults = world.now + 0.01, True
     return True
 
 
-def adopt_cluster(world: World) -> bool:
-    if world.restored_record is None:
+def reveal_foreign_cluster(world: World, version_number: int) -> bool:
+    """A host that was given up when the cluster was created returns with an earlier cluster of that name."""
+    if world.foreign_entry or not any(node.configuration for node in world.nodes.values()):
         return False
-    nodes = world.nodes.values()
-    inventory = Inventory(
-        placements={node.name: Placement(node.name, node.zone, node.name) for node in nodes},
-        entries={node.name: _list_entries(world, node) for node in nodes if controller.is_reachable(node)},
-        lost_hosts=[node.name for node in nodes if node.is_destroyed or node.permanent_conditions],
+    record = replace(
+        create_record(world.record.name, world.record.spec, "foreign secret"),
+        version=Version(1, version_number),
     )
+    name = f"{record.name}-1"
+    record = steps.AddInstance(name, Placement(FOREIGN_HOST, "a", FOREIGN_HOST)).apply(record, world.now)
+    observation = Observation(
+        cluster=record.name, instance=name, state=InstanceState.RUNNING, accepted_version=record.version
+    )
+    world.foreign_entry, world.has_faults = (
+        InventoryEntry(identity.attach_manifest(record, name), observation),
+        True,
+    )
+    return True
+
+
+def apply_fleet_file(world: World) -> bool:
+    """A repeated `apply` also stands for the controller's update of a deferred creation."""
+    world.unregistered_hosts = frozenset()
+    if world.store is None:
+        return False
+    inventory, spec = _read_inventory(world), world.record.spec
+    if record := world.store.record:
+        record = modes.declare_stored_cluster(record, spec)
+        record = replace(record, mode=modes.choose_next_mode(record, inventory))
+    else:
+        record = modes.declare_new_cluster(world.record.name, spec, f"secret of {world.now}", inventory)
+    if record.is_managed:
+        _resume_management(world, record)
+    else:
+        world.store = UnmanagedStore(record)
+    return True
+
+
+def recover_cluster(world: World, kept_history_id: str | None = None) -> bool:
+    if world.store is None or world.store.record is None:
+        return False
+    inventory = _read_inventory(world)
     try:
-        world.record = rebuild.adopt_cluster(world.restored_record, inventory, world.now)
+        record = rebuild.recover_cluster(world.store.record, inventory, world.now, kept_history_id)
     except CommandError:
         return False
-    world.restored_record, world.is_adopted = None, True
-    controller.invalidate_outcomes(world)
+    check_transition(world.store.record, record, Rebuild(inventory, kept_history_id is not None))
+    world.has_chosen_history |= kept_history_id is not None
+    _resume_management(world, record)
     return True
+
+
+def choose_history(world: World, index: int) -> bool:
+    """The operator keeps one of the histories that have the cluster's own ID."""
+    if world.store is None or world.store.record is None:
+        return False
+    found = histories.find_histories(world.store.record, _read_inventory(world))
+    ids = [history.history_id for history in found if history.cluster_id == world.record.cluster_id]
+    return len(found) > 1 and any(
+        recover_cluster(world, history_id) for history_id in ids[index:] + ids[:index]
+    )
+
+
+def review_hosts(world: World) -> bool:
+    inventory, previous_record = _read_inventory(world), world.record
+    for instance in () if world.store else inventory.list_instances():
+        host = instance.placement.host
+        record = orphans.review_host(world.record, host, [instance])
+        if not record.is_managed:
+            world.store = UnmanagedStore(record)
+            return True
+        world.record = record
+        if configuration := orphans.create_orphan_configuration(record, instance):
+            if host != FOREIGN_HOST:
+                _check_orphan_deletion(world.nodes[host], configuration.lifecycle)
+                agent.accept_configuration(world.nodes[host], configuration)
+            elif not world.has_chosen_history:
+                raise ViolationError("promise 1", "another cluster is stopped before an operator has chosen")
+    _check_forked_writes(world)
+    return world.record != previous_record
+
+
+def _check_orphan_deletion(node: Node, lifecycle: Lifecycle) -> None:
+    if lifecycle is Lifecycle.DELETED and node.held:
+        raise ViolationError("promise 3", f"the orphan {node.name} is deleted without a proof or an order")
+
+
+def _check_forked_writes(world: World) -> None:
+    """A copy that holds writes of another history accepts nothing from this one until an operator chooses."""
+    for node in () if world.has_chosen_history else world.nodes.values():
+        is_configured = node.configuration and node.configuration.version.epoch == world.record.version.epoch
+        if is_configured and node.held & world.forked_transactions:
+            raise ViolationError("promise 1", f"{node.name} loses its history before an operator has chosen")
+
+
+def _resume_management(world: World, record: ClusterRecord) -> None:
+    """Promise 1: a recovery continues the same cluster, with a primary that has had every write."""
+    copies = [node.name for node in world.nodes.values() if node.held]
+    if record.cluster_id != world.record.cluster_id:
+        if copies:
+            raise ViolationError("promise 1", f"another cluster takes the name while {copies} hold the first")
+        raise ClusterLostError
+    held = world.received[record.primary.incarnation] if record.primary else 0
+    missing = tuple(write for write in world.acknowledged_writes if not write.transaction & held)
+    for transaction, ack_count in () if world.has_accepted_data_loss else missing:
+        if sum(bool(node.lost & transaction) for node in world.nodes.values()) <= ack_count:
+            raise ViolationError(
+                "promise 1", f"the recovery continues with the deposed primary {record.primary}"
+            )
+    world.forked_transactions = (world.forked_transactions | combine_writes(missing)) & ~held
+    world.acknowledged_writes = tuple(write for write in world.acknowledged_writes if write not in missing)
+    world.record, world.store, world.is_recovered = record, None, True
+    controller.invalidate_outcomes(world)
+
+
+def _read_inventory(world: World) -> Inventory:
+    nodes = [node for node in world.nodes.values() if node.name not in world.unregistered_hosts]
+    entries = {node.name: _list_entries(world, node) for node in nodes if controller.is_reachable(node)}
+    placements = {node.name: Placement(node.name, node.zone, node.name) for node in nodes}
+    if world.foreign_entry:
+        entries = {FOREIGN_HOST: [world.foreign_entry]} | entries
+        placements[FOREIGN_HOST] = Placement(FOREIGN_HOST, "a", FOREIGN_HOST)
+    # The operator gives up no host before the fleet file is applied.
+    lost_hosts = [
+        node.name
+        for node in nodes
+        if (node.is_destroyed or (node.lost and not node.held)) and not world.unregistered_hosts
+    ]
+    return Inventory(placements, entries, lost_hosts)
 
 
 def _list_entries(world: World, node: Node) -> list[InventoryEntry]:

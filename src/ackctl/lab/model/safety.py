@@ -25,15 +25,15 @@ def record_success(world: World, primary: Node, write: Write) -> None:
     """Promise 1, at the moment at which a client sees a success."""
     transaction, ack_count = write
     recorded_incarnation = world.record.primary.incarnation if world.record.primary else ""
-    # An adoption can leave the primary's incarnation unknown. The next promotion is then checked.
+    # A recovery can leave the primary's incarnation unknown. The next promotion is then checked.
     if not transaction & world.received.get(recorded_incarnation, transaction):
         if world.has_accepted_data_loss:
             return
         raise ViolationError(
             "promise 1", f"{_describe_write(world, transaction)} is on {primary.name}, a deposed primary"
         )
-    # An adoption leaves the instances on silent hosts out of the record, but their copies exist.
-    nodes = world.nodes.values() if world.is_adopted else _get_remaining_nodes(world)
+    # A recovery leaves the instances on silent hosts out of the record, but their copies exist.
+    nodes = world.nodes.values() if world.is_recovered else _get_remaining_nodes(world)
     copy_count = sum(bool(node.ever_held & transaction) for node in nodes)
     if copy_count <= ack_count and primary.incarnation == recorded_incarnation:
         raise ViolationError(

@@ -17,6 +17,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import CloneProgress, Exposure, Observation
 from ackctl.protocol.reasons import Blocked, Wait
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.recovery.inventory import InventoryEntry
 
 # The conditions of a node. Each lasts until it is healed.
 AGENT_DOWN: Final = "agent_down"
@@ -54,6 +55,10 @@ class ViolationError(Exception):
 
     def __str__(self) -> str:
         return ": ".join(self.args)
+
+
+class ClusterLostError(Exception):
+    """The store and every copy are lost, and another cluster has the name. The schedule ends."""
 
 
 class Write(NamedTuple):
@@ -117,12 +122,21 @@ class Controller(Struct):
     """None if the planner has not seen the latest record and observations."""
 
 
+class UnmanagedStore(NamedTuple):
+    """The store between its loss or restore, or the discovery of a conflict, and the recovery."""
+
+    record: ClusterRecord | None
+
+
 class World(Struct):
     record: ClusterRecord
     controllers: tuple[Controller, ...]
     nodes: dict[str, Node] = {}
-    restored_record: ClusterRecord | None = None
-    """What the store holds between a restore and the adoption."""
+    store: UnmanagedStore | None = None
+    """None while the store holds `record`."""
+    unregistered_hosts: frozenset[str] = frozenset()
+    foreign_entry: InventoryEntry | None = None
+    """An instance of another cluster with the same name."""
     now: float = START_TIME
     has_capacity: bool = True
     has_single_spare_host: bool = False
@@ -143,7 +157,10 @@ class World(Struct):
     has_faults: bool = False
     has_errant_write: bool = False
     is_checkpoint_replicated: bool = False
-    is_adopted: bool = False
+    is_recovered: bool = False
+    has_chosen_history: bool = False
+    forked_transactions: int = 0
+    """Acknowledged writes of a forced promotion that no reachable agent knew during a recovery."""
     has_accepted_data_loss: bool = False
 
 

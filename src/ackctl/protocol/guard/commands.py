@@ -30,6 +30,7 @@ class Command:
             after.established_ack_count <= before.established_ack_count,
             f"rule 6: a command raises established_ack_count to {after.established_ack_count}",
         )
+        require(type(after.mode) is type(before.mode), f"rule R3: a command sets mode={after.mode}")
         require(after.failover or not before.failover, "rule 9: a command ends a failover")
         require(
             after.switchover == before.switchover or not (_is_gated(before) or _is_gated(after)),

@@ -37,11 +37,13 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "completed_generation": STEP,  # Intent
         "is_paused": COMMAND,
         "cluster_secret": REBUILD,
-        "version": STEP | SUSPENSION | ORPHAN | REBUILD,  # Rule 1
+        "version": STEP | REBUILD,  # Rule 1
         "last_instance_number": STEP | REBUILD,  # Rule 3
         "provisioning_failure_count": STEP,  # Policy
-        "instances": STEP | COMMAND | ORPHAN | REBUILD,  # Rules 3 and 10
+        "instances": STEP | COMMAND | REBUILD,  # Rules 3 and 10
         "primary": STEP | REBUILD,  # Rules 9 and 11
+        "term": STEP | REBUILD,  # Rule R1
+        "earlier_terms": REBUILD,
         "promoted_at": STEP,  # Policy
         "ack_count": STEP | REBUILD,  # Rules 6, 7 and 12
         "established_ack_count": STEP | COMMAND | REBUILD,  # Rule 6
@@ -50,10 +52,10 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "barrier_generation": STEP,  # Policy
         "failover": STEP | COMMAND | REBUILD,  # Intent
         "switchover": STEP | COMMAND | REBUILD,  # Policy
-        "needs_adoption": SUSPENSION | REBUILD,
-        "is_restored": COMMAND | SUSPENSION,
-        "adoption_hosts": REBUILD,
-        "is_adopted": REBUILD,
+        "mode": COMMAND | SUSPENSION | REBUILD,
+        "abandoned_cluster_ids": REBUILD,
+        "orphans": COMMAND | ORPHAN | REBUILD,
+        "is_imported": REBUILD,
     },
     Durability: {
         "ack_set": STEP,  # Rules 4 and 5
@@ -88,6 +90,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
     Configuration: {
         "cluster": IMMUTABLE,
         "instance": IMMUTABLE,
+        "instance_id": IMMUTABLE,
         "version": STEP,  # Rule 1
         "engine_settings": STEP,  # Policy
         "cluster_secret": IMMUTABLE,
@@ -96,6 +99,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "incarnation": STEP,  # Rule 3
         "role": STEP,  # Rule 9
         "errant_set": STEP,  # Rule 9
+        "manifest": IMMUTABLE,
     },
     PrimaryRole: {
         "ack_count": STEP,  # Rule 7

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, PrimaryRole
+from ackctl.protocol.configuration import Lifecycle, PrimaryRole
 from ackctl.protocol.guard.commands import check_new_record
 from ackctl.protocol.guard.errors import require
 from ackctl.protocol.guard.fields import (
@@ -12,9 +12,9 @@ from ackctl.protocol.guard.fields import (
     check_changed_fields,
     check_struct_fields,
 )
-from ackctl.protocol.guard.rules import check_record, check_versions
-from ackctl.protocol.record import ClusterRecord
-from ackctl.protocol.recovery.inventory import Inventory
+from ackctl.protocol.guard.rules import check_record
+from ackctl.protocol.record import ClusterRecord, CreationDeferred, Importing, Recovering
+from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
 
 
 class Suspension:
@@ -22,7 +22,22 @@ class Suspension:
 
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_changed_fields(before, after, SUSPENSION)
-        require(after.needs_adoption, f"{after.name} is managed again without a rebuild")
+        require(isinstance(after.mode, Recovering), f"{after.name} is managed again without a rebuild")
+
+
+class ModeUpdate(Struct, frozen=True):
+    """Without an operator, only a deferred creation becomes managed."""
+
+    inventory: Inventory
+
+    def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
+        check_changed_fields(before, after, SUSPENSION)
+        is_name_free = not (self.inventory.unreachable_hosts or self.inventory.list_instances())
+        require(
+            isinstance(after.mode, Recovering)
+            or (isinstance(before.mode, CreationDeferred) and (is_name_free or not after.is_managed)),
+            f"rule R2: {after.name} gets mode={after.mode} while a host may have a cluster of that name",
+        )
 
 
 class ImportReservation:
@@ -31,26 +46,20 @@ class ImportReservation:
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_new_record(after)
         require(
-            before.adoption_hosts and after.needs_adoption and after.cluster_secret == before.cluster_secret,
+            isinstance(before.mode, Importing)
+            and isinstance(after.mode, Importing)
+            and after.cluster_secret == before.cluster_secret,
             f"an import replaces the record or the secret of {after.name}",
         )
 
 
 class OrphanListing:
-    """An unlisted instance enters the record as a stopped copy, so that rule 10 governs its deletion."""
-
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_changed_fields(before, after, ORPHAN)
-        check_versions(before, after)
-        for name in before.instances.keys() ^ after.instances.keys():
-            instance = after.instances.get(name)
+        for orphan in set(after.orphans) - set(before.orphans):
             require(
-                instance
-                and instance.has_data
-                and instance.configuration.lifecycle is Lifecycle.STOPPED
-                and instance.configuration.role == FENCED_ROLE
-                and instance.required_barrier is None,
-                f"rule 10: {name} is not listed as a stopped copy without a proof",
+                not orphan.is_deletion_requested,
+                f"rule R4: no operator has ordered the deletion of {orphan.instance}",
             )
 
 
@@ -58,41 +67,71 @@ class Rebuild(Struct, frozen=True):
     """The record is built anew from what the agents hold, and claims the least that is certain."""
 
     inventory: Inventory
+    is_history_chosen: bool = False
 
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_struct_fields(before.name, before, after, REBUILD)
         check_record(after)
-        held = {
-            entry.configuration.instance: entry
-            for entries in self.inventory.entries.values()
-            for entry in entries
-            if entry.configuration.lifecycle is not Lifecycle.DELETED
+        found = self.inventory.list_instances()
+        self._check_history(before, after, found)
+        self._check_instances(before, after, found)
+        self._check_durability(after)
+
+    def _check_history(self, before: ClusterRecord, after: ClusterRecord, found: list[FoundInstance]) -> None:
+        has_ack_quorum = after.primary_role and len(after.durability.active_members) >= after.ack_count
+        hosts = sorted(self.inventory.unreachable_hosts - set(self.inventory.lost_hosts))
+        require(has_ack_quorum or not hosts, f"rule R3: {hosts} may know a higher term")
+        manifests = [manifest for instance in found if (manifest := instance.configuration.manifest)]
+        if self.is_history_chosen or not manifests:
+            return
+        foreign_ids = {manifest.cluster_id for manifest in manifests}.difference(
+            [after.cluster_id],
+            before.abandoned_cluster_ids,
+            *(manifest.abandoned_cluster_ids for manifest in manifests),
+        )
+        require(not foreign_ids, f"rule R3: no operator has abandoned the clusters {sorted(foreign_ids)}")
+        newest = max(
+            manifests, key=lambda manifest: (manifest.cluster_id == after.cluster_id, manifest.version)
+        )
+        is_superseded = newest.cluster_id != after.cluster_id or newest.version <= before.version
+        is_complete = len(manifests) == len(found)
+        require(
+            is_superseded or not is_complete or (after.term, after.primary) == (newest.term, newest.primary),
+            f"rule R3: primary={after.primary} is not that of the highest term={tuple(newest.term)}",
+        )
+
+    def _check_instances(
+        self, before: ClusterRecord, after: ClusterRecord, found: list[FoundInstance]
+    ) -> None:
+        epoch = max([before.version, *(instance.configuration.version for instance in found)]).epoch
+        entries = {
+            (entry.name, entry.placement): entry
+            for entry in found
+            if entry.configuration.cluster_id == after.cluster_id
         }
-        epoch = max([before.version, *(entry.configuration.version for entry in held.values())]).epoch
-        omitted_names = sorted(held.keys() - after.instances.keys())
-        require(not omitted_names, f"rule 10: the rebuilt record omits {omitted_names}")
         for name, instance in after.instances.items():
-            configuration, entry = instance.configuration, held.get(name)
+            configuration, entry = instance.configuration, entries.get((name, instance.placement))
+            is_running = (
+                entry
+                and entry.is_role_in_effect
+                and entry.configuration.instance_id == configuration.instance_id
+            )
             require(
                 epoch < configuration.version.epoch and configuration.version <= after.version,
                 f"rule 1: {name} has {configuration.version}; expected a recorded one after epoch={epoch}",
             )
-            known = entry or before.instances.get(name)
+            require(configuration.lifecycle is not Lifecycle.DELETED, f"rule 10: a rebuild deletes {name}")
             require(
-                not instance.is_removed
-                or (known and known.configuration.lifecycle is configuration.lifecycle),
-                f"rule 10: a rebuild gives {name} lifecycle={configuration.lifecycle}",
-            )
-            require(
-                instance.has_data or not (entry and entry.is_role_in_effect),
-                f"rule 10: {name} runs as a member, but has_data=False",
+                instance.has_data or not is_running, f"rule 10: {name} runs as a member, but has_data=False"
             )
             if isinstance(role := configuration.role, PrimaryRole):
-                held_role = entry.configuration.role if entry and entry.is_role_in_effect else None
+                held_role = entry.configuration.role if entry and is_running else None
                 require(
                     isinstance(held_role, PrimaryRole) and held_role.ack_count == role.ack_count,
                     f"rule 9: {name} does not run as the primary at ack_count={role.ack_count}",
                 )
+
+    def _check_durability(self, after: ClusterRecord) -> None:
         durability = after.durability
         has_copy = any(instance.has_data and not instance.is_removed for instance in after.instances.values())
         require(

@@ -20,7 +20,7 @@ NEXT_LIFECYCLE = {Lifecycle.RUNNING: Lifecycle.STOPPED, Lifecycle.STOPPED: Lifec
 
 def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mapping[str, Observation]) -> None:
     view = ClusterEvidence(before, observations)
-    require(not before.needs_adoption, "rule 2: a step changes a record that awaits its rebuild")
+    require(before.is_managed, "rule 2: a step changes a record that awaits its rebuild")
     check_changed_fields(before, after, STEP)
     check_versions(before, after)
     check_record(after)
@@ -32,6 +32,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
     else:
         _check_durability(view, after)
         _check_acks(view, after)
+    _check_term(before, after)
     for name, instance in after.instances.items():
         if (previous := before.instances.get(name)) is None:
             _check_new_instance(before, after, instance)
@@ -54,6 +55,12 @@ def check_versions(before: ClusterRecord, after: ClusterRecord) -> None:
         is_changed = name not in before.instances or configuration != before.instances[name].configuration
         if is_changed and not before.version < configuration.version <= after.version:
             raise UnsafeTransitionError(f"rule 1: {name} changes, but {configuration.version} is not new")
+
+
+def _check_term(before: ClusterRecord, after: ClusterRecord) -> None:
+    is_promotion = after.primary != before.primary
+    is_valid = before.version < after.term <= after.version if is_promotion else after.term == before.term
+    require(is_valid, "rule R1: the term must be the version of the last promotion")
 
 
 def check_record(record: ClusterRecord) -> None:

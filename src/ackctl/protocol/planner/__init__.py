@@ -23,7 +23,6 @@ from ackctl.protocol.planner import (
 )
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import (
-    AdoptionRequired,
     AwaitingBarrier,
     AwaitingConfirmation,
     Blocked,
@@ -37,6 +36,7 @@ from ackctl.protocol.reasons import (
     Wait,
 )
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.recovery.modes import find_unmanaged_reason
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import CompleteResize, DeleteInstance, DiscardInstance, Promote, Step
 from ackctl.protocol.view import ClusterView
@@ -100,8 +100,8 @@ def plan_next_step(
 
 def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
     record, primary = view.record, view.primary
-    if record.needs_adoption or _is_record_outdated(view):
-        yield Blocked(AdoptionRequired(record.name))
+    if reason := find_unmanaged_reason(record, view.observations.values()):
+        yield Blocked(reason)
         return
     yield from tracking.plan_tracking(view)
     if primary is None:
@@ -121,15 +121,6 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
             )
 
 
-def _is_record_outdated(view: ClusterView) -> bool:
-    instances = view.record.instances
-    return any(
-        observation.accepted_version
-        > (instances[name].configuration.version if name in instances else view.record.version)
-        for name, observation in view.observations.items()
-    )
-
-
 def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:
     for instance in view.instances:
         if instance.member and not instance.is_defective and (evidence := view.get_evidence(instance)):
@@ -137,7 +128,7 @@ def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:
         observation = view.get_current_observation(instance)
         is_empty = observation is not None and observation.state is InstanceState.PROVISIONING
         if is_empty and not instance.has_data and instance.configuration.provisioning != Bootstrap():
-            # An adoption can find clone recipients whose only donor is lost.
+            # A recovery can find clone recipients whose only donor is lost.
             yield DiscardInstance(instance.name)
     yield from sizing.plan_replacements(view, resources)
     yield from sizing.plan_additions(view, resources)

@@ -53,7 +53,7 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
 
 def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Decisions:
     incarnation = observation.incarnation
-    # A deletion that a restored store has forgotten can arrive after the adoption.
+    # A deletion that a restored store has forgotten can arrive after the recovery.
     if observation.state in (InstanceState.WIPED, InstanceState.DELETED) and not instance.is_defective:
         yield ScheduleReplacement(instance.name, ReplacementCause.WIPED)
     elif observation.state is InstanceState.RUNNING and incarnation not in (

@@ -20,6 +20,11 @@ class InventoryEntry(Struct, frozen=True):
         return self.observation.state is InstanceState.RUNNING
 
     @property
+    def has_data(self) -> bool:
+        is_provisioning = self.observation.state is InstanceState.PROVISIONING
+        return self.configuration.provisioning is None and not is_provisioning
+
+    @property
     def is_starting(self) -> bool:
         is_expected_to_run = self.configuration.lifecycle is Lifecycle.RUNNING
         return is_expected_to_run and self.observation.state is InstanceState.DOWN
@@ -34,6 +39,14 @@ class InventoryEntry(Struct, frozen=True):
         return role.source.instance if isinstance(role, ReplicaRole) and role.source else None
 
 
+class FoundInstance(InventoryEntry, frozen=True):
+    placement: Placement
+
+    @property
+    def name(self) -> str:
+        return self.configuration.instance
+
+
 class Inventory(Struct, frozen=True):
     placements: Mapping[str, Placement]
     """Every registered host."""
@@ -41,3 +54,14 @@ class Inventory(Struct, frozen=True):
     """The cluster's instances on each host that answered."""
     lost_hosts: Collection[str] = ()
     """The hosts that an operator has given up, together with the writes that only they hold."""
+
+    @property
+    def unreachable_hosts(self) -> set[str]:
+        return self.placements.keys() - self.entries.keys()
+
+    def list_instances(self) -> list[FoundInstance]:
+        return [
+            FoundInstance(entry.configuration, entry.observation, self.placements[host])
+            for host, entries in self.entries.items()
+            for entry in entries
+        ]

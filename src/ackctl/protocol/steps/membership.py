@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
-from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
+from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle, derive_id
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.record import (
     DEFECTS,
@@ -29,6 +29,7 @@ class AddInstance(Step, frozen=True):
         configuration = Configuration(
             cluster=record.name,
             instance=self.instance,
+            instance_id=derive_id(record.cluster_secret, f"{self.placement.host}/{tuple(record.version)}"),
             version=record.version,
             engine_settings=record.spec.engine_settings,
             cluster_secret=record.cluster_secret,

@@ -88,7 +88,9 @@ class Promote(Step, frozen=True):
             checkpoint=self.held_set,
             passed_barrier=record.version,
         )
-        record = replace(record, primary=self.member, promoted_at=now, durability=durability)
+        record = replace(
+            record, primary=self.member, term=record.version, promoted_at=now, durability=durability
+        )
         return _assign_primary_role(record, self.member.instance, now)
 
     def describe(self) -> str:

@@ -22,6 +22,7 @@ COMMAND_HANDLERS = dict(
     [
         _bind_handler(api.APPLY, apply.handle_apply),
         _bind_handler(api.ADOPT, recovery.handle_adopt),
+        _bind_handler(api.DELETE_ORPHAN, recovery.handle_delete_orphan),
         _bind_handler(api.RESIZE, clusters.handle_resize),
         _bind_handler(api.REPLACE, clusters.handle_replace),
         _bind_handler(api.SWITCHOVER, clusters.handle_switchover),

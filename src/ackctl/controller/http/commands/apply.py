@@ -2,6 +2,7 @@
 
 import functools
 import secrets
+from collections.abc import Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.config.spec import ClusterSpec, HostSpec
 from ackctl.config.validation import ValidationError, validate_fleet
-from ackctl.controller.agents.client import FleetInventory
+from ackctl.controller.agents.client import INVENTORY_TIMEOUT, FleetInventory
 from ackctl.controller.http.commands.common import (
     CommandContext,
     check_generation,
@@ -20,19 +21,35 @@ from ackctl.controller.http.commands.common import (
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost, StoredLimits
-from ackctl.protocol import commands
-
-APPLY_INVENTORY_TIMEOUT = 1.5
+from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster
 
 
 async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> list[Edit]:
     cache = context.cache
     _validate_request(cache, request)
+    new_hosts = {
+        name: StoredHost(spec=spec)
+        for name, spec in request.hosts.items()
+        if name not in cache.hosts.values or cache.hosts.values[name].spec.address != spec.address
+    }
     # A cluster that the store lacks may exist on the agents, after a loss or a restore of the store.
-    hosts = {}
-    if request.clusters.keys() - cache.clusters.values.keys():
-        hosts = cache.hosts.values | {name: StoredHost(spec=spec) for name, spec in request.hosts.items()}
-    return _create_edits(cache, request, await context.agents.read_inventory(hosts, APPLY_INVENTORY_TIMEOUT))
+    needs_inventory = new_hosts or request.clusters.keys() - cache.clusters.values.keys()
+    hosts = cache.hosts.values | new_hosts if needs_inventory else {}
+    inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
+    _reject_host_aliases(
+        {name: inventory.agent_ids.get(name, host.agent_id) for name, host in hosts.items()}, new_hosts
+    )
+    return _create_edits(cache, request, inventory)
+
+
+def _reject_host_aliases(agent_ids: Mapping[str, str | None], new_hosts: Mapping[str, StoredHost]) -> None:
+    for name, host in new_hosts.items():
+        for other_name, agent_id in agent_ids.items() if agent_ids[name] else ():
+            if other_name != name and agent_id == agent_ids[name]:
+                raise ValidationError(
+                    f"host {name}: address={host.spec.address!r} has agent_id={agent_id}, as has host "
+                    f"{other_name}; list each agent under one name, and give each its own state_directory"
+                )
 
 
 def _validate_request(cache: StoreCache, request: api.ApplyRequest) -> None:
@@ -45,28 +62,17 @@ def _validate_request(cache: StoreCache, request: api.ApplyRequest) -> None:
         )
 
 
-def _may_hide_cluster(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> bool:
-    """Return whether the store is outdated, and a silent host may have the last copy of a cluster."""
-    clusters = cache.clusters.values
-    return inventory.has_silent_host and (
-        any(cluster.record.is_restored or cluster.record.needs_adoption for cluster in clusters.values())
-        or any(map(inventory.has_cluster, request.clusters.keys() - clusters.keys()))
-    )
-
-
 def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> list[Edit]:
-    may_hide_cluster = _may_hide_cluster(cache, request, inventory)
-
     def declare_cluster(name: str, spec: ClusterSpec) -> tuple[StoredCluster, NewEvent]:
         cluster = cache.clusters.values.get(name)
         check_generation(name, cluster, request.expected_generations.get(name))
         if cluster is None:
-            record = commands.create_record(name, spec, secrets.token_hex(32))
-            needs_adoption = may_hide_cluster or inventory.has_cluster(name)
-            cluster = StoredCluster(record=replace(record, needs_adoption=needs_adoption))
+            secret = secrets.token_hex(32)
+            cluster = StoredCluster(
+                record=declare_new_cluster(name, spec, secret, inventory.get_inventory(name))
+            )
         else:
-            record = commands.declare_spec(cluster.record, spec)
-            cluster = replace(cluster, record=replace(record, is_restored=False))
+            cluster = replace(cluster, record=declare_stored_cluster(cluster.record, spec))
         return cluster, create_command_event("apply", cluster.record, {})
 
     def declare_host(name: str, spec: HostSpec) -> tuple[StoredHost, NewEvent]:
@@ -77,7 +83,8 @@ def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: Fleet
                 "while the host has instances; drain it and wait for removal_retention first"
             )
         message = f"host {name}: address={spec.address}, zone={spec.zone}, slots={spec.slots}"
-        return replace(host, spec=spec), NewEvent("apply", message, {"host": name})
+        agent_id = host.agent_id if host.spec.address == spec.address else None
+        return replace(host, spec=spec, agent_id=agent_id), NewEvent("apply", message, {"host": name})
 
     edits = [
         Edit("host", name, functools.partial(declare_host, name, spec))

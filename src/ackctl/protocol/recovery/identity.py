@@ -1,0 +1,59 @@
+"""Rule R1: the manifest that accompanies each configuration, and the configurations that an agent rejects."""
+
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import Configuration, Lifecycle, Manifest, ManifestMember
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
+
+
+def create_manifest_member(instance: InstanceRecord) -> ManifestMember:
+    return ManifestMember(
+        instance_id=instance.configuration.instance_id,
+        host=instance.placement.host,
+        zone=instance.placement.zone,
+        agent_address=instance.placement.agent_address,
+        has_data=instance.has_data,
+        is_removed=instance.is_removed,
+        is_replacement_requested=instance.request is not None,
+    )
+
+
+def create_manifest(record: ClusterRecord) -> Manifest:
+    return Manifest(
+        cluster_id=record.cluster_id,
+        version=record.version,
+        term=record.term,
+        earlier_terms=record.earlier_terms,
+        abandoned_cluster_ids=record.abandoned_cluster_ids,
+        primary=record.primary,
+        checkpoint=record.durability.checkpoint,
+        ack_count=record.ack_count,
+        replica_count=record.spec.replicas,
+        last_instance_number=record.last_instance_number,
+        members=tuple(
+            (name, create_manifest_member(instance)) for name, instance in record.instances.items()
+        ),
+    )
+
+
+def attach_manifest(record: ClusterRecord, name: str) -> Configuration:
+    """Return the configuration to send for the instance `name` of the stored `record`."""
+    return replace(record.instances[name].configuration, manifest=create_manifest(record))
+
+
+def is_same_instance(instance_id: str, other_instance_id: str) -> bool:
+    """Compare the IDs of two instances that have the same name. An empty ID equals any."""
+    return instance_id == other_instance_id or not (instance_id and other_instance_id)
+
+
+def find_identity_conflict(stored: Configuration, received: Configuration) -> str | None:
+    """Return why an agent that holds `stored` rejects `received`, whatever its version, or None."""
+    if stored.lifecycle is Lifecycle.DELETED:
+        return None
+    if received.cluster_id != stored.cluster_id:
+        return f"cluster_id={received.cluster_id} differs from the stored {stored.cluster_id}"
+    if not is_same_instance(received.instance_id, stored.instance_id):
+        return f"instance_id={received.instance_id} differs from the stored {stored.instance_id}"
+    if stored.manifest and received.manifest and not received.manifest.includes_term(stored.manifest.term):
+        return f"its history lacks the stored term={tuple(stored.manifest.term)}"
+    return None

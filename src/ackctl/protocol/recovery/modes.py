@@ -1,0 +1,75 @@
+"""Rule R2: when a cluster may be created, and why a record is not managed."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from ackctl.config.spec import ClusterSpec
+from ackctl.protocol import commands
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.reasons import (
+    AwaitingHosts,
+    ConflictingHistories,
+    ImportIncomplete,
+    NoCapacity,
+    Reason,
+    RecoveryRequired,
+)
+from ackctl.protocol.record import ClusterRecord, CreationDeferred, Importing, Managed, Mode, Recovering
+from ackctl.protocol.recovery.histories import find_histories
+from ackctl.protocol.recovery.inventory import Inventory
+
+
+def declare_new_cluster(
+    name: str, spec: ClusterSpec, cluster_secret: str, inventory: Inventory
+) -> ClusterRecord:
+    return replace(commands.create_record(name, spec, cluster_secret), mode=choose_initial_mode(inventory))
+
+
+def declare_stored_cluster(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
+    if isinstance(record.mode, Recovering):
+        record = replace(record, mode=replace(record.mode, needs_fleet_file=False))
+    return commands.declare_spec(record, spec)
+
+
+def choose_initial_mode(inventory: Inventory) -> Mode:
+    """Return the mode of a cluster that is new to the store."""
+    if inventory.list_instances():
+        return Recovering()
+    if inventory.unreachable_hosts or not inventory.placements:
+        return CreationDeferred(tuple(sorted(inventory.unreachable_hosts)))
+    return Managed()
+
+
+def choose_next_mode(record: ClusterRecord, inventory: Inventory) -> Mode:
+    """Return the mode that follows from `inventory` without an operator."""
+    if isinstance(record.mode, CreationDeferred):
+        return choose_initial_mode(inventory)
+    if not isinstance(record.mode, Recovering):
+        return record.mode
+    histories = find_histories(record, inventory)
+    summaries = tuple(history.create_summary() for history in histories if len(histories) > 1)
+    # Transaction counts rise with every commit, and alone are no reason to store the record.
+    is_unchanged = [(summary.history_id, summary.hosts) for summary in summaries] == [
+        (summary.history_id, summary.hosts) for summary in record.mode.conflicting_histories
+    ]
+    return record.mode if is_unchanged else replace(record.mode, conflicting_histories=summaries)
+
+
+def find_unmanaged_reason(record: ClusterRecord, observations: Iterable[Observation]) -> Reason | None:
+    """Return why the planner must take no step, or None."""
+    match record.mode:
+        case CreationDeferred(unreachable_hosts=hosts):
+            return AwaitingHosts(record.name, hosts) if hosts else NoCapacity(record.spec.replicas + 1)
+        case Importing(hosts=hosts):
+            return ImportIncomplete(record.name, hosts)
+        case Recovering(conflicting_histories=histories) if histories:
+            return ConflictingHistories(record.name, tuple(history.describe() for history in histories))
+        case Managed() if not any(is_newer_than_record(record, observation) for observation in observations):
+            return None
+    return RecoveryRequired(record.name)
+
+
+def is_newer_than_record(record: ClusterRecord, observation: Observation) -> bool:
+    instance = record.instances.get(observation.instance)
+    return observation.accepted_version > (instance.configuration if instance else record).version
