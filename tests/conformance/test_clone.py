@@ -1,5 +1,7 @@
 """Clones. A number in a name is a row of the table in docs/mysql.md."""
 
+import asyncio
+
 import pytest
 
 from ackctl.config.spec import MysqlSettings
@@ -36,7 +38,8 @@ async def test_16_and_17_clone_outlives_its_agent_follows_the_rate_and_ends_the_
     assert recipient.engine.has_complete_clone()
     await recipient.engine.start()
     assert recipient.engine.read_start_sample() and recipient.engine.has_complete_clone()
-    clone_status = await recipient.finish_clone()
+    await recipient.start_process()
+    clone_status = await recipient.engine.read_clone_status()
     assert clone_status.is_complete and clone_status.error is None
 
     status = await recipient.engine.read_status()
@@ -67,6 +70,21 @@ async def test_19_waiting_commit_blocks_a_clone_until_it_is_released(cluster):
     await primary.engine.set_ack_count(1)
     assert (await recipient.finish_clone()).is_complete
     assert not (await recipient.engine.read_status()).allowed_replicas
+
+
+async def test_interrupted_clone_never_counts_as_complete(cluster):
+    (donor,) = await cluster.start_copies(1)
+    recipient = await cluster.start_recipient()
+    await recipient.engine.start_clone(donor.address, LOW_RATE)
+    await recipient.wait_for_clone(lambda status: 0 < status.copied_bytes < status.total_bytes)
+
+    await recipient.engine.stop()
+    assert not recipient.engine.has_complete_clone()
+    restart = recipient.start_task(recipient.start_process())
+    while not restart.done():
+        await asyncio.wait([restart], timeout=0.005)
+        assert not recipient.engine.has_complete_clone()
+    await restart
 
 
 async def test_clone_from_another_cluster_fails(cluster):

@@ -145,6 +145,14 @@ def test_clone_outlasts_an_unreachable_agent_for_as_long_as_it_has_run():
     assert "discard_instance" in cluster.list_kinds(0.4 * HOUR)
 
 
+def test_unreachable_recipient_does_not_delay_a_repair_that_writes_wait_for():
+    cluster, _ = start_clone(ack_count=2, ack_floor=2)
+    cluster.unreachable.add(RECIPIENT)
+    cluster.overrides["db-2"] = {"state": InstanceState.DOWN, "incarnation": None}
+
+    assert "discard_instance" in cluster.list_kinds(20)
+
+
 def test_failing_clones_show_their_cause_in_every_pass_and_then_block():
     cluster, codes, taken = LargeCluster(), set(), []
     cluster.declare(replicas=3)

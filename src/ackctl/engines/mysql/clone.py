@@ -30,9 +30,11 @@ _BLOCKERS_BY_STAGE = {
 
 
 def has_complete_clone(data_directory: Path) -> bool:
-    """InnoDB writes the recovery file at the end of the copy, and then removes the error file."""
-    directory = data_directory / "#clone"
-    return (directory / "#status_recovery").exists() and not (directory / "#status_error").exists()
+    """InnoDB replaces the error file with the fix file after the copy, and that with the recovery file."""
+    names = {path.name for path in data_directory.glob("#clone/*")}
+    return "#status_error" not in names and (
+        {"#status_fix", "#replace_files"} <= names or "#status_recovery" in names
+    )
 
 
 def create_activity_sample(stages: list[Row]) -> ActivitySample:

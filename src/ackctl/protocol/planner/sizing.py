@@ -76,14 +76,13 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
         is_urgent = True
     if instance.unhealthy_since is None:
         return
-    timeout = (
-        min(record.spec.replace_after, URGENT_REPLACEMENT_TIMEOUT) if is_urgent else record.spec.replace_after
-    )
-    deadline = instance.unhealthy_since + max(
-        timeout, _estimate_clone_loss(view, instance, instance.unhealthy_since)
-    )
-    if not is_urgent:
-        deadline = max(deadline, resources.get_rebuild_hold(host) or 0.0)
+    if is_urgent:
+        deadline = instance.unhealthy_since + min(record.spec.replace_after, URGENT_REPLACEMENT_TIMEOUT)
+    else:
+        timeout = max(
+            record.spec.replace_after, _estimate_clone_loss(view, instance, instance.unhealthy_since)
+        )
+        deadline = max(instance.unhealthy_since + timeout, resources.get_rebuild_hold(host) or 0.0)
     if view.now < deadline:
         yield Timer(deadline)
     else:
