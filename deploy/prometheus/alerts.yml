@@ -64,3 +64,22 @@ groups:
           severity: warning
         annotations:
           summary: "No controller reaches the agent on {{ $labels.host }}"
+
+      - alert: AckctlDiskLow
+        expr: max by (host) (ackctl_host_disk_low) == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.host }} is low on disk space and gives up retained copies and logs"
+
+      - alert: AckctlDiskFilling
+        # A clone fills the disk quickly, but only up to its reservation.
+        expr: >-
+          min by (host) (predict_linear(ackctl_host_disk_free_bytes[1h], 86400)) < 0
+          unless max by (host) (max_over_time(ackctl_host_disk_reserved_bytes[1h])) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The disk of {{ $labels.host }} fills within a day at the present rate"

@@ -89,3 +89,24 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, host: down }
             exp_annotations: { summary: No controller reaches the agent on down }
+
+  - name: a disk alerts when it is low, or when it fills for another reason than a clone
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_host_disk_low{host="low"}', values: "1x60" }
+      - { series: 'ackctl_host_disk_low{host="filling"}', values: "0x60" }
+      - { series: 'ackctl_host_disk_free_bytes{host="low"}', values: "10x60" }
+      - { series: 'ackctl_host_disk_free_bytes{host="filling"}', values: "1000-1x60" }
+      - { series: 'ackctl_host_disk_free_bytes{host="cloning"}', values: "1000-5x60" }
+      - { series: 'ackctl_host_disk_reserved_bytes{host="cloning"}', values: "500-5x60" }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: AckctlDiskLow
+        exp_alerts:
+          - exp_labels: { severity: critical, host: low }
+            exp_annotations: { summary: low is low on disk space and gives up retained copies and logs }
+      - eval_time: 40m
+        alertname: AckctlDiskFilling
+        exp_alerts:
+          - exp_labels: { severity: warning, host: filling }
+            exp_annotations: { summary: The disk of filling fills within a day at the present rate }

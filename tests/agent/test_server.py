@@ -98,6 +98,8 @@ async def test_stream_reports_only_subscribed_clusters_and_sends_keepalives(agen
             msgspec.msgpack.decode(await socket.receive_bytes(timeout=WAIT_TIMEOUT), type=Report)
             for _ in range(3)
         ]
+    assert reports[0].disk.file_system.free_size > 0
+    reports = [msgspec.structs.replace(report, disk=None) for report in reports]
     assert Report(subscribed_clusters=("other",), protocol_version=PROTOCOL_VERSION) in reports
     assert reports.count(Report(protocol_version=PROTOCOL_VERSION)) == 2
 

@@ -114,6 +114,7 @@ async def test_export_writes_only_the_requested_transactions(cluster, tmp_path):
 async def test_evidence_outlives_purging_and_shows_receipt_before_success(cluster, tmp_path, monkeypatch):
     monkeypatch.setenv(EVIDENCE_DIRECTORY_VARIABLE, str(tmp_path / "evidence"))
     primary, replica = await cluster.start_members(1, 1, log_retention=LOG_RETENTION)
+    await replica.set_log_retention(retains_logs=False)
     client = await primary.open_client()
     sent_at = time.monotonic()
     reply = await client.run_command("COMMIT", "first", "value")

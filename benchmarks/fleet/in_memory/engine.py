@@ -13,6 +13,8 @@ from ackctl.engines.interface import (
     EngineError,
     EngineStatus,
     InstanceContext,
+    LogFile,
+    LogInventory,
     ProcessState,
 )
 from ackctl.protocol.gtid import GtidSet
@@ -132,6 +134,15 @@ class InMemoryEngine(Engine):
 
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         self.update_state(retains_logs=retains_logs)
+
+    async def read_log_inventory(self) -> LogInventory:
+        return LogInventory(files=())
+
+    async def read_previous_set(self, file: LogFile) -> GtidSet:
+        raise EngineError(f"an in-memory engine has no log file {file.path}")
+
+    async def purge_log(self, first_retained_file: LogFile) -> None:
+        raise EngineError(f"an in-memory engine has no log file {first_retained_file.path}")
 
     async def restore_safe_settings(self) -> None:
         """No setting can drift."""

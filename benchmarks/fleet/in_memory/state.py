@@ -33,7 +33,7 @@ class EngineState(Struct, frozen=True, kw_only=True, array_like=True):
     is_read_only: bool = True
     ack_count: int | None = None
     allowed_replicas: frozenset[str] = frozenset()
-    retains_logs: bool = False
+    retains_logs: bool = True
     source_address: str | None = None
     is_acking: bool = False
 

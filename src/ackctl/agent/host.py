@@ -12,6 +12,8 @@ from typing import Any
 
 import aiohttp
 
+from ackctl.agent.disk.deletion import DeletionPacer
+from ackctl.agent.disk.host_monitor import HostDiskMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.ports import find_free_port
 from ackctl.agent.settings import AgentSettings
@@ -29,6 +31,7 @@ from ackctl.transport.settings import SettingsError
 from ackctl.transport.tokens import ensure_token
 
 INSTANCE_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
+TRASH_DIRECTORY_NAME = ".trash"
 ANSWER_DELAY = 0.05
 """A configuration that takes longer to apply is first reported as accepted only."""
 FLUSH_RETRY_DELAY = 1.0
@@ -47,15 +50,18 @@ class Host:
     ) -> None:
         self.settings = settings
         self.listeners: set[Callable[[Observation], None]] = set()
+        self._directory = Path(settings.state_directory).absolute() / "instances"
+        self._directory.mkdir(exist_ok=True)
+        deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
+        self.disk = HostDiskMonitor(self._directory, deletion_pacer)
         self._services = HostServices(
             settings=settings,
             http_session=http_session,
             create_engine=engine_factory,
             allocate_port=self._allocate_port,
+            deletion_pacer=deletion_pacer,
             push_observation=self._push_observation,
         )
-        self._directory = Path(settings.state_directory).absolute() / "instances"
-        self._directory.mkdir(exist_ok=True)
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()
         self.instances = {
@@ -67,9 +73,12 @@ class Host:
     async def start_supervisors(self) -> None:
         """Return when every instance has an observation, so that no report omits one."""
         for instance in self.instances.values():
-            self._start_task(Supervisor(instance).run())
+            self._supervise_instance(instance)
         for instance in self.instances.values():
             await instance.is_observed.wait()
+        await self.disk.update_report()
+        self._start_task(self.disk.poll_forever())
+        self._start_task(self._services.deletion_pacer.empty_trash_forever())
 
     async def stop_instances(self) -> None:
         """Stop every process through its gate. One failure does not keep the others from stopping."""
@@ -96,7 +105,7 @@ class Host:
     def add_instance(self, state_file: StateFile) -> Instance:
         instance = Instance(state_file, self._services)
         self.instances[instance.name] = instance
-        self._start_task(Supervisor(instance).run())
+        self._supervise_instance(instance)
         return instance
 
     def configure_instance(self, configuration: Configuration) -> None:
@@ -135,6 +144,10 @@ class Host:
         instance.wake_up()
         await asyncio.sleep(ANSWER_DELAY)
         instance.amend_observation(accepted_version=instance.configuration.version)
+
+    def _supervise_instance(self, instance: Instance) -> None:
+        self._start_task(Supervisor(instance).run())
+        self._start_task(self.disk.monitor_instance(instance))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(coroutine)

@@ -4,6 +4,8 @@ import asyncio
 import time
 from typing import Any
 
+from msgspec.structs import replace
+
 from ackctl.agent.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.roles import (
@@ -52,6 +54,7 @@ class IncarnationMonitor:
         self._role_changed_at = time.monotonic()
         self._error: str | None = None
         self._unresponsive_timer: asyncio.TimerHandle | None = None
+        self._has_paused_receiver = False
         self._replication_backoff = Backoff(0.5, 5.0)
         self._activity_tracker = ActivityTracker()
         self._apply_meter = RateMeter()
@@ -128,6 +131,10 @@ class IncarnationMonitor:
             self._withdraw_confirmation()
             self._role = FENCED_ROLE
             state_file.update(incarnation=status.incarnation, released_at=None)
+        self._has_paused_receiver &= self._is_receiver_missing(self._role, status)
+        if self._has_paused_receiver:
+            error = "the disk is full; receiving resumes when the applier has freed space"
+            return replace(status, replication_error=status.replication_error or error)
         return status
 
     async def _reconcile(self) -> EngineStatus:
@@ -187,6 +194,12 @@ class IncarnationMonitor:
         return status.source_address is None and get_source_address(self._settings, role) is not None
 
     async def _repair_replication(self, role: ReplicaRole, status: EngineStatus) -> EngineStatus:
+        if self._instance.is_receiver_paused:
+            role = FENCED_ROLE
+            if status.source_address is not None:
+                self._has_paused_receiver = True
+                await self._instance.engine.set_source(None, acking=False)
+                return await self._read_status()
         now = time.monotonic()
         needs_applier = role.source is not None or status.held_set != status.applied_set
         if self._is_receiver_missing(role, status) or (needs_applier and not status.is_applier_running):

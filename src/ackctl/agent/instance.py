@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import shutil
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -14,6 +13,7 @@ import aiohttp
 import structlog
 from msgspec.structs import replace
 
+from ackctl.agent.disk.deletion import DeletionPacer
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.start_tracker import StartTracker
 from ackctl.agent.state_file import StateFile
@@ -33,7 +33,6 @@ from ackctl.protocol.observation import (
     Observation,
 )
 from ackctl.transport.addresses import format_address
-from ackctl.transport.files import sync_directory
 
 OPERATION_TIMEOUT = 10.0
 OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
@@ -54,6 +53,7 @@ class HostServices:
     http_session: aiohttp.ClientSession
     create_engine: Callable[[InstanceContext], Engine]
     allocate_port: Callable[[], int]
+    deletion_pacer: DeletionPacer
     push_observation: Callable[[Observation], None]
 
 
@@ -73,6 +73,8 @@ class Instance:
         """None until the agent has examined the instance."""
         self.is_observed = asyncio.Event()
         self.is_serving_reads = False
+        self.is_receiver_paused = False
+        """The unapplied transactions would otherwise fill the disk."""
         self.last_held_set = EMPTY_GTID_SET
         self._pushed_observation: Observation | None = None
         self._pushed_at = -math.inf
@@ -132,8 +134,7 @@ class Instance:
     async def delete_files(self) -> None:
         for directory in (self.engine.context.data_directory, self.engine.context.runtime_directory):
             if directory.exists():
-                await asyncio.to_thread(_remove_directory, directory)
-                await asyncio.to_thread(sync_directory, directory.parent)
+                await self.host.deletion_pacer.delete_directory(directory)
 
     def detect_unordered_shutdown(self) -> None:
         """A graceful shutdown reports success for waiting commits unless the gate was closed first."""
@@ -227,20 +228,6 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
         mysqld_path=settings.mysqld_path,
         mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,
     )
-
-
-def _remove_directory(directory: Path) -> None:
-    """The data directory of an adopted server is a link, and its target can be a mount point."""
-    if not directory.is_symlink():
-        shutil.rmtree(directory)
-        return
-    for path in directory.iterdir():
-        if not path.is_dir() or path.is_symlink():
-            path.unlink()
-        elif path.name != "lost+found":
-            shutil.rmtree(path)
-    sync_directory(directory)
-    directory.unlink()
 
 
 def _get_report_interval(previous: Observation, current: Observation) -> float:

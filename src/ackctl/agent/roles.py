@@ -29,7 +29,7 @@ def get_source_address(settings: AgentSettings, role: Role) -> str | None:
 
 def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) -> list[str]:
     """Describe each effective value that prevents the confirmation of `role`."""
-    values: dict[str, tuple[object, object]] = {}
+    values: dict[str, tuple[object, object]] = {"retains_logs": (status.retains_logs, True)}
     source_address = get_source_address(settings, role)
     # A receiver that has stopped with an error is a reported failure, not a changed setting.
     if status.source_address is not None or status.replication_error is None:
@@ -37,7 +37,6 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
     if isinstance(role, PrimaryRole):
         is_read_only = role.write_mode is WriteMode.READ_ONLY
         values["read_only"] = (status.is_read_only, is_read_only)
-        values["retains_logs"] = (status.retains_logs, role.retains_logs)
         allowed_replicas = role.allowed_replicas
         if role.write_mode is not WriteMode.WRITABLE:
             values["gate_open"] = (status.is_gate_open, False)
@@ -72,6 +71,8 @@ async def apply_role(instance: Instance, role: Role, status: EngineStatus) -> No
         await _apply_primary_role(instance, role, status)
     else:
         await _apply_replica_role(instance, role, status)
+    if not status.retains_logs:
+        await instance.engine.set_log_retention(retains_logs=True)
     if status.unsafe_settings:
         await instance.engine.restore_safe_settings()
 
@@ -137,8 +138,6 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
         if guarantee and role.ack_count < guarantee.ack_count:
             await instance.state_file.save(guarantee=AckGuarantee(role.ack_count, guarantee.fallback_count))
         await engine.set_ack_count(role.ack_count)
-    if status.retains_logs != role.retains_logs:
-        await engine.set_log_retention(retains_logs=role.retains_logs)
     if status.is_read_only and role.write_mode is not WriteMode.READ_ONLY:
         await engine.set_read_only(is_read_only=False)
 

@@ -8,11 +8,13 @@ import structlog
 from aiohttp import WSCloseCode, WSMsgType, web
 
 from ackctl.agent.host import Host, InvalidMessageError
+from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.messages import (
     KEEPALIVE_INTERVAL,
     PROTOCOL_VERSION,
     Configure,
     ControllerMessage,
+    LogPolicy,
     Report,
     Subscribe,
 )
@@ -38,6 +40,7 @@ class ControllerStream:
         self._unsent_observations: dict[str, Observation] = {}
         self._unconfirmed_clusters: list[str] = []
         self._has_pending_report = asyncio.Event()
+        self._sent_disk: HostDisk | None = None
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
         try:
@@ -46,6 +49,7 @@ class ControllerStream:
             # The controller timed out while a partition or a pause delayed its request.
             return web.Response(status=web.HTTPRequestTimeout.status_code)
         self._host.listeners.add(self._queue_observation)
+        self._host.disk.listeners.add(self._has_pending_report.set)
         sender = asyncio.create_task(self._send_reports())
         try:
             async for frame in self._socket:
@@ -58,6 +62,7 @@ class ControllerStream:
             await self._socket.close(code=WSCloseCode.UNSUPPORTED_DATA, message=reason)
         finally:
             self._host.listeners.discard(self._queue_observation)
+            self._host.disk.listeners.discard(self._has_pending_report.set)
             sender.cancel()
         return self._socket
 
@@ -74,6 +79,8 @@ class ControllerStream:
             if message.configuration.cluster not in self._clusters:
                 self._configured_instances.add(message.configuration.instance)
             self._host.configure_instance(message.configuration)
+        elif isinstance(message, LogPolicy):
+            self._host.disk.set_log_policy(message)
         else:
             self._host.add_watch(message)
 
@@ -94,7 +101,9 @@ class ControllerStream:
                     tuple(self._unsent_observations.values()),
                     tuple(self._unconfirmed_clusters),
                     protocol_version=PROTOCOL_VERSION,
+                    disk=None if self._host.disk.report is self._sent_disk else self._host.disk.report,
                 )
+                self._sent_disk = self._host.disk.report
                 self._unsent_observations.clear()
                 self._unconfirmed_clusters.clear()
                 await self._socket.send_bytes(msgspec.msgpack.encode(report))

@@ -178,12 +178,27 @@ class CloneStatus(Struct, frozen=True, kw_only=True):
     donor: str | None = None
     """None while the clone is queued."""
     queue_position: int | None = None
+    queue_budget: str | None = None
+    """The exhausted budget for which a queued clone waits."""
     attempt: int = 0
     copied_bytes: int = 0
     total_bytes: int = 0
     rate: float = 0.0
     rate_limit: float = 0.0
     remaining_seconds: float | None = None
+
+
+class InstanceDiskStatus(Struct, frozen=True, kw_only=True):
+    total_size: int
+    data_growth_rate: int
+    log_size: int
+    log_write_rate: int
+    log_seconds: int
+    """How far back the log reaches, at least."""
+    relay_log_size: int
+    free_size: int
+    """Of the file system that holds the data."""
+    is_low: bool
 
 
 class InstanceStatus(Struct, frozen=True, kw_only=True):
@@ -200,6 +215,7 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     lag_seconds: float | None = None
     apply_rate: float = 0.0
     data_size: int = 0
+    disk: InstanceDiskStatus | None = None
     clone: CloneStatus | None = None
     replacement_cause: str | None = None
     error: str | None = None
@@ -245,6 +261,22 @@ class WaitResponse(StatusResponse, frozen=True, kw_only=True):
     is_ready: bool
 
 
+class HostDiskStatus(Struct, frozen=True, kw_only=True):
+    capacity: int
+    free_size: int
+    data_size: int
+    data_growth_rate: int
+    log_size: int
+    """Includes relay logs."""
+    log_write_rate: int
+    retained_size: int
+    """Stopped copies."""
+    deleting_size: int
+    reserved_size: int
+    """What unfinished clones will still need."""
+    is_low: bool
+
+
 class HostStatus(Struct, frozen=True, kw_only=True):
     name: str
     address: str
@@ -258,6 +290,8 @@ class HostStatus(Struct, frozen=True, kw_only=True):
     instances: tuple[str, ...]
     """The instances that are not removed. A drain is complete when there is none."""
     clusters: tuple[str, ...]
+    disk: HostDiskStatus | None = None
+    """None while the host is unreachable."""
 
 
 class ControllerStatus(Struct, frozen=True, kw_only=True):
@@ -304,6 +338,8 @@ class ClusterPlan(Struct, frozen=True, kw_only=True):
     """The hosts that receive a new instance."""
     donors: tuple[str, ...] = ()
     clone_count: int = 0
+    disk_size: int = 0
+    """The space that each new instance reserves."""
     estimated_seconds: float = 0.0
     tolerated_failures: int = 0
     """At the weakest step."""
@@ -312,6 +348,10 @@ class ClusterPlan(Struct, frozen=True, kw_only=True):
 
 
 class FleetPlan(Struct, frozen=True, kw_only=True):
+    binding_budget: str | None = None
+    """The budget for which clones wait longest."""
+    available_sizes: dict[str, int] = {}
+    """For each host that receives an instance, the room that remains above its reserve."""
     clusters: tuple[ClusterPlan, ...] = ()
     estimated_seconds: float = 0.0
 

@@ -13,6 +13,7 @@ from ackctl.api.types import (
     ClusterStatus,
     Event,
     FleetResponse,
+    HostDiskStatus,
     HostStatus,
     InstanceStatus,
 )
@@ -29,6 +30,7 @@ _STATE_COLORS = {
     "ready": "green",
 }
 """In order of urgency."""
+_DISK_COLUMNS = ("FREE", "DATA", "LOG", "RETAINED", "RESERVED")
 _STYLE_PATTERN = re.compile(r"\x1b\[[0-9;]*m")
 
 
@@ -101,7 +103,8 @@ def format_headline(cluster: ClusterStatus) -> str:
 
 def format_clone(clone: CloneStatus) -> str:
     if clone.donor is None:
-        return "clone queued" + (f" at position {clone.queue_position}" if clone.queue_position else "")
+        position = f" at position {clone.queue_position}" if clone.queue_position else ""
+        return f"clone queued{position}" + (f" for {clone.queue_budget}" if clone.queue_budget else "")
     terms = [f"cloning from {clone.donor}"]
     if clone.total_bytes:
         percentage = min(100, 100 * clone.copied_bytes // clone.total_bytes)
@@ -116,7 +119,19 @@ def format_clone(clone: CloneStatus) -> str:
 def _format_cluster(cluster: ClusterStatus) -> str:
     spec = cluster.spec
     latency = f", ack wait {format_duration(cluster.commit_latency)}" if cluster.commit_latency else ""
-    header = ("INSTANCE", "ROLE", "STATE", "ACKING", "LAG", "HOST", "ZONE", "ADDRESS", "DETAIL")
+    header = (
+        "INSTANCE",
+        "ROLE",
+        "STATE",
+        "ACKING",
+        "LAG",
+        "HOST",
+        "ZONE",
+        "ADDRESS",
+        "DATA",
+        "LOG",
+        "DETAIL",
+    )
     lines = [
         format_headline(cluster),
         f"  declared: replicas={spec.replicas} ack_count={spec.ack_count} ack_floor={spec.ack_floor} "
@@ -131,10 +146,12 @@ def _format_cluster(cluster: ClusterStatus) -> str:
 
 
 def _format_instance(instance: InstanceStatus) -> Sequence[str]:
+    disk = instance.disk
     details = (
         format_clone(instance.clone) if instance.clone else None,
         f"being replaced ({instance.replacement_cause})" if instance.replacement_cause else None,
         instance.error,
+        f"low disk space ({format_size(disk.free_size)} free)" if disk and disk.is_low else None,
     )
     return (
         instance.name,
@@ -145,8 +162,14 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
         instance.host,
         instance.zone,
         instance.address or "-",
+        _format_growth(instance.data_size, disk.data_growth_rate) if disk else "-",
+        _format_growth(disk.log_size + disk.relay_log_size, disk.log_write_rate) if disk else "-",
         "; ".join(filter(None, details)),
     )
+
+
+def _format_growth(size: int, rate: int) -> str:
+    return format_size(size) + (f"+{format_rate(rate)}" if rate > 0 else "")
 
 
 def _count_serving_replicas(cluster: ClusterStatus) -> int:
@@ -175,7 +198,7 @@ def format_names(names: Sequence[str], limit: int = 3) -> str:
 
 
 def format_fleet(fleet: FleetResponse) -> str:
-    header = ("HOST", "STATE", "ZONE", "ADDRESS", "SLOTS", "CLONES", "INSTANCES")
+    header = ("HOST", "STATE", "ZONE", "ADDRESS", "SLOTS", "CLONES", *_DISK_COLUMNS, "INSTANCES")
     rows = (
         (
             host.name,
@@ -184,6 +207,7 @@ def format_fleet(fleet: FleetResponse) -> str:
             host.address,
             f"{host.used_slots}/{host.slots}",
             host.clone_count,
+            *(_format_disk(host.disk) if host.disk else "-" * len(_DISK_COLUMNS)),
             format_names(host.instances, 8),
         )
         for host in fleet.hosts
@@ -194,6 +218,17 @@ def format_fleet(fleet: FleetResponse) -> str:
         f"{format_table(('CONTROLLER', 'ADDRESS', 'CLUSTERS'), controllers)}\n\n"
         f"clones: {fleet.clone_count} running (limit {fleet.limits.clones_per_fleet}), "
         f"{fleet.queued_clone_count} queued"
+    )
+
+
+def _format_disk(disk: HostDiskStatus) -> Sequence[str]:
+    free = f"{format_size(disk.free_size)}/{format_size(disk.capacity)}"
+    return (
+        click.style(f"{free},low", fg="red") if disk.is_low else free,
+        _format_growth(disk.data_size, disk.data_growth_rate),
+        _format_growth(disk.log_size, disk.log_write_rate),
+        format_size(disk.retained_size),
+        format_size(disk.reserved_size),
     )
 
 

@@ -7,7 +7,7 @@ import click
 
 from ackctl.api.types import ChangeResponse, ChangeResult, ClusterPlan, FleetPlan
 from ackctl.cli.render import MAX_DETAILED_CLUSTERS, format_count, format_names, format_state, format_table
-from ackctl.config.units import format_duration
+from ackctl.config.units import format_duration, format_size
 
 
 def format_change(response: ChangeResponse, is_detailed: bool = False) -> str:
@@ -78,6 +78,11 @@ def _format_plan(plan: FleetPlan, is_detailed: bool) -> str:
         return "\n".join(
             [*lines, f"Plan: no step is needed for {format_count(len(plan.clusters), 'cluster')}."]
         )
+    if sizes := plan.available_sizes:
+        host = min(sizes, key=sizes.__getitem__)
+        lines.append(f"The least disk space remains on {host}: {format_size(sizes[host])} above its reserve.")
+    if plan.binding_budget:
+        lines.append(f"Clones wait longest for {plan.binding_budget}.")
     lines.append(
         f"Plan: {len(affected)} of {format_count(len(plan.clusters), 'cluster')} to change, "
         f"{format_count(sum(cluster.clone_count for cluster in affected), 'clone')}, {len(blocked)} blocked, "
@@ -95,6 +100,8 @@ def _format_cluster_plan(plan: ClusterPlan) -> str:
     lines += (f"  {number:>2}. {step.description}" for number, step in enumerate(plan.steps, start=1))
     if plan.hosts:
         lines.append(f"  new instances on: {', '.join(plan.hosts)}")
+    if plan.hosts and plan.disk_size:
+        lines.append(f"  disk space: {format_size(plan.disk_size)} for each new instance")
     if plan.donors:
         lines.append(f"  donors: {', '.join(plan.donors)}")
     lines.append(f"  estimate: {_format_estimate(plan.estimated_seconds)}")

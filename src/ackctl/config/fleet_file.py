@@ -24,6 +24,7 @@ FLEET_UNITS = {
     "start_time": DURATION,
     "recovery_time": DURATION,
     "log_retention": SIZE,
+    "max_log_size": SIZE,
 }
 _REQUIRED_PLACEHOLDERS = {"engine": "sim", "replicas": 1, "ack_count": 1, "ack_floor": 1}
 

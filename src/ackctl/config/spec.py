@@ -2,9 +2,10 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 MAX_REPLICA_COUNT = 8
+DEFAULT_MAX_LOG_SIZE = 1024**4
 
 EngineName = Literal["sim", "mysql"]
 
@@ -45,9 +46,18 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """A clone without progress for this duration is stalled. See `planner.cloning` for its retry."""
     cross_zone_acks: bool = False
     """Only replicas outside the primary's zone ack."""
+    zones: tuple[str, ...] | UnsetType = UNSET
+    """The zones that may receive new instances. The default is every zone."""
+    max_log_size: int | UnsetType = UNSET
+    """The log that each instance keeps, apart from what another member needs."""
     labels: dict[str, str] = {}
     sim: SimSettings = SimSettings()
     mysql: MysqlSettings = MysqlSettings()
+
+    def get_max_log_size(self) -> int:
+        if self.max_log_size is not UNSET:
+            return self.max_log_size
+        return self.sim.log_retention if self.engine == "sim" else DEFAULT_MAX_LOG_SIZE
 
     @property
     def engine_settings(self) -> EngineSettings:

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator, Mapping
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
 from ackctl.engines.mysql.options import validate_mysql_options
@@ -18,6 +18,7 @@ _ADDRESS_PATTERN = r"(?:[A-Za-z0-9_.-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([0-9]{1,
 
 MAX_SLOT_COUNT = 100_000
 MAX_LABEL_COUNT = 64
+MAX_ZONE_COUNT = 64
 MAX_SPEC_SIZE = 32 * 1024
 """A record repeats the engine settings for each instance, and must fit into one store transaction."""
 _YEAR = 365 * 86400
@@ -103,6 +104,13 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
     for key in ("replace_after", "max_replica_lag", "clone_stall_timeout"):
         yield from _check_range(key, getattr(spec, key), 0.01, _YEAR, "s")
     yield from _check_range("max_clone_rate", spec.max_clone_rate, 1000, _MAX_BYTES, "B/s")
+    if spec.max_log_size is not UNSET:
+        yield from _check_range("max_log_size", spec.max_log_size, 1000, _MAX_BYTES, "B")
+    if spec.zones is not UNSET:
+        yield from _check_range("the number of zones", len(spec.zones), 1, MAX_ZONE_COUNT)
+        for zone in spec.zones[:MAX_ZONE_COUNT]:
+            if not re.fullmatch(HOST_NAME_PATTERN, zone):
+                yield f"zones has the invalid name {zone[:64]!r}; use the zone names of the hosts"
     yield from _check_range("sim.data_size", spec.sim.data_size, 0, _MAX_BYTES, "B")
     yield from _check_range("sim.link_bandwidth", spec.sim.link_bandwidth, 1000, _MAX_BYTES, "B/s")
     for key in ("start_time", "recovery_time"):

@@ -102,6 +102,23 @@ class CloneStatus(Struct, frozen=True, kw_only=True):
     """None if `copied_bytes` is the only measure of progress."""
 
 
+class LogFile(Struct, frozen=True):
+    path: str
+    size: int
+    modified_at: float
+
+
+class LogInventory(Struct, frozen=True, kw_only=True):
+    files: tuple[LogFile, ...]
+    """Oldest first. The engine writes to the last one."""
+    expiry: float | None = None
+    """The age in seconds at which the user's engine settings want a file purged."""
+    relay_log_size: int = 0
+    """Bytes of received transactions outside `files`. The engine deletes them once they are applied."""
+    backlog_size: int = 0
+    """A lower bound of the bytes that are received but not applied."""
+
+
 class Engine(ABC):
     """Operations are idempotent and raise `EngineError`. The caller sets timeouts by cancellation.
 
@@ -193,7 +210,20 @@ class Engine(ABC):
         """Restart the receiver, or stop it for None. Run the applier and discard no received transaction."""
 
     @abstractmethod
-    async def set_log_retention(self, *, retains_logs: bool) -> None: ...
+    async def set_log_retention(self, *, retains_logs: bool) -> None:
+        """True disables the engine's own purging, which is unpaced and ignores what other members need."""
+
+    @abstractmethod
+    async def read_log_inventory(self) -> LogInventory:
+        """This, `read_previous_set` and `purge_log` may run concurrently with any other operation."""
+
+    @abstractmethod
+    async def read_previous_set(self, file: LogFile) -> GtidSet:
+        """Return the transactions that were logged before `file`."""
+
+    @abstractmethod
+    async def purge_log(self, first_retained_file: LogFile) -> None:
+        """Unlink the earlier files, except those that a connected reader has yet to read."""
 
     @abstractmethod
     async def restore_safe_settings(self) -> None:

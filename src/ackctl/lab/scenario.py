@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 from ackctl.config.fleet_file import Fleet, convert_fleet
 from ackctl.config.spec import EngineName
 from ackctl.config.toml_tables import convert_table, parse_toml
-from ackctl.config.units import DURATION, RATE, Unit, parse_duration
+from ackctl.config.units import DURATION, RATE, SIZE, Unit, parse_duration
 from ackctl.config.validation import ValidationError
 from ackctl.lab.experiment import Traffic
 from ackctl.lab.faults import AnyFault
@@ -34,6 +34,7 @@ SCENARIO_UNITS = {
     **dict.fromkeys(("at", "delay", "duration", "timeout", "latency", "start"), DURATION),
     "offset": Unit(parse_signed_duration, "-1h"),
     "bandwidth": RATE,
+    "capacity": SIZE,
 }
 
 

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from ackctl.protocol.configuration import Configuration
+from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import Observation
 
@@ -32,6 +33,15 @@ class Watch(Struct, frozen=True, tag=True):
     gtid_set: GtidSet
 
 
+class LogPolicy(Struct, frozen=True, tag=True):
+    """What `instance` may purge. It is sent only to an agent that reports its disk, and is not stored."""
+
+    instance: str
+    max_size: int
+    released_set: GtidSet | None
+    """No member needs these transactions from a log. None leaves the previous set in effect."""
+
+
 class Report(Struct, frozen=True, tag=True):
     """Each observation replaces the previous one of its instance and stays valid while the stream lives."""
 
@@ -39,6 +49,8 @@ class Report(Struct, frozen=True, tag=True):
     subscribed_clusters: tuple[str, ...] = ()
     """The clusters whose initial observations this report completes."""
     protocol_version: int = 1
+    disk: HostDisk | None = None
+    """None if it is unchanged."""
 
 
-ControllerMessage = Subscribe | Configure | Watch
+ControllerMessage = Subscribe | Configure | Watch | LogPolicy

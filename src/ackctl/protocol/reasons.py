@@ -79,8 +79,18 @@ class AgentOutdated(Reason, frozen=True):
 
 class NoCapacity(Reason, frozen=True):
     message_template = "no reachable host has a free slot for {instance_count} more instances of this cluster"
-    action_template = "add or uncordon a host that has no member of this cluster, or declare fewer replicas"
+    action_template = (
+        "add or uncordon a host in its zones that has none of its members, or declare fewer replicas"
+    )
     instance_count: int
+
+
+class NoDiskSpace(Reason, frozen=True):
+    message_template = "a new instance needs {required} of disk space; the best host, {host}, has {available}"
+    action_template = "add a host, free disk space, or lower removal_retention or max_log_size"
+    host: str
+    required: str
+    available: str
 
 
 class HostUnavailable(Reason, frozen=True):

@@ -1,19 +1,33 @@
 """The planner's read-only questions about what clusters share."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
+
+
+class DiskShortage(NamedTuple):
+    is_temporary: bool
+    """The clone fits once the host's stopped copies are deleted."""
+    available_size: int
+    required_size: int
+    host: str
 
 
 class Resources(Protocol):
     """Answers from a snapshot, without I/O. The store transaction that saves the record makes the claims."""
 
     def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
-        """Return a reachable, uncordoned host with a free slot, or None.
+        """Return a reachable, uncordoned host with a free slot and room for a clone, or None.
 
         No instance of `record` that holds a slot is on that host. The choice spreads over zones the
         instances that have no `replacement_cause`.
         """
+
+    def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> DiskShortage | None:
+        """Describe the best host if only disk space makes `choose_host` return None."""
+
+    def should_evict(self, instance: InstanceRecord) -> bool:
+        """Return whether the host needs the space of this stopped copy before `removal_retention` ends."""
 
     def is_draining(self, host: str) -> bool: ...
 

@@ -94,6 +94,20 @@ class Admin:
         self._database.storage.retains_logs = retains_logs
         self._database.storage.start_maintenance()
 
+    def read_log_inventory(self) -> dict[str, object]:
+        storage = self._database.storage
+        return {
+            "files": storage.log.describe_segments(),
+            "backlog_size": storage.log.end_position - storage.applied_position,
+        }
+
+    def read_previous_set(self, path: str) -> object:
+        return self._database.storage.log.get_segment(path).previous_set
+
+    async def purge_log(self, first_retained_path: str) -> None:
+        storage = self._database.storage
+        await storage.purge_log(storage.log.get_segment(first_retained_path).start_position)
+
     def set_link_bandwidth(self, bandwidth: PositiveInteger) -> None:
         self._database.link.bandwidth = bandwidth
 

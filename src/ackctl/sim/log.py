@@ -214,6 +214,19 @@ class Log:
             raise FormatError(f"{segment.path}: no record at position {position}")
         return records, position + offset
 
+    def describe_segments(self) -> list[dict[str, object]]:
+        ends = [*(segment.start_position for segment in self.segments[1:]), self.end_position]
+        return [
+            {"path": str(path), "size": end - start, "modified_at": path.stat().st_mtime}
+            for (path, start, _, _), end in zip(self.segments, ends, strict=True)
+        ]
+
+    def get_segment(self, path: str) -> Segment:
+        for segment in self.segments:
+            if str(segment.path) == path:
+                return segment
+        raise ValueError(f"path={path} is not a segment of the log")
+
     def is_over_limit(self) -> bool:
         """Return whether the log would still fill its size limit without its oldest segment."""
         return len(self.segments) > 1 and self.end_position - self.segments[1].start_position >= self._limit

@@ -63,7 +63,7 @@ class Storage:
         self.log = Log(self.directory, segments, end_position, held_set, options.log_retention)
         self.evidence = EvidenceWriter(options, incarnation, held_set)
         self.applied_position = self.log.end_position
-        self.retains_logs = False
+        self.retains_logs = True
         self.cursors: set[LogCursor] = set()
         """Purging keeps the log from each of these positions."""
         self.bulk_size = (self.directory / files.BULK_FILE).stat().st_size
@@ -106,6 +106,14 @@ class Storage:
             position, path = self.applied_position, self.directory / files.SNAPSHOT_FILE
             await self.table.write_snapshot(path)
             self._snapshot_position, self.snapshot_size = position, path.stat().st_size
+
+    async def purge_log(self, position: int) -> None:
+        """Unlink the segments before `position` that neither recovery nor a connected replica needs."""
+        if self._snapshot_position < position <= self.applied_position:
+            await self.write_snapshot()
+        segments = self.log.segments
+        while len(segments) > 1 and segments[1].start_position <= min(position, self._get_needed_position()):
+            segments.pop(0).path.unlink()
 
     def start_maintenance(self) -> None:
         self._maintenance_position = self.log.end_position + self._maintenance_interval

@@ -10,7 +10,16 @@ import msgspec
 import structlog
 
 from ackctl.controller.clock import RunningClock
-from ackctl.protocol.messages import PROTOCOL_VERSION, Configure, ControllerMessage, Report, Subscribe, Watch
+from ackctl.protocol.disk import HostDisk
+from ackctl.protocol.messages import (
+    PROTOCOL_VERSION,
+    Configure,
+    ControllerMessage,
+    LogPolicy,
+    Report,
+    Subscribe,
+    Watch,
+)
 from ackctl.protocol.observation import Observation
 from ackctl.transport.settings import SettingsError
 
@@ -31,6 +40,8 @@ class StreamListener(Protocol):
 
     def handle_reachability_change(self, host: str, is_reachable: bool) -> None: ...
 
+    def handle_disk_report(self, host: str, disk: HostDisk) -> None: ...
+
 
 class Connector(Protocol):
     async def __call__(self) -> aiohttp.ClientWebSocketResponse[bool]: ...
@@ -49,6 +60,7 @@ class HostStream:
         self.is_reachable: bool | None = None
         """None until the first report or timeout."""
         self.connection_count = 0
+        self.disk: HostDisk | None = None
         self._connect = connect
         self._clock = clock
         self._timeout = timeout
@@ -60,7 +72,7 @@ class HostStream:
         self._last_report_at = self._connecting_at = clock.now
         self._agent_clusters: set[str] = set()
         self._has_subscription_change = False
-        self._outbox: dict[tuple[type, str], Configure | Watch] = {}
+        self._outbox: dict[tuple[type, str], Configure | Watch | LogPolicy] = {}
         self._has_output = asyncio.Event()
         self._connection: asyncio.Task[None] | None = None
         self._last_error = "no report"
@@ -93,7 +105,7 @@ class HostStream:
     def get_observations(self, cluster: str) -> Mapping[str, Observation]:
         return self._observations.get(cluster, {}) if cluster in self._reported_clusters else {}
 
-    def send_message(self, instance: str, message: Configure | Watch) -> None:
+    def send_message(self, instance: str, message: Configure | Watch | LogPolicy) -> None:
         """Queue `message`, replacing an unsent one of its type. A lost connection drops the queue."""
         self._outbox[type(message), instance] = message
         self._has_output.set()
@@ -186,6 +198,9 @@ class HostStream:
             self._last_error = f"protocol_version={report.protocol_version} is below {PROTOCOL_VERSION}"
             return
         self._last_report_at, self._outdated_until = self._clock.now, -math.inf
+        if report.disk:
+            self.disk = report.disk
+            self._listener.handle_disk_report(self.host, report.disk)
         if not self.is_reachable:
             self._set_reachable(True)
         for observation in report.observations:
@@ -205,6 +220,7 @@ class HostStream:
         self._pending_since.update(dict.fromkeys(self._reported_clusters, self._last_report_at))
         self._reported_clusters.clear()
         self._observations.clear()
+        self.disk = None
 
     def _set_reachable(self, is_reachable: bool) -> None:
         self.is_reachable = is_reachable

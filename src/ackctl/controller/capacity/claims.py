@@ -17,6 +17,8 @@ SLOT_POOL = "slots/"
 HOST_CLONE_POOL = "host-clones/"
 ZONE_CLONE_POOL = "zone-clones/"
 FLEET_CLONE_POOL = "fleet-clones/all"
+DONOR_SPACE_POOL = "donor-space/"
+"""It has no claims. A queued clone names it while its donor has no room for the redo archive."""
 
 RANDOM_INDEX_ATTEMPTS = 8
 
@@ -51,6 +53,16 @@ class ClaimLedger:
         self._claims_by_holder: dict[str, frozenset[str]] = {}
         # A stale copy of two records can name one claim twice, hence the holder counts.
         self._holder_counts: defaultdict[str, dict[str, int]] = defaultdict(dict)
+        self._transaction_holders: set[str] = set()
+        """The holders of the form `<cluster>/<transaction>`."""
+
+    def list_uncommitted_clusters(self, pool: str) -> list[str]:
+        """Return the clusters whose transactions in flight add a claim to `pool`."""
+        return [
+            holder.partition("/")[0]
+            for holder in self._transaction_holders
+            if pool in map(get_pool, self._claims_by_holder[holder])
+        ]
 
     def get_claims(self, holder: str) -> frozenset[str]:
         return self._claims_by_holder.get(holder, frozenset())
@@ -61,8 +73,11 @@ class ClaimLedger:
     def set_claims(self, holder: str, claims: frozenset[str]) -> set[str]:
         """Replace the claims of `holder`. Return the pools in which a claim became free."""
         previous_claims = self._claims_by_holder.pop(holder, frozenset())
+        self._transaction_holders.discard(holder)
         if claims:
             self._claims_by_holder[holder] = claims
+            if "/" in holder:
+                self._transaction_holders.add(holder)
         for claim in claims - previous_claims:
             counts = self._holder_counts[get_pool(claim)]
             counts[claim] = counts.get(claim, 0) + 1

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 
 from ackctl.config.limits import FleetLimits
 from ackctl.controller.capacity.claims import (
+    DONOR_SPACE_POOL,
     FLEET_CLONE_POOL,
     HOST_CLONE_POOL,
     SLOT_POOL,
@@ -17,8 +18,11 @@ from ackctl.controller.capacity.claims import (
     get_clone_pools,
     get_pool,
 )
+from ackctl.controller.capacity.space import SpaceLedger
+from ackctl.controller.capacity.zones import rank_zones
 from ackctl.controller.state.schema import QueuedClone, StoredHost
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
+from ackctl.protocol.resources import DiskShortage
 
 MASS_FAILURE_WINDOW = 60.0
 """Hosts that become unreachable within this many seconds of each other belong to one outage."""
@@ -27,7 +31,7 @@ RECOVERY_GRACE_PERIOD = 120.0
 
 
 class FleetResources:
-    """Implements `core.resources.Resources`."""
+    """Implements `protocol.resources.Resources`."""
 
     def __init__(self) -> None:
         self.hosts: dict[str, StoredHost] = {}
@@ -35,15 +39,18 @@ class FleetResources:
         self.unreachable_since: dict[str, float] = {}
         self._recovery_deadlines: dict[str, float] = {}
         self.ledger = ClaimLedger()
+        self.space = SpaceLedger()
         self.queue: list[QueuedClone] = []
         """Sorted: clones that writes wait for, other repairs, planned clones; each by age."""
         self._queued_clones: dict[str, tuple[QueuedClone, ...]] = {}
+        self._queued_counts: Counter[str] = Counter()
 
     def copy_resources(self) -> "FleetResources":
         """Return an independent copy for a dry run. Its clone queue is empty."""
         copy = FleetResources()
         copy.hosts, copy.limits = dict(self.hosts), self.limits
         copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
+        copy.space = self.space.copy_ledger()
         return copy
 
     def get_limit(self, pool: str) -> int:
@@ -54,15 +61,38 @@ class FleetResources:
             return self.limits.clones_per_host
         if pool.startswith(ZONE_CLONE_POOL):
             return self.limits.clones_per_zone
-        return self.limits.clones_per_fleet
+        return 0 if pool.startswith(DONOR_SPACE_POOL) else self.limits.clones_per_fleet
+
+    def describe_budget(self, pool: str) -> str:
+        prefix, separator, name = pool.partition("/")
+        limit = self.get_limit(pool)
+        return {
+            HOST_CLONE_POOL: f"clones_per_host={limit} on {name}",
+            ZONE_CLONE_POOL: f"clones_per_zone={limit} in zone {name}",
+            DONOR_SPACE_POOL: f"the donor's disk space on {name}",
+        }.get(prefix + separator, f"clones_per_fleet={limit}")
+
+    def count_waiting_clones(self) -> dict[str, int]:
+        """Return, for each exhausted pool, the number of queued clones that need it."""
+        return {pool: count for pool, count in (+self._queued_counts).items() if self._count_free(pool) <= 0}
+
+    def find_exhausted_budget(self, clone: QueuedClone) -> str | None:
+        return next((self.describe_budget(pool) for pool in clone.pools if self._count_free(pool) <= 0), None)
+
+    def _get_index_limit(self, pool: str) -> int:
+        """Where disk space is scarce, every controller claims the lowest free slot, so that they conflict."""
+        host = pool.removeprefix(SLOT_POOL)
+        is_scarce = host != pool and self.space.is_scarce(host, self._count_free(pool))
+        return 1 if is_scarce else self.get_limit(pool)
 
     def choose_claims(self, record: ClusterRecord) -> frozenset[str]:
         held_claims = self.ledger.get_claims(record.name)
-        return self.ledger.choose_claims(held_claims, count_required_claims(record), self.get_limit)
+        return self.ledger.choose_claims(held_claims, count_required_claims(record), self._get_index_limit)
 
     def put_record(self, record: ClusterRecord) -> None:
         """Make the claims of `record` in this object only."""
         self.ledger.set_claims(record.name, self.choose_claims(record))
+        self.space.set_record(record.name, record)
 
     def set_queued_clones(self, cluster: str, clones: tuple[QueuedClone, ...]) -> bool:
         """Replace the queue entries of `cluster`. Return whether they have changed."""
@@ -71,8 +101,10 @@ class FleetResources:
             return False
         for clone in previous_clones:
             del self.queue[bisect.bisect_left(self.queue, clone)]
+            self._queued_counts.subtract(clone.pools)
         for clone in clones:
             bisect.insort(self.queue, clone)
+            self._queued_counts.update(clone.pools)
         self._queued_clones[cluster] = clones
         return True
 
@@ -102,6 +134,8 @@ class FleetResources:
         """A cluster keeps its position for as long as it has any queued clone."""
         queued_at = min((clone.queued_at for clone in self._queued_clones.get(record.name, ())), default=now)
         pools = get_clone_pools(recipient.placement, donor.placement)
+        if not (is_urgent or self.space.can_donate(record, donor)):
+            pools = (DONOR_SPACE_POOL + donor.placement.host,)
         return QueuedClone(
             is_deferrable=not is_urgent,
             is_planned=not (is_urgent or recipient.is_repair),
@@ -112,27 +146,61 @@ class FleetResources:
         )
 
     def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
-        members = [instance for instance in record.instances.values() if instance.holds_slot]
-        occupied_hosts = {instance.placement.host for instance in members}
-        zone_counts = Counter(member.placement.zone for member in members if not member.replacement_cause)
-        avoided_zone = _find_avoided_zone(record, zone_counts)
-        uncommitted_counts = self._count_uncommitted_claims(record)
+        required_size = self.space.estimate_clone(record).recipient_size
+        for name in self._rank_hosts(record, requested_host):
+            available_size = self._get_available_size(name, required_size)
+            if available_size is None or required_size <= available_size:
+                spec = self.hosts[name].spec
+                return Placement(name, spec.zone, spec.address)
+        return None
 
-        def rank_hosts() -> Iterator[tuple[bool, int, float, int, str]]:
-            for name in self.hosts.keys() & {requested_host} if requested_host else self.hosts:
-                host = self.hosts[name]
-                if host.is_cordoned or name in occupied_hosts or name in self.unreachable_since:
-                    continue
-                pool, zone = SLOT_POOL + name, host.spec.zone
-                load = (self.ledger.count_claims(pool) + uncommitted_counts.get(pool, 0)) / host.spec.slots
-                if load < 1:
-                    tie_breaker = zlib.crc32(f"{record.name}/{name}".encode())
-                    yield zone == avoided_zone, zone_counts.get(zone, 0), load, tie_breaker, name
+    def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> DiskShortage | None:
+        required_size, shortages = self.space.estimate_clone(record).recipient_size, []
+        for name in self._rank_hosts(record, requested_host):
+            available_size = self._get_available_size(name, required_size)
+            if available_size is None or required_size <= available_size:
+                return None
+            disk = self.space.disks[name]
+            is_temporary = required_size <= available_size + disk.retained_size + disk.deleting_size
+            shortages.append(DiskShortage(is_temporary, max(0, available_size), required_size, name))
+        return max(shortages, default=None)
 
-        if (best := min(rank_hosts(), default=None)) is None:
-            return None
-        spec = self.hosts[best[-1]].spec
-        return Placement(best[-1], spec.zone, spec.address)
+    def should_evict(self, instance: InstanceRecord) -> bool:
+        return self.space.should_evict(instance)
+
+    def _get_available_size(self, host: str, added_size: int) -> int | None:
+        uncommitted_clusters = self.ledger.list_uncommitted_clusters(SLOT_POOL + host)
+        return self.space.get_available_size(host, added_size, uncommitted_clusters)
+
+    def _rank_hosts(self, record: ClusterRecord, requested_host: str | None) -> list[str]:
+        """Return the hosts that could receive an instance of `record` if they have room, the best first."""
+        occupied_hosts = {item.placement.host for item in record.instances.values() if item.holds_slot}
+        uncommitted_counts, zones = self._count_uncommitted_claims(record), record.spec.zones
+        candidates = []
+        for name in self.hosts.keys() & {requested_host} if requested_host else self.hosts:
+            host = self.hosts[name]
+            if host.is_cordoned or name in occupied_hosts or name in self.unreachable_since:
+                continue
+            pool = SLOT_POOL + name
+            load = (self.ledger.count_claims(pool) + uncommitted_counts.get(pool, 0)) / host.spec.slots
+            if load < 1 and (not zones or host.spec.zone in zones):
+                candidates.append((name, host.spec.zone, load))
+        space, limits = self.space, self.limits
+        zone_ranks = rank_zones(
+            record,
+            {zone: space.recipients_by_zone[zone] // limits.clones_per_zone for _, zone, _ in candidates},
+        )
+        ranks = (
+            (
+                zone_ranks[zone],
+                space.recipients_by_host.get(name, 0) // limits.clones_per_host,
+                load,
+                zlib.crc32(f"{record.name}/{name}".encode()),
+                name,
+            )
+            for name, zone, load in candidates
+        )
+        return [rank[-1] for rank in sorted(ranks)]
 
     def is_draining(self, host: str) -> bool:
         return host in self.hosts and self.hosts[host].is_draining
@@ -197,14 +265,6 @@ class FleetResources:
         return counts
 
 
-def _find_avoided_zone(record: ClusterRecord, zone_counts: Counter[str]) -> str | None:
-    """Return the primary's zone while the other zones have too few replicas for cross-zone acks."""
-    if not record.spec.cross_zone_acks or (primary := record.primary_instance) is None:
-        return None
-    zone = primary.placement.zone
-    return zone if zone_counts.total() - zone_counts[zone] < record.spec.ack_count else None
-
-
 class RecordingResources:
     """Answers one planning pass from `resources`, and records what the cluster then waits for."""
 
@@ -214,6 +274,8 @@ class RecordingResources:
         self.is_draining = resources.is_draining
         self.is_host_registered = resources.is_host_registered
         self.get_rebuild_hold = resources.get_rebuild_hold
+        self.find_disk_shortage = resources.find_disk_shortage
+        self.should_evict = resources.should_evict
         self._resources = resources
         self._now = now
         self._refused_clones: dict[str, QueuedClone] = {}

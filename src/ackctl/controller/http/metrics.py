@@ -52,6 +52,22 @@ _HOST_GAUGES: dict[str, tuple[str, Callable[[api.HostStatus], float]]] = {
     "slots": ("Declared slots", lambda host: host.slots),
     "used_slots": ("Slots that instances hold", lambda host: host.used_slots),
 }
+_HOST_DISK_GAUGES = {
+    "capacity_bytes": ("The size of the file system that receives instances", "capacity"),
+    "free_bytes": ("Its free space", "free_size"),
+    "retained_bytes": ("The size of stopped copies", "retained_size"),
+    "deleting_bytes": ("What paced deletions have yet to free", "deleting_size"),
+    "reserved_bytes": ("What unfinished clones will still need", "reserved_size"),
+    "low": ("1 if a file system with an instance has less free space than its reserve", "is_low"),
+}
+_INSTANCE_DISK_GAUGES = {
+    "disk_bytes": ("The size of the instance's data and logs", "total_size"),
+    "data_growth_bytes_per_second": ("The recent growth of the data", "data_growth_rate"),
+    "log_bytes": ("The size of the log", "log_size"),
+    "log_written_bytes_per_second": ("The recent write rate of the log", "log_write_rate"),
+    "log_age_seconds": ("How far back the log reaches, at least", "log_seconds"),
+    "relay_log_bytes": ("The size of the relay log", "relay_log_size"),
+}
 _FLEET_GAUGES: dict[str, tuple[str, Callable[[api.FleetResponse], float]]] = {
     "controllers": ("Controllers that hold a lease", lambda fleet: len(fleet.controllers)),
     "running_clones": ("Clones that hold a budget", lambda fleet: fleet.clone_count),
@@ -111,6 +127,20 @@ class SnapshotCollector(Collector):
                 description,
                 ("host", "zone"),
                 (((h.name, h.zone), get_host_value(h)) for h in self._fleet.hosts),
+            )
+        for name, (description, field) in _HOST_DISK_GAUGES.items():
+            yield _create_gauge(
+                f"host_disk_{name}",
+                description,
+                ("host", "zone"),
+                (((h.name, h.zone), getattr(h.disk, field)) for h in self._fleet.hosts if h.disk),
+            )
+        for name, (description, field) in _INSTANCE_DISK_GAUGES.items():
+            yield _create_gauge(
+                f"member_{name}",
+                description,
+                ("cluster", "member"),
+                ((labels, getattr(i.disk, field)) for labels, i in instances if i.disk),
             )
         for name, (description, get_fleet_value) in _FLEET_GAUGES.items():
             yield GaugeMetricFamily(f"ackctl_fleet_{name}", description, value=get_fleet_value(self._fleet))

@@ -12,6 +12,7 @@ import msgspec
 
 from ackctl.api import types as api
 from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, SLOT_POOL
+from ackctl.controller.capacity.status import create_host_disk_status
 from ackctl.controller.http.selection import create_not_found_error, select_clusters
 from ackctl.controller.http.status import (
     UNOBSERVED_CODE,
@@ -128,6 +129,7 @@ class QueryService:
                     is_draining=host.is_draining,
                     is_reachable=bool(self._supervisor.streams[name].is_reachable),
                     instances=tuple(sorted(instances_by_host[name])),
+                    disk=create_host_disk_status(resources, name),
                     clusters=tuple(sorted(set(instances_by_host[name].values()))),
                 )
                 for name, host in sorted(resources.hosts.items())

@@ -3,8 +3,16 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from ackctl.api.types import CloneStatus, ClusterStateName, ClusterStatus, InstanceStatus, OrphanStatus
+from ackctl.api.types import (
+    CloneStatus,
+    ClusterStateName,
+    ClusterStatus,
+    InstanceDiskStatus,
+    InstanceStatus,
+    OrphanStatus,
+)
 from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.capacity.status import create_instance_disk_status
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
@@ -55,7 +63,12 @@ def create_cluster_status(
 ) -> ClusterStatus:
     record = cluster.record
     primary = observations.get(record.primary.instance) if record.primary else None
-    queue_positions = {clone.instance: resources.get_position(clone) for clone in cluster.queued_clones}
+    queued_clones = {
+        clone.instance: CloneStatus(
+            queue_position=resources.get_position(clone), queue_budget=resources.find_exhausted_budget(clone)
+        )
+        for clone in cluster.queued_clones
+    }
     return ClusterStatus(
         name=record.name,
         state=assessment.state,
@@ -71,11 +84,17 @@ def create_cluster_status(
         is_gate_open=primary.is_gate_open if primary else None,
         commit_latency=primary.commit_latency if primary else None,
         commit_rate=primary.apply_rate if primary else 0.0,
-        queue_position=min(queue_positions.values(), default=None),
+        queue_position=min(map(resources.get_position, cluster.queued_clones), default=None),
         controller=controller,
         orphans=tuple(OrphanStatus(orphan.instance, orphan.host) for orphan in record.orphans),
         instances=tuple(
-            _create_instance_status(record, instance, observations, queue_positions.get(name))
+            _create_instance_status(
+                record,
+                instance,
+                observations,
+                queued_clones.get(name),
+                create_instance_disk_status(resources, instance),
+            )
             for name, instance in record.instances.items()
             if not instance.is_removed
         ),
@@ -86,7 +105,8 @@ def _create_instance_status(
     record: ClusterRecord,
     instance: InstanceRecord,
     observations: Mapping[str, Observation],
-    queue_position: int | None,
+    queued_clone: CloneStatus | None,
+    disk: InstanceDiskStatus | None,
 ) -> InstanceStatus:
     observation = observations.get(instance.name) or Observation(
         cluster=record.name, instance=instance.name, state=InstanceState.DOWN
@@ -106,7 +126,8 @@ def _create_instance_status(
         lag_seconds=observation.lag_seconds,
         apply_rate=observation.apply_rate,
         data_size=observation.data_size,
-        clone=_create_clone_status(instance, observation, queue_position),
+        clone=_create_clone_status(instance, observation, queued_clone),
+        disk=disk,
         replacement_cause=instance.replacement_cause,
         error=observation.error
         or (observation.clone.error if observation.clone else None)
@@ -115,13 +136,13 @@ def _create_instance_status(
 
 
 def _create_clone_status(
-    instance: InstanceRecord, observation: Observation, queue_position: int | None
+    instance: InstanceRecord, observation: Observation, queued_clone: CloneStatus | None
 ) -> CloneStatus | None:
     order, progress = instance.clone_order, observation.clone
     if observation.provisioning_phase is ProvisioningPhase.RECOVERING:
         return None
     if order is None:
-        return CloneStatus(queue_position=queue_position) if queue_position else None
+        return queued_clone
     if progress is None or progress.attempt != order.attempt:
         return CloneStatus(donor=order.donor.instance, attempt=order.attempt)
     remaining_bytes = max(0, progress.total_bytes - progress.copied_bytes)

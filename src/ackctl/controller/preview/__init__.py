@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import pickle
 import sys
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -51,9 +52,10 @@ def preview_changes(
     """Plan `records` together, assuming that no instance fails or recovers. This modifies `resources`."""
     runs = {record.name: ClusterRun(record, observations.get(record.name, {}), now) for record in records}
     pending = runs
+    wait_times: Counter[str] = Counter()
     while pending:
         step_count = sum(run.step_count for run in pending.values())
-        now = _run_until_idle(pending, runs, resources, now)
+        now = _run_until_idle(pending, runs, resources, now, wait_times)
         has_progressed = step_count < sum(run.step_count for run in pending.values())
         # A cluster that found no host tries again, since others may have released slots.
         pending = {name: run for name, run in runs.items() if not run.is_complete}
@@ -65,15 +67,31 @@ def preview_changes(
             runs[clone.cluster].add_warning(_BUDGET_WARNING)
         _double_clone_budgets(resources)
     plans = tuple(run.create_plan(resources) for run in runs.values())
+    available_sizes = {
+        host: resources.space.get_available_size(host)
+        for host in {host for plan in plans for host in plan.hosts}
+    }
     return FleetPlan(
-        clusters=plans, estimated_seconds=max((plan.estimated_seconds for plan in plans), default=0.0)
+        binding_budget=max(wait_times, key=wait_times.__getitem__, default=None),
+        available_sizes={
+            host: max(0, size) for host, size in sorted(available_sizes.items()) if size is not None
+        },
+        clusters=plans,
+        estimated_seconds=max((plan.estimated_seconds for plan in plans), default=0.0),
     )
 
 
 def _run_until_idle(
-    pending: Mapping[str, ClusterRun], runs: Mapping[str, ClusterRun], resources: FleetResources, now: float
+    pending: Mapping[str, ClusterRun],
+    runs: Mapping[str, ClusterRun],
+    resources: FleetResources,
+    now: float,
+    wait_times: Counter[str],
 ) -> float:
-    """Advance `pending`, and each cluster whose queued clone becomes admissible. Return the virtual time."""
+    """Advance `pending`, and each cluster whose queued clone becomes admissible. Return the virtual time.
+
+    Add to `wait_times`, by budget, the milliseconds for which clones wait.
+    """
     wakeups = sorted((now, name) for name in pending)
     scheduled_times = dict.fromkeys(pending, now)
 
@@ -87,6 +105,9 @@ def _run_until_idle(
         if scheduled_times.get(name) != time:
             continue
         del scheduled_times[name]
+        if time > now:
+            for pool, count in resources.count_waiting_clones().items():
+                wait_times[resources.describe_budget(pool)] += round(1000 * (time - now) * count)
         now, run = time, runs[name]
         claims = resources.ledger.get_claims(name)
         if (next_time := run.advance_cluster(resources, now)) is not None:

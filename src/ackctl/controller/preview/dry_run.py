@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from ackctl.api.types import ClusterPlan, PlannedStep
 from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources, RecordingResources
+from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.protocol import steps
 from ackctl.protocol.guard import UnsafeTransitionError
@@ -24,7 +25,7 @@ _OMITTED_STEPS = steps.FinishProvisioning, steps.MarkCaughtUp
 class ClusterRun:
     def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation], now: float) -> None:
         self.step_count = 0
-        self._record = record
+        self._record = self._initial_record = record
         self._agents = ModeledAgents(record, observations)
         self._started_at = self._last_step_at = now
         self._reported_steps: list[steps.Step] = []
@@ -83,6 +84,7 @@ class ClusterRun:
             ),
             donors=tuple(dict.fromkeys(step.order.donor.instance for step in clones)),
             clone_count=len(clones),
+            disk_size=resources.space.estimate_clone(self._initial_record).recipient_size,
             estimated_seconds=self._last_step_at - self._started_at,
             # A write is on the primary and on K replicas, so it survives the loss of any K copies.
             tolerated_failures=self._min_ack_count,
@@ -127,5 +129,12 @@ class ClusterRun:
                 "stops writes" if spec.ack_floor == spec.ack_count else "stalls writes until K is lowered"
             )
             yield f"ack_count={spec.ack_count} leaves no spare acker; one failed replica {effect}"
-        if resources.choose_host(record, None) is None:
+        if survives_primary_zone_loss(self._initial_record) and not survives_primary_zone_loss(record):
+            yield (
+                "a loss of the primary's zone would block the failover after this change; "
+                "add hosts in other zones or set cross_zone_acks"
+            )
+        if resources.find_disk_shortage(record, None):
+            yield "no spare host has enough disk space; a lost member cannot be replaced"
+        elif resources.choose_host(record, None) is None:
             yield "no spare host has a free slot; a lost member cannot be replaced"

@@ -32,6 +32,7 @@ from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import Progress, advance_record
 from ackctl.protocol.reasons import AgentOutdated, Blocked
 from ackctl.protocol.record import Member
+from ackctl.protocol.view import ClusterView
 from ackctl.store.interface import StoreError
 
 MAX_CONCURRENT_PASSES = 24
@@ -193,6 +194,8 @@ class Reconciler:
             return self.schedule_pass()
 
         now = time.time()
+        if self.link.send_log_policies(ClusterView(record, observations, now)):
+            self.schedule_pass(RESEND_INTERVAL)
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
         self.awaits_host = resources.was_host_refused

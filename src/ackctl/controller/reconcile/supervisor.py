@@ -15,6 +15,7 @@ from ackctl.controller.reconcile.report_filter import get_pass_delay
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.cache import StoreCache
+from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.observation import Observation
 
 RESOURCE_CHANGE_DELAY = 0.005
@@ -75,6 +76,14 @@ class Supervisor:
             self.resources.unreachable_since[host] = time.time()
         self._wake_host_clusters(host)
 
+    def handle_disk_report(self, host: str, disk: HostDisk) -> None:
+        self.resources.space.set_disk(host, disk)
+        is_low = bool(disk.get_max_pressure())
+        for usage in disk.instances.values():
+            needs_pass = usage.awaits_log_release or (usage.is_stopped and is_low)
+            if needs_pass and (reconciler := self.reconcilers.get(usage.cluster)):
+                reconciler.schedule_pass()
+
     def _has_pending_host(self) -> bool:
         return bool(self._pending_hosts)
 
@@ -84,6 +93,7 @@ class Supervisor:
 
     def _handle_cluster_change(self, name: str) -> None:
         cluster = self._cache.clusters.values.get(name)
+        self.resources.space.set_record(name, cluster.record if cluster else None)
         freed_pools = self.resources.ledger.set_claims(name, cluster.claims if cluster else frozenset())
         self._has_free_slot |= any(pool.startswith(SLOT_POOL) for pool in freed_pools)
         if self.resources.set_queued_clones(name, cluster.queued_clones if cluster else ()) or freed_pools:
@@ -112,6 +122,7 @@ class Supervisor:
         if previous and (host is None or host.spec.address != previous.spec.address):
             self._stream_tasks.pop(name).cancel()
             del self.streams[name]
+            self.resources.space.disks.pop(name, None)
             self._pending_hosts.discard(name)
             self.resources.unreachable_since.pop(name, None)
         if host and name not in self.streams:

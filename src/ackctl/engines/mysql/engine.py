@@ -13,9 +13,11 @@ from ackctl.engines.interface import (
     EngineError,
     EngineStatus,
     InstanceContext,
+    LogFile,
+    LogInventory,
     ProcessState,
 )
-from ackctl.engines.mysql import allow_list, clone, export, files, replication
+from ackctl.engines.mysql import allow_list, clone, export, files, logs, replication
 from ackctl.engines.mysql.adopted import load_adopted_server, remove_server_uuid
 from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
 from ackctl.engines.mysql.markers import MarkerWriter
@@ -50,6 +52,7 @@ class _Connection:
     control: SerialSession
     gate: SerialSession
     status: SerialSession
+    logs: SerialSession
     status_reader: StatusReader
     marker_writer: MarkerWriter
     clone_recipient: clone.CloneRecipient
@@ -185,6 +188,7 @@ class MysqlEngine(Engine):
                 control=SerialSession(connector, session),
                 gate=await open_serial_session(),
                 status=await open_serial_session(),
+                logs=await open_serial_session(),
                 status_reader=StatusReader(self.context),
                 marker_writer=marker_writer,
                 clone_recipient=clone.CloneRecipient(self.context, connector),
@@ -278,7 +282,22 @@ class MysqlEngine(Engine):
 
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         async with self._connection.control.acquire() as session:
-            await session.execute("SET GLOBAL binlog_expire_logs_auto_purge = %s", int(not retains_logs))
+            await session.execute(
+                "SET GLOBAL binlog_expire_logs_auto_purge = %s, GLOBAL relay_log_purge = ON",
+                int(not retains_logs),
+            )
+
+    async def read_log_inventory(self) -> LogInventory:
+        async with self._connection.logs.acquire() as session:
+            return await logs.read_inventory(session, self.context.data_directory)
+
+    async def read_previous_set(self, file: LogFile) -> GtidSet:
+        async with self._connection.logs.acquire() as session:
+            return await logs.read_previous_set(session, file)
+
+    async def purge_log(self, first_retained_file: LogFile) -> None:
+        async with self._connection.logs.acquire() as session:
+            await logs.purge_log(session, first_retained_file)
 
     async def restore_safe_settings(self) -> None:
         status = await self.read_status()

@@ -166,6 +166,7 @@ def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = F
         "pid_file": context.runtime_directory.absolute() / "server.pid",
         "server_id": SERVER_ID_OFFSET + get_instance_number(context, context.instance),
         "replica_net_timeout": round(REPLICATION_TIMEOUT),
+        "relay_log_purge": "ON",
         "clone_ssl_ca": get_authority_path(context),
     }
     _write_server_files(

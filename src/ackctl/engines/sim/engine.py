@@ -18,6 +18,8 @@ from ackctl.engines.interface import (
     EngineError,
     EngineStatus,
     InstanceContext,
+    LogFile,
+    LogInventory,
     ProcessState,
 )
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -187,6 +189,15 @@ class SimEngine(Engine):
 
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         await self._call_method("set_log_retention", retains_logs=retains_logs)
+
+    async def read_log_inventory(self) -> LogInventory:
+        return msgspec.convert(await self._call_method("read_log_inventory"), LogInventory)
+
+    async def read_previous_set(self, file: LogFile) -> GtidSet:
+        return msgspec.convert(await self._call_method("read_previous_set", path=file.path), GtidSet)
+
+    async def purge_log(self, first_retained_file: LogFile) -> None:
+        await self._call_method("purge_log", first_retained_path=first_retained_file.path)
 
     async def restore_safe_settings(self) -> None:
         await self._call_method("set_ack_timeout", seconds=None)

@@ -244,6 +244,7 @@ class ScenarioGenerator:
                 {"kind": "kill", "target": choose((instance, f"host:{instance}"))},
                 {"kind": "power_loss", "target": choose((instance, f"host:{instance}"))},
                 {"kind": "power_loss", "target": choose(("host:primary", "ackers", "host:instances"))},
+                {"kind": "limit_disk", "target": instance, "capacity": choose(("1MB", "160MB"))},
                 {"kind": "full_disk", "target": choose((instance, instance, f"host:{instance}"))},
             ]
         return choose(faults)

@@ -2,6 +2,7 @@
 
 from ackctl.lab.faults.base import ActiveFault, Fault, FaultInjector
 from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, SnapshotDisk, Wipe
+from ackctl.lab.faults.disk_capacity import LimitDisk
 from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
 from ackctl.lab.faults.process import ClockSkew, FailProvisioning, Kill, Pause, StallApplier, Terminate
 from ackctl.lab.faults.store import BackUpStore, RestoreStore, StoreDown
@@ -19,6 +20,7 @@ AnyFault = (
     | SnapshotDisk
     | RestoreDisk
     | FullDisk
+    | LimitDisk
     | Partition
     | Delay
     | LimitBandwidth
@@ -45,6 +47,7 @@ __all__ = [
     "Hold",
     "Kill",
     "LimitBandwidth",
+    "LimitDisk",
     "Partition",
     "Pause",
     "PowerLoss",

@@ -50,6 +50,12 @@ class ModelResources:
         )
         return used_count >= record.spec.replicas + 2
 
+    def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> None:
+        return None
+
+    def should_evict(self, instance: InstanceRecord) -> bool:
+        return False
+
     def is_draining(self, host: str) -> bool:
         return host in self._world.nodes and self._world.nodes[host].is_draining
 

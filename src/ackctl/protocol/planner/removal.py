@@ -14,6 +14,7 @@ from ackctl.protocol.steps import (
     BeginRemoval,
     DeleteInstance,
     DiscardInstance,
+    EvictInstance,
     ForgetInstance,
     RemovalProof,
     RequestBarrier,
@@ -138,5 +139,7 @@ def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resour
             yield Wait(AwaitingConfirmation((name,)))
         elif view.now < (deadline := (instance.stopped_at or 0.0) + view.record.spec.removal_retention):
             yield Timer(deadline)
+            if resources.should_evict(instance):
+                yield _plan_with_proof(view, primary, instance, EvictInstance)
         else:
             yield _plan_with_proof(view, primary, instance, DeleteInstance)

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
+from ackctl.protocol.log_retention import needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.reasons import CatchUpDiverging, Wait
@@ -95,7 +96,7 @@ def plan_settings(
         retains_logs=any(
             not replica.is_caught_up or view.is_past_grace_period(replica)
             for replica in view.replicas
-            if not replica.is_leaving and not replica.is_defective
+            if needs_log(view, replica)
         ),
         is_donor=primary.name in view.get_donor_names(),
         passed_barrier=passed_barrier,

@@ -1,13 +1,16 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
+from ackctl.config.units import format_size
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import (
     Blocked,
     HostUnavailable,
     NoCapacity,
+    NoDiskSpace,
     ProvisioningFailed,
     Reason,
     RequestedHostFailed,
+    Wait,
 )
 from ackctl.protocol.record import InstanceRecord, ReplacementCause, RequestedReplacement
 from ackctl.protocol.resources import Resources
@@ -115,6 +118,11 @@ def _plan_addition(view: ClusterView, resources: Resources, host: str | None, ob
         yield AddInstance(
             f"{record.name}-{record.last_instance_number + 1}", placement, not causes <= VOLUNTARY_CAUSES
         )
+    elif shortage := resources.find_disk_shortage(record, host):
+        # A blocked cluster deletes nothing, so it would never free the space that it waits for.
+        outcome = Wait if shortage.is_temporary or _is_slot_pending(view) else Blocked
+        sizes = format_size(shortage.required_size), format_size(shortage.available_size)
+        yield outcome(NoDiskSpace(shortage.host, *sizes))
     elif not _is_slot_pending(view):
         yield Blocked(obstacle)
 

@@ -191,6 +191,15 @@ class DeleteInstance(Step, frozen=True):
         return f"delete the data of {self.instance}: {self.proof.describe()}"
 
 
+class EvictInstance(DeleteInstance, frozen=True):
+    @property
+    def kind(self) -> str:
+        return "delete_instance"
+
+    def describe(self) -> str:
+        return f"delete the data of {self.instance} early, as its disk is low: {self.proof.describe()}"
+
+
 class DiscardInstance(Step, frozen=True):
     """Delete an instance that was never a member."""
 

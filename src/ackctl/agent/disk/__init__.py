@@ -1,0 +1,1 @@
+"""Disk space on one host: measurement, log purging and paced deletion."""

@@ -1,0 +1,177 @@
+"""Disk space that instances without their data will need.
+
+Every controller has all records and the disk report of every host, so each derives the same reservations.
+"""
+
+import copy
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from ackctl.protocol.disk import DiskPressure, HostDisk
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
+
+
+class CloneSpace(NamedTuple):
+    recipient_size: int
+    """The data, the redo archive that the recipient copies, and the backlog that it then receives."""
+    donor_size: int
+    """The redo archive."""
+
+
+class InstanceSummary(NamedTuple):
+    name: str
+    placement: Placement
+    has_data: bool
+    is_caught_up: bool
+    donor_host: str | None
+
+
+class ClusterSummary(NamedTuple):
+    max_clone_rate: int
+    instances: tuple[InstanceSummary, ...]
+
+
+class Reservation(NamedTuple):
+    host: str
+    size: int
+    instance: str | None = None
+    """The files of this instance count toward `size`."""
+
+
+def summarize_cluster(record: ClusterRecord) -> ClusterSummary:
+    instances = []
+    for name, instance in record.instances.items():
+        if instance.holds_slot and not instance.is_leaving:
+            donor = record.instances.get(order.donor.instance) if (order := instance.clone_order) else None
+            is_caught_up = instance.is_caught_up or instance is record.primary_instance
+            donor_host = donor.placement.host if donor else None
+            instances.append(
+                InstanceSummary(name, instance.placement, instance.has_data, is_caught_up, donor_host)
+            )
+    return ClusterSummary(record.spec.max_clone_rate, tuple(instances))
+
+
+class SpaceLedger:
+    def __init__(self) -> None:
+        self.disks: dict[str, HostDisk] = {}
+        self.recipients_by_host: Counter[str] = Counter()
+        self.recipients_by_zone: Counter[str] = Counter()
+        """The instances whose clones are running or have yet to start."""
+        self._clusters: dict[str, ClusterSummary] = {}
+        self._reservations: defaultdict[str, dict[str, list[Reservation]]] = defaultdict(dict)
+        """By host and cluster."""
+        self._reserved_hosts: dict[str, set[str]] = {}
+        self._max_data_size = 0
+
+    def copy_ledger(self) -> "SpaceLedger":
+        ledger = SpaceLedger()
+        vars(ledger).update({name: copy.copy(value) for name, value in vars(self).items()})
+        ledger._reservations.update({host: dict(entries) for host, entries in self._reservations.items()})
+        return ledger
+
+    def set_disk(self, host: str, disk: HostDisk) -> None:
+        self.disks[host] = disk
+        for usage in disk.instances.values():
+            self._max_data_size = max(self._max_data_size, usage.data_size)
+            if usage.cluster in self._reserved_hosts:
+                self._update_reservations(usage.cluster)
+
+    def set_record(self, cluster: str, record: ClusterRecord | None) -> None:
+        previous, summary = self._clusters.pop(cluster, None), summarize_cluster(record) if record else None
+        if summary:
+            self._clusters[cluster] = summary
+        if summary == previous:
+            return
+        for counted, increment in ((previous, -1), (summary, 1)):
+            for instance in counted.instances if counted else ():
+                if not instance.has_data:
+                    self.recipients_by_host[instance.placement.host] += increment
+                    self.recipients_by_zone[instance.placement.zone] += increment
+        self._update_reservations(cluster)
+
+    def estimate_clone(self, record: ClusterRecord) -> CloneSpace:
+        return self._estimate_clone(summarize_cluster(record))
+
+    def get_reserved_size(self, host: str) -> int:
+        usages = disk.instances if (disk := self.disks.get(host)) else {}
+        return sum(
+            max(0, size - usages[instance].total_size) if instance in usages else size
+            for reservations in self._reservations[host].values()
+            for _, size, instance in reservations
+        )
+
+    def get_available_size(
+        self, host: str, added_size: int = 0, uncommitted_clusters: Iterable[str] = ()
+    ) -> int | None:
+        """Return the room for a new instance of `added_size`, or None if the agent reports no disk.
+
+        Each of `uncommitted_clusters` has a new instance on `host` in a transaction in flight.
+        """
+        if (disk := self.disks.get(host)) is None:
+            return None
+        reserved_size = self.get_reserved_size(host) + sum(
+            self._estimate_clone(self._clusters[cluster]).recipient_size
+            for cluster in uncommitted_clusters
+            if cluster in self._clusters
+        )
+        file_system = disk.file_system
+        return file_system.free_size - reserved_size - file_system.get_reserve(reserved_size + added_size)
+
+    def is_scarce(self, host: str, free_slot_count: int) -> bool:
+        """Return whether clones of the fleet's largest cluster could fill the disk before the slots."""
+        available_size = self.get_available_size(host)
+        return available_size is not None and available_size < 3 * self._max_data_size * free_slot_count
+
+    def can_donate(self, record: ClusterRecord, donor: InstanceRecord) -> bool:
+        """A donor may use most of the reserve, so that a cluster can still move off its full hosts."""
+        if (disk := self.disks.get(host := donor.placement.host)) is None:
+            return True
+        usage = disk.instances.get(donor.name)
+        file_system = (usage and usage.file_system) or disk.file_system
+        archive_size = self.estimate_clone(record).donor_size
+        if file_system is disk.file_system:
+            entries = self._reservations[host].values()
+            archive_size += sum(item.size for items in entries for item in items if item.instance is None)
+        return archive_size <= max(0, file_system.free_size - file_system.get_reserve() // 4)
+
+    def should_evict(self, instance: InstanceRecord) -> bool:
+        """Low pressure costs only the largest stopped copy of a host, and higher pressure all of them."""
+        disk = self.disks.get(instance.placement.host)
+        if disk is None or (usage := disk.instances.get(instance.name)) is None:
+            return False
+        if usage.file_system:
+            return usage.file_system.get_pressure() >= DiskPressure.LOW
+        pressure = disk.file_system.get_pressure(disk.deleting_size)
+        is_largest = all(
+            (other.total_size, name) <= (usage.total_size, instance.name)
+            for name, other in disk.instances.items()
+            if other.is_stopped and not other.file_system
+        )
+        return pressure >= (DiskPressure.LOW if is_largest else DiskPressure.HIGH)
+
+    def _estimate_clone(self, summary: ClusterSummary) -> CloneSpace:
+        data_size = log_rate = 0
+        for instance in summary.instances:
+            disk = self.disks.get(instance.placement.host)
+            if disk and (usage := disk.instances.get(instance.name)):
+                data_size, log_rate = max(data_size, usage.data_size), max(log_rate, usage.log_write_rate)
+        backlog_size = data_size * min(log_rate, summary.max_clone_rate) // summary.max_clone_rate
+        return CloneSpace(data_size + 2 * backlog_size, backlog_size)
+
+    def _update_reservations(self, cluster: str) -> None:
+        for host in self._reserved_hosts.pop(cluster, ()):
+            del self._reservations[host][cluster]
+        if (summary := self._clusters.get(cluster)) is None:
+            return
+        space, reservations = self._estimate_clone(summary), []
+        for instance in summary.instances:
+            disk = self.disks.get(host := instance.placement.host)
+            # In a dry run a clone finishes without ever appearing in a report.
+            if not instance.is_caught_up or disk is None or instance.name not in disk.instances:
+                reservations.append(Reservation(host, space.recipient_size, instance.name))
+            if instance.donor_host:
+                reservations.append(Reservation(instance.donor_host, space.donor_size))
+        for reservation in reservations:
+            self._reservations[reservation.host].setdefault(cluster, []).append(reservation)
+            self._reserved_hosts.setdefault(cluster, set()).add(reservation.host)

@@ -1,0 +1,73 @@
+"""Which zone should receive a cluster's next instance."""
+
+from collections import Counter
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from ackctl.protocol.record import ClusterRecord
+
+
+class ZoneRank(NamedTuple):
+    """The lowest rank is the best. Clone queues decide only between zones that tolerate the same failures."""
+
+    endangers_failover: bool
+    is_single_point_of_failure: bool
+    """Fewer than `ack_count` replicas are outside the zone."""
+    is_unbalanced: bool
+    queued_wave_count: int
+    member_count: int
+
+
+def count_members(record: ClusterRecord) -> Counter[str]:
+    """Count, by zone, the instances that stay in the cluster."""
+    return Counter(
+        instance.placement.zone
+        for instance in record.instances.values()
+        if instance.holds_slot and not instance.replacement_cause
+    )
+
+
+def rank_zones(record: ClusterRecord, wave_counts: Mapping[str, int]) -> dict[str, ZoneRank]:
+    """`wave_counts` has, for each candidate zone, how many times its clones exceed its budget."""
+    counts, primary = count_members(record), record.primary_instance
+    replica_counts = counts - Counter(
+        [primary.placement.zone] if primary and not primary.replacement_cause else []
+    )
+    min_count = min((counts[zone] for zone in wave_counts), default=0)
+    avoided_zone = _find_avoided_zone(record, replica_counts)
+    # A replacement keeps the spread that the cluster had.
+    is_growth = not any(item.replacement_cause and not item.is_removed for item in record.instances.values())
+    return {
+        zone: ZoneRank(
+            zone == avoided_zone,
+            counts[zone] > 0 and replica_counts.total() - replica_counts[zone] < record.spec.ack_count,
+            counts[zone] > min_count + bool(min_count),
+            wave_count if is_growth and record.completed_generation else 0,
+            counts[zone],
+        )
+        for zone, wave_count in wave_counts.items()
+    }
+
+
+def survives_primary_zone_loss(record: ClusterRecord) -> bool:
+    """Rule 9 permits a failover only if fewer than K ackers are lost with the primary."""
+    if (primary := record.primary_instance) is None:
+        return False
+    local_replica_count = sum(
+        instance.holds_slot and instance.has_data and instance.placement.zone == primary.placement.zone
+        for instance in record.instances.values()
+        if instance is not primary
+    )
+    return record.spec.cross_zone_acks or local_replica_count < record.ack_count
+
+
+def _find_avoided_zone(record: ClusterRecord, replica_counts: Counter[str]) -> str | None:
+    """Return the primary's zone if the next replica is needed elsewhere, or would be the K-th acker in it."""
+    if (primary := record.primary_instance) is None:
+        return None
+    zone, spec = primary.placement.zone, record.spec
+    if spec.cross_zone_acks:
+        return zone if replica_counts.total() - replica_counts[zone] < spec.ack_count else None
+    # New replicas ack before K rises, so the present K counts as well as the declared one.
+    reaches_ack_count = replica_counts[zone] + 1 in (record.ack_count, spec.ack_count)
+    return zone if reaches_ack_count and not primary.replacement_cause else None

@@ -1,0 +1,137 @@
+import asyncio
+import os
+
+import pytest
+
+from ackctl.agent.disk import deletion
+from ackctl.agent.disk.deletion import DELETION_RATE, DELETION_STEP_SIZE, DeletionPacer
+from ackctl.agent.disk.policy import OldestLogFile, decide_purge, should_pause_receiver
+from ackctl.config.spec import SimSettings
+from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.disk import DiskPressure, FileSystem
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.messages import LogPolicy
+from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
+
+GB = 10**9
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(WAIT_TIMEOUT):
+        while not predicate():
+            await asyncio.sleep(0.005)
+
+
+def create_sparse_file(path, size):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.touch()
+    os.truncate(path, size)
+
+
+@pytest.mark.parametrize(
+    ("free_size", "managed_size", "expected"),
+    [
+        (800, 7000, "NONE"),
+        (799, 7000, "LOW"),
+        (399, 7000, "HIGH"),
+        (199, 7000, "CRITICAL"),
+        (99, 7000, "EXHAUSTED"),
+        (0, 7000, "EXHAUSTED"),
+        (10, 1, "NONE"),
+    ],
+)
+def test_pressure_follows_free_space_and_the_share_of_the_instances(free_size, managed_size, expected):
+    assert FileSystem(8000 * GB, free_size * GB, managed_size * GB).get_pressure() is DiskPressure[expected]
+
+
+@pytest.mark.parametrize(
+    ("later_size", "age", "is_released", "later_file_count", "pressure", "expected"),
+    [
+        (99, 59, True, 9, "LOW", "keep"),
+        (100, 0, True, 1, "NONE", "purge"),
+        (0, 60, True, 1, "NONE", "purge"),
+        (100, 60, False, 9, "HIGH", "await_release"),
+        (99, 59, True, 9, "HIGH", "purge_early"),
+        (99, 59, False, 9, "HIGH", "await_release"),
+        (99, 59, False, 9, "CRITICAL", "purge_held"),
+        (99, 59, False, 1, "EXHAUSTED", "keep"),
+    ],
+)
+def test_purge_decision(later_size, age, is_released, later_file_count, pressure, expected):
+    file = OldestLogFile(
+        later_file_count=later_file_count, later_size=later_size, age=age, is_released=is_released
+    )
+    assert decide_purge(file, 100, 60, DiskPressure[pressure]) == expected
+
+
+@pytest.mark.parametrize(
+    ("backlog_size", "free_size", "is_paused", "expected"),
+    [
+        (500, 150, False, False),
+        (500, 90, False, True),
+        (10, 90, False, False),
+        (500, 150, True, True),
+        (500, 250, True, False),
+        (0, 90, True, False),
+    ],
+)
+def test_receiver_pauses_only_for_a_backlog_that_fills_the_disk(backlog_size, free_size, is_paused, expected):
+    file_system = FileSystem(8000 * GB, free_size * GB, 7000 * GB)
+    assert should_pause_receiver(backlog_size * GB, file_system, is_paused=is_paused) == expected
+
+
+async def test_deletion_proceeds_in_paced_steps_and_resumes_after_a_restart(tmp_path, monkeypatch):
+    pauses, sleep = [], asyncio.sleep
+
+    async def record_pause(delay):
+        if asyncio.current_task() is task:
+            pauses.append((delay, deletion.measure_directory(tmp_path)))
+        await sleep(0)
+
+    for name in ("first", "second"):
+        create_sparse_file(tmp_path / name / "app" / "table.ibd", 3 * DELETION_STEP_SIZE)
+        await DeletionPacer(tmp_path / "trash").delete_directory(tmp_path / name)
+        assert not (tmp_path / name).exists()
+    pacer = DeletionPacer(tmp_path / "trash")
+    task = asyncio.create_task(pacer.empty_trash_forever())
+    monkeypatch.setattr(asyncio, "sleep", record_pause)
+    await wait_until(lambda: not any((tmp_path / "trash").iterdir()) and pacer.pending_size == 0)
+    task.cancel()
+    for remaining_count in range(6):
+        delay = next(delay for delay, size in pauses if size // DELETION_STEP_SIZE == remaining_count)
+        assert delay >= DELETION_STEP_SIZE / DELETION_RATE
+
+
+async def test_deletion_of_a_linked_directory_spares_what_other_links_refer_to(tmp_path):
+    size, mount_point = 2 * DELETION_STEP_SIZE, tmp_path / "mount"
+    create_sparse_file(tmp_path / "backup" / "table.ibd", size)
+    (mount_point / "lost+found").mkdir(parents=True)
+    (mount_point / "table.ibd").hardlink_to(tmp_path / "backup" / "table.ibd")
+    (mount_point / "backup").symlink_to(tmp_path / "backup")
+    (tmp_path / "data").symlink_to(mount_point)
+    await DeletionPacer(tmp_path / "trash").delete_directory(tmp_path / "data")
+    assert [path.name for path in mount_point.iterdir()] == ["lost+found"]
+    assert (tmp_path / "backup" / "table.ibd").stat().st_size == size
+    assert not (tmp_path / "data").is_symlink()
+
+
+async def test_backlog_of_log_files_is_purged_singly_and_only_as_far_as_it_is_released(agent, monkeypatch):
+    agent.engine_settings = SimSettings(log_retention=0)
+    await agent.create_cluster(REPLICA)
+    engine = agent.host.instances[REPLICA].engine
+    while len(files := (await engine.read_log_inventory()).files) < 8:
+        assert await agent.write_key() == "OK"
+    calls, purge_log = [], SimEngine.purge_log
+
+    async def record_purge(engine, first_retained_file):
+        calls.append(first_retained_file.path)
+        await purge_log(engine, first_retained_file)
+
+    monkeypatch.setattr(SimEngine, "purge_log", record_purge)
+    everything = GtidSet.parse(f"{agent.observations[PRIMARY].incarnation}:1-1000000")
+    await agent.send_message(LogPolicy(PRIMARY, 1, everything))
+    await agent.send_message(LogPolicy(REPLICA, 1, await engine.read_previous_set(files[5])))
+    await wait_until(
+        lambda: sum(item.awaits_log_release for item in agent.host.disk.report.instances.values()) == 2
+    )
+    assert calls == [file.path for file in files[1:6]]

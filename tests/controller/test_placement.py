@@ -1,0 +1,184 @@
+"""Disk space, zones and clone queues in placement, at full size."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.config.fleet_file import parse_fleet_file
+from ackctl.config.validation import ValidationError
+from ackctl.controller.preview import preview_changes
+from ackctl.protocol.disk import FileSystem, HostDisk, InstanceDisk
+from ackctl.protocol.reasons import Blocked
+from tests.support.controller_records import create_placed_record, create_resources, start_clone
+from tests.support.fleet_files import format_fleet_file
+from tests.support.planned_cluster import PlannedCluster, get_kinds
+
+GB = 10**9
+
+
+def set_disk(resources, host, free_size, *names, deleting_size=0, **usage):
+    """A disk of 8,000 GB. A clone of an instance needs 2,120 GB at the recipient and 60 GB at the donor."""
+    values = {"total_size": 2000 * GB, "data_size": 2000 * GB, "log_write_rate": 6 * 10**6} | usage
+    instances = {name: InstanceDisk(cluster=name.rpartition("-")[0], **values) for name in names}
+    file_system = FileSystem(8000 * GB, free_size * GB, (8000 - free_size) * GB)
+    resources.space.set_disk(host, HostDisk(file_system, deleting_size * GB, instances))
+
+
+def create_fleet(free_size):
+    resources = create_resources("a1 b1", slots=100)
+    for cluster in ("pay", "other"):
+        resources.put_record(create_placed_record(cluster, "a1"))
+    set_disk(resources, "a1", 3000, "pay-1", "other-1")
+    set_disk(resources, "b1", free_size)
+    return resources
+
+
+def can_grow(resources):
+    return resources.choose_host(create_placed_record("pay", "a1"), None) is not None
+
+
+def preview_clusters(*clusters):
+    observations = {cluster.record.name: cluster.get_observations() for cluster in clusters}
+    resources = clusters[0].resources.copy_resources()
+    return preview_changes([cluster.record for cluster in clusters], observations, resources, clusters[0].now)
+
+
+def list_zones(cluster):
+    return [instance.placement.zone for instance in cluster.record.instances.values()]
+
+
+@pytest.mark.parametrize(("free_size", "expected"), [(2920, True), (2919, False)])
+def test_host_needs_room_for_data_redo_backlog_and_its_reserve(free_size, expected):
+    assert can_grow(create_fleet(free_size)) == expected
+
+
+@pytest.mark.parametrize(("free_size", "expected"), [(5040, True), (5039, False)])
+def test_clone_of_another_cluster_reserves_what_it_has_yet_to_copy(free_size, expected):
+    resources = create_fleet(free_size)
+    resources.put_record(start_clone(create_placed_record("other", "a1 b1")))
+    assert can_grow(resources) == expected
+    set_disk(resources, "b1", free_size - 1500, "other-2", total_size=1500 * GB, data_size=0)
+    assert can_grow(resources) == expected
+
+
+def test_placement_in_a_transaction_in_flight_reserves_space():
+    resources = create_fleet(4000)
+    resources.ledger.set_claims("other/1", resources.choose_claims(create_placed_record("other", "a1 b1")))
+    assert not can_grow(resources)
+    resources.ledger.set_claims("other/1", frozenset())
+    assert can_grow(resources)
+
+
+def test_two_controllers_that_use_the_last_space_of_a_host_claim_the_same_key():
+    first, second = (
+        create_fleet(4000).choose_claims(create_placed_record(name, "a1 b1")) for name in ("pay", "other")
+    )
+    assert "claims/slots/b1/0" in first & second
+
+
+@pytest.mark.parametrize(
+    ("free_size", "is_urgent", "expected"),
+    [(260, False, None), (259, False, "the donor's disk space on a1"), (259, True, None)],
+)
+def test_donor_needs_room_for_the_redo_archive_unless_writes_are_stopped(free_size, is_urgent, expected):
+    resources, record = create_fleet(8000), create_placed_record("pay", "a1 b1")
+    set_disk(resources, "a1", free_size, "pay-1")
+    donor, recipient = record.instances.values()
+    assert bool(resources.get_clone_queue_position(record, recipient, donor, is_urgent)) == bool(expected)
+    entry = resources.create_queue_entry(record, recipient, donor, 0.0, is_urgent)
+    assert resources.find_exhausted_budget(entry) == expected
+
+
+@pytest.mark.parametrize(
+    ("free_size", "deleting_size", "expected_count"), [(800, 0, 0), (799, 0, 1), (399, 0, 2), (399, 2000, 0)]
+)
+def test_pressure_evicts_only_the_stopped_copies_that_it_requires(free_size, deleting_size, expected_count):
+    resources, record = create_resources("a1"), create_placed_record("pay", "a1 a1")
+    set_disk(resources, "a1", free_size, *record.instances, deleting_size=deleting_size, is_stopped=True)
+    assert sum(map(resources.should_evict, record.instances.values())) == expected_count
+
+
+def test_growth_that_lacks_the_space_of_its_own_stopped_copy_finishes_after_the_deletion():
+    cluster = PlannedCluster("a1 b1 c1")
+    cluster.declare(replicas=1, removal_retention=20)
+    cluster.run_for(5)
+    (stopped,) = (instance for instance in cluster.record.instances.values() if instance.is_removed)
+    set_disk(
+        cluster.resources, cluster.record.primary_instance.placement.host, 6000, "db-1", log_write_rate=0
+    )
+    set_disk(cluster.resources, stopped.placement.host, 2000, stopped.name, is_stopped=True)
+    cluster.declare(replicas=2)
+    assert "add_instance" not in get_kinds(cluster.run_for(5))
+    assert cluster.outcome.reason.code == "no_disk_space" and not isinstance(cluster.outcome, Blocked)
+    assert "delete_instance" in get_kinds(cluster.run_for(15))
+    set_disk(cluster.resources, stopped.placement.host, 4000)
+    assert "complete_resize" in get_kinds(cluster.run_for(10))
+
+
+def test_plan_adds_up_the_space_of_all_its_clusters():
+    resources = create_resources("a1 b1")
+    clusters = [PlannedCluster(name=name, resources=resources, replicas=1) for name in ("one", "two")]
+    resources.hosts |= create_resources("c1").hosts
+    for host in ("a1", "b1"):
+        set_disk(resources, host, 4000, "one-1", "one-2", "two-1", "two-2", log_write_rate=0)
+    set_disk(resources, "c1", 4000)
+    for cluster in clusters:
+        cluster.declare(replicas=2)
+    plan = preview_clusters(*clusters)
+    first, second = plan.clusters
+    assert (first.hosts, first.disk_size, plan.available_sizes) == (("c1",), 2000 * GB, {"c1": 1200 * GB})
+    assert "needs 2TB of disk space; the best host, c1, has 1.2TB" in second.blocked_reason
+    assert resources.space.get_reserved_size("c1") == 0
+
+
+@pytest.mark.parametrize("name", ["db", "pay", "orders", "users"])
+@pytest.mark.parametrize(("replicas", "ack_count"), [(3, 1), (6, 1), (5, 2)])
+def test_grown_cluster_fails_over_after_the_loss_of_the_primary_zone(name, replicas, ack_count):
+    cluster = PlannedCluster(name=name)
+    cluster.declare(replicas=replicas, ack_count=ack_count)
+    assert "complete_resize" in get_kinds(cluster.run_for(10))
+    zone = list_zones(cluster)[0]
+    cluster.unreachable = {
+        name for name, item in cluster.record.instances.items() if item.placement.zone == zone
+    }
+    assert "promote" in get_kinds(cluster.run_for(20, interval=0.1))
+
+
+def test_plan_warns_if_only_the_primary_zone_has_room():
+    cluster = PlannedCluster()
+    cluster.declare(replicas=3, zones=(list_zones(cluster)[0],))
+    (plan,) = preview_clusters(cluster).clusters
+    assert any("loss of the primary's zone" in warning for warning in plan.warnings)
+
+
+def test_instances_are_placed_only_in_the_named_zones():
+    cluster = PlannedCluster(zones=("b", "c"))
+    cluster.declare(replicas=6)
+    cluster.run_for(10)
+    assert sorted(list_zones(cluster)) == list("bbbccc") and cluster.outcome.reason.code == "no_capacity"
+
+
+@pytest.mark.parametrize(
+    "settings", [{"zones": []}, {"zones": "a"}, {"zones": ["a b"]}, {"max_log_size": "0B"}]
+)
+def test_invalid_zones_and_log_sizes_are_rejected(settings):
+    with pytest.raises(ValidationError, match=next(iter(settings))):
+        parse_fleet_file(format_fleet_file(**settings).encode())
+
+
+def test_growth_of_many_clusters_uses_the_budgets_of_every_safe_zone():
+    resources = create_resources(" ".join(zone + number for zone in "abc" for number in "123456"), slots=50)
+    clusters = [
+        PlannedCluster(name=f"db{index}", resources=resources, replicas=1, zones=("a",))
+        for index in range(12)
+    ]
+    for cluster in clusters:
+        for replicas, zones in ((3, "b"), (4, "c")):
+            cluster.declare(replicas=replicas, ack_count=2, zones=tuple(zones))
+            assert "complete_resize" in get_kinds(cluster.run_for(10, interval=0.1))
+        cluster.declare(replicas=5, zones=tuple("abc"))
+    resources.limits = replace(resources.limits, clones_per_zone=2)
+    plan = preview_clusters(*clusters)
+    assert Counter(host[0] for item in plan.clusters for host in item.hosts) == {"b": 6, "c": 6}
+    assert plan.binding_budget.startswith("clones_per_zone=2 in zone ")

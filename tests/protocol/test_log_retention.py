@@ -1,0 +1,51 @@
+from msgspec.structs import replace
+
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log_retention import get_released_set
+from ackctl.protocol.view import ClusterView
+from tests.support.controller_records import create_placed_record, create_resources, start_clone
+from tests.support.planned_cluster import PlannedCluster
+
+
+def get_release(cluster):
+    """Instance N has applied 10 N transactions, and has received all 100."""
+    observations = {
+        name: replace(item, held_set=GtidSet.parse("a:1-100"), applied_set=GtidSet.parse(f"a:1-{name[-1]}0"))
+        for name, item in cluster.get_observations().items()
+    }
+    observations["db-1"] = replace(observations["db-1"], applied_set=GtidSet.parse("a:1-100"))
+    released_set = get_released_set(ClusterView(cluster.record, observations, cluster.now))
+    return released_set and str(released_set)
+
+
+def test_release_ends_at_what_the_slowest_member_has_applied():
+    assert get_release(PlannedCluster()) == "a:1-20"
+
+
+def test_running_clone_holds_the_log_but_a_queued_one_does_not():
+    cluster = PlannedCluster(resources=create_resources("a1 b1 c1 b2 c2 a2", clones_per_fleet=1))
+    cluster.resources.put_record(start_clone(create_placed_record("other", "a1 b1")))
+    cluster.declare(replicas=3)
+    cluster.run_for(5)
+    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == ("a:1-20", False)
+    cluster.resources.put_record(create_placed_record("other", "a1 b1"))
+    cluster.run_for(0.2)
+    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == (None, True)
+
+
+class DisconnectingCluster(PlannedCluster):
+    def get_observations(self):
+        return {
+            name: replace(item, connected_replicas=item.connected_replicas - self.unreachable)
+            for name, item in super().get_observations().items()
+        }
+
+
+def test_hold_for_a_lost_replica_ends_although_no_host_can_replace_it():
+    cluster = DisconnectingCluster("a1 b1 c1", replace_after=600)
+    cluster.unreachable.add("db-2")
+    cluster.run_for(590, interval=1)
+    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == (None, True)
+    cluster.run_for(20, interval=1)
+    assert cluster.outcome.reason.code == "no_capacity"
+    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == ("a:1-30", False)
