@@ -5,7 +5,7 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent import write_gate
+from ackctl.agent import gate_policy
 from ackctl.engines.interface import EngineError
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.configuration import FENCED_ROLE
@@ -93,7 +93,7 @@ async def test_commits_that_block_the_log_are_released(agent, monkeypatch):
 
 
 async def test_pending_markers_are_bounded(agent, monkeypatch):
-    monkeypatch.setattr(write_gate, "MAX_PENDING_MARKER_COUNT", 3)
+    monkeypatch.setattr(gate_policy, "MAX_PENDING_MARKER_COUNT", 3)
     await agent.create_cluster(REPLICA, commit_timeout=1.0)
     write = await agent.start_waiting_write()
 
@@ -164,12 +164,13 @@ async def test_drift_is_restored(agent, name, method, arguments, field):
 async def test_unordered_shutdown_is_reported_with_the_exit_and_stored(agent):
     await agent.create_cluster(REPLICA)
     incarnation = agent.observations[PRIMARY].incarnation
+    agent.history.clear()
     agent.signal_process(PRIMARY, signal.SIGTERM)
 
     await agent.wait_until(PRIMARY, lambda seen: seen.incarnation not in (None, incarnation))
 
     exits = [seen for seen in agent.history if seen.instance == PRIMARY and seen.state is InstanceState.DOWN]
-    assert all(seen.exposure for seen in exits)
+    assert exits and all(seen.exposure for seen in exits)
     await agent.restart_agent()
     assert "shutdown" in agent.observations[PRIMARY].exposure.cause
 

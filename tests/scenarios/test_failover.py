@@ -5,6 +5,7 @@ from pathlib import Path
 
 from ackctl.lab import faults
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.planner.failure_detection import AGENT_RETURN_TIMEOUT
 from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
 
 
@@ -149,11 +150,11 @@ def test_blocked_failover_proceeds_only_with_accepted_data_loss(start_scenario):
         assert lost in scenario.get_events("promote_with_data_loss")[0].message
 
 
-def test_loss_of_only_the_primary_agent_causes_no_failover(start_scenario):
+def test_primary_that_only_the_controller_has_lost_is_not_failed_over(start_scenario):
     with start_scenario() as scenario:
-        with scenario.inject(faults.Kill(f"agent:{scenario.primary}")):
+        with scenario.inject(faults.Partition(scenario.primary, peers="controllers")):
             scenario.wait_for_status(lambda status: status.reason_code == "primary_unreachable")
-            assert_throughout(6, lambda: not scenario.get_events("start_failover"))
+            assert_throughout(AGENT_RETURN_TIMEOUT + 2, lambda: not scenario.get_events("start_failover"))
             scenario.wait_for_writes()
         assert scenario.wait_until_ready().primary == scenario.primary
 

@@ -118,6 +118,9 @@ class InMemoryEngine(Engine):
     async def set_gate(self, *, is_open: bool) -> None:
         self.update_state(is_gate_open=is_open)
 
+    async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
+        raise EngineError(f"{instance} exists only in its agent's process")
+
     async def set_read_only(self, *, is_read_only: bool) -> None:
         self.update_state(is_read_only=is_read_only)
 

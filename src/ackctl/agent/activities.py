@@ -15,7 +15,7 @@ STALL_TIMEOUTS = {
     ActivityKind.START: 60.0,
     ActivityKind.CLONE: 60.0,
     ActivityKind.LOG_WRITE: 5.0,
-    ActivityKind.RECEIVE: 5.0,
+    ActivityKind.RECEIVE: 1.5,
     ActivityKind.ACK: 5.0,
     ActivityKind.APPLY: 5.0,
 }

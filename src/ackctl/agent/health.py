@@ -1,6 +1,7 @@
 """Health checks for load balancers. They answer from the last observation and do not query the engine."""
 
 import re
+import time
 from collections.abc import Callable
 
 from aiohttp import web
@@ -14,7 +15,8 @@ _HAPROXY_PORT_PATTERN = re.compile(r"\bport=([0-9]+)")
 
 
 def is_writable_primary(instance: Instance, observation: Observation) -> bool:
-    return observation.is_gate_open
+    """The lease is checked at each request, because the observation can predate a pause of the agent."""
+    return observation.is_gate_open and time.monotonic() < instance.lease_expires_at
 
 
 def is_serving_replica(instance: Instance, observation: Observation) -> bool:

@@ -15,6 +15,7 @@ import aiohttp
 from ackctl.agent.disk.deletion import DeletionPacer
 from ackctl.agent.disk.host_monitor import HostDiskMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, HostServices, Instance
+from ackctl.agent.leases import LeaseExchange
 from ackctl.agent.ports import find_free_port
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile, StoredState
@@ -54,9 +55,11 @@ class Host:
         self._directory.mkdir(exist_ok=True)
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
+        self.leases = LeaseExchange(settings, http_session)
         self._services = HostServices(
             settings=settings,
             http_session=http_session,
+            leases=self.leases,
             create_engine=engine_factory,
             allocate_port=self._allocate_port,
             deletion_pacer=deletion_pacer,
@@ -92,6 +95,7 @@ class Host:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self.leases.close()
         await asyncio.gather(*(instance.engine.disconnect() for instance in self.instances.values()))
 
     def get_observations(self) -> list[Observation]:

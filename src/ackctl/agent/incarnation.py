@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from ackctl.agent.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.leases import LeaseGrantor
+from ackctl.agent.log_continuity import continue_log
 from ackctl.agent.roles import (
     apply_role,
     close_gate,
@@ -19,6 +21,7 @@ from ackctl.agent.timing import Backoff, RateMeter, get_wait_poll_interval
 from ackctl.agent.transfer.catch_up import CatchUpPacer
 from ackctl.agent.write_gate import WriteGate
 from ackctl.engines.interface import EngineError, EngineStatus
+from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Configuration,
@@ -46,6 +49,7 @@ class IncarnationMonitor:
         self._instance = instance
         self._settings = instance.host.settings
         self._gate = WriteGate(instance)
+        self._grantor = LeaseGrantor(instance.name, instance.wake_up)
         self._catch_up_pacer = CatchUpPacer(instance)
         self._status: EngineStatus | None = None
         self._applied_configuration: Configuration | None = None
@@ -57,6 +61,11 @@ class IncarnationMonitor:
         self._has_paused_receiver = False
         self._replication_backoff = Backoff(0.5, 5.0)
         self._activity_tracker = ActivityTracker()
+        self._activities: dict[ActivityKind, Activity] = {}
+        self._read_at = time.monotonic()
+        """When the last status read began."""
+        self._observed_seconds = 0.0
+        """A clock that omits pauses of this host, during which no activity could progress."""
         self._apply_meter = RateMeter()
         self._applier_progress_at = time.monotonic()
         self._safe_applied_set: GtidSet | None = None
@@ -91,6 +100,7 @@ class IncarnationMonitor:
         finally:
             self._cancel_unresponsive_timer()
             self._gate.cancel_markers()
+            instance.host.leases.remove_instance(self._grantor)
             self._catch_up_pacer.close_proxy()
 
     async def _connect(self) -> None:
@@ -107,7 +117,7 @@ class IncarnationMonitor:
             async with asyncio.timeout(UNRESPONSIVE_TIMEOUT):
                 status = await self._check_guarantee(await self._read_status())
                 if isinstance(self._role, PrimaryRole):
-                    status = await self._gate.close_gate_if_required(self._role, status)
+                    status = await self._enforce_gate_policy(self._role, status, may_only_close=True)
         except OPERATION_ERRORS:
             return
         if find_differences(self._settings, self._role, status):
@@ -122,7 +132,8 @@ class IncarnationMonitor:
 
     async def _read_status(self) -> EngineStatus:
         self._gate.collect_barrier()
-        status = await self._instance.engine.read_status()
+        read_at = time.monotonic()
+        status = self._track_activities(await self._instance.engine.read_status(), read_at)
         self._cancel_unresponsive_timer()
         state_file = self._instance.state_file
         if status.incarnation != state_file.current.incarnation:
@@ -135,7 +146,27 @@ class IncarnationMonitor:
         if self._has_paused_receiver:
             error = "the disk is full; receiving resumes when the applier has freed space"
             return replace(status, replication_error=status.replication_error or error)
+        continuity = state_file.current.log_continuity
+        if continuity is None or continuity.incarnation != status.incarnation:
+            directory = self._instance.engine.context.data_directory
+            state_file.update(log_continuity=continue_log(continuity, status.incarnation, directory))
         return status
+
+    def _track_activities(self, status: EngineStatus, read_at: float) -> EngineStatus:
+        """Return `status`, in which a stalled log counts as failed."""
+        self._observed_seconds += min(read_at - self._read_at, IDLE_REPLICA_POLL_INTERVAL)
+        self._read_at = read_at
+        self._activities = self._activity_tracker.add_samples(status.activities, self._observed_seconds)
+        is_log_stalled = self._activities.get(ActivityKind.LOG_WRITE) == Activity(ActivityState.STALLED)
+        return replace(status, is_log_failed=True) if is_log_stalled else status
+
+    async def _enforce_gate_policy(
+        self, role: PrimaryRole, status: EngineStatus, *, may_only_close: bool = False
+    ) -> EngineStatus:
+        is_changed = await self._gate.enforce_policy(
+            role, status, self._read_at, may_only_close=may_only_close
+        )
+        return await self._read_status() if is_changed else status
 
     async def _reconcile(self) -> EngineStatus:
         instance = self._instance
@@ -147,7 +178,7 @@ class IncarnationMonitor:
         if configuration is not self._applied_configuration:
             status = await self._apply_configuration(configuration, status)
         if isinstance(self._role, PrimaryRole):
-            status = await self._gate.enforce_policy(self._role, status)
+            status = await self._enforce_gate_policy(self._role, status)
         else:
             status = await self._repair_replication(self._role, status)
         self._error = None
@@ -233,7 +264,9 @@ class IncarnationMonitor:
         ):
             self._applier_progress_at = now
         self._apply_meter.add_sample(now, len(status.applied_set))
-        activities = self._activity_tracker.add_samples(status.activities, now)
+        self._grantor.add_status(self._role, status, now)
+        instance.host.leases.add_grantor(self._grantor)
+        continuity = instance.state_file.current.log_continuity
         is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
         role_fields: dict[str, Any]
         if isinstance(self._role, PrimaryRole):
@@ -242,6 +275,7 @@ class IncarnationMonitor:
                 "barrier_set": self._gate.barrier_set,
                 "connected_replicas": status.connected_replicas,
                 "connected_acker_count": status.connected_acker_count,
+                "late_replicas": self._gate.late_replicas,
                 "is_gate_open": status.is_gate_open,
                 "commit_latency": instance.ack_waits.get_recent_latency(),
             }
@@ -263,13 +297,16 @@ class IncarnationMonitor:
             confirmed_version=self._get_confirmed_version(status),
             incarnation=status.incarnation,
             engine_version=status.engine_version,
+            continued_incarnations=continuity.predecessors if continuity else (),
+            is_source_agent_lost=self._grantor.is_source_agent_lost(now),
+            is_lease_granted=self._role == FENCED_ROLE and now < self._grantor.grant_expires_at,
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,
             data_size=status.data_size,
             recovery_size=status.recovery_size,
             error=self._error or self._gate.error or status.replication_error,
-            activities=select_reported_activities(activities),
+            activities=select_reported_activities(self._activities),
             is_log_failed=status.is_log_failed,
             apply_rate=round(self._apply_meter.rate, 1),
             **role_fields,
@@ -282,12 +319,15 @@ class IncarnationMonitor:
             is_short_of_ackers = status.is_gate_open and status.connected_acker_count < role.ack_count
             is_busy |= status.has_waiting_commits or is_short_of_ackers
             interval = BUSY_PRIMARY_POLL_INTERVAL if is_busy else IDLE_PRIMARY_POLL_INTERVAL
+            interval = self._gate.limit_poll_interval(interval, now)
             is_pending = (
                 status.connected_replicas != role.allowed_replicas
                 or status.connected_acker_count < role.ack_count
             )
         else:
             interval = BUSY_REPLICA_POLL_INTERVAL if is_busy else IDLE_REPLICA_POLL_INTERVAL
+            if (observation := self._instance.observation) and observation.is_lease_granted:
+                interval = min(interval, self._grantor.grant_expires_at - now)
             is_pending = (
                 not status.is_source_connected if role.source else status.held_set != status.applied_set
             )

@@ -14,6 +14,7 @@ import structlog
 from msgspec.structs import replace
 
 from ackctl.agent.disk.deletion import DeletionPacer
+from ackctl.agent.leases import LeaseExchange
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.start_tracker import StartTracker
 from ackctl.agent.state_file import StateFile
@@ -51,6 +52,7 @@ def describe_error(error: BaseException) -> str:
 class HostServices:
     settings: AgentSettings
     http_session: aiohttp.ClientSession
+    leases: LeaseExchange
     create_engine: Callable[[InstanceContext], Engine]
     allocate_port: Callable[[], int]
     deletion_pacer: DeletionPacer
@@ -75,6 +77,7 @@ class Instance:
         self.is_serving_reads = False
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""
+        self.lease_expires_at = -math.inf
         self.last_held_set = EMPTY_GTID_SET
         self._pushed_observation: Observation | None = None
         self._pushed_at = -math.inf

@@ -4,16 +4,17 @@ import asyncio
 import contextlib
 import time
 
-from ackctl.agent.instance import Instance
+from ackctl.agent.instance import OPERATION_ERRORS, Instance
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import EngineError, EngineStatus
-from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole, Role, WriteMode
+from ackctl.protocol.configuration import Peer, Predecessor, PrimaryRole, ReplicaRole, Role, WriteMode
 
 DRAIN_TIMEOUT = 0.05
 """How long waiting commits get to receive their acks before a change to read-only releases them."""
 READ_ONLY_TIMEOUT = 0.25
+REMOTE_GATE_TIMEOUT = 2.0
 
 
 class LocalPeer(Peer, frozen=True):
@@ -139,7 +140,23 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
             await instance.state_file.save(guarantee=AckGuarantee(role.ack_count, guarantee.fallback_count))
         await engine.set_ack_count(role.ack_count)
     if status.is_read_only and role.write_mode is not WriteMode.READ_ONLY:
+        if role.predecessor and status.ack_count is None:
+            await _close_predecessor_gate(instance, role.predecessor)
         await engine.set_read_only(is_read_only=False)
+
+
+async def _close_predecessor_gate(instance: Instance, predecessor: Predecessor) -> None:
+    """A failure does not prevent the promotion: the predecessor can no longer commit in any case."""
+    address = instance.host.settings.translate_address(predecessor.address)
+    try:
+        async with asyncio.timeout(REMOTE_GATE_TIMEOUT):
+            await instance.engine.close_remote_gate(predecessor.instance, address, predecessor.incarnation)
+    except OPERATION_ERRORS as error:
+        cause = str(error) or f"no answer within {REMOTE_GATE_TIMEOUT:g}s"
+        instance.add_notice(
+            "predecessor_not_fenced",
+            f"if {predecessor.instance} runs without its agent, it can still serve stale reads: {cause}",
+        )
 
 
 async def _make_read_only(instance: Instance, status: EngineStatus) -> EngineStatus:

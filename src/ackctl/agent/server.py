@@ -11,6 +11,7 @@ from ackctl.agent.health import check_health, is_serving_replica, is_writable_pr
 from ackctl.agent.host import Host
 from ackctl.agent.import_routes import AdoptionRoutes
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
+from ackctl.agent.leases import LEASE_PATH, LeaseRequest
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
 from ackctl.agent.transfer.throttle import ACK_WAITS_PATH
@@ -55,6 +56,13 @@ class AgentRoutes:
         sample = instance.ack_waits.create_sample_for_clone(status, time.monotonic())
         return web.Response(body=msgspec.json.encode(sample), content_type="application/json")
 
+    async def accept_leases(self, request: web.Request) -> web.Response:
+        try:
+            lease_request = msgspec.msgpack.decode(await request.read(), type=LeaseRequest)
+        except (msgspec.DecodeError, ConnectionError) as error:
+            return web.json_response({"error": f"invalid lease request: {error}"}, status=400)
+        return web.Response(body=msgspec.msgpack.encode(self._host.leases.handle_request(lease_request)))
+
     async def check_agent(self, request: web.Request) -> web.Response:
         return web.Response(text="ok\n", headers=self._id_headers)
 
@@ -80,6 +88,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_get("/v1/stream", routes.serve_stream)
     application.router.add_get("/v1/instances", routes.list_instances)
     application.router.add_post("/v1/inventory", routes.read_inventory)
+    application.router.add_post(LEASE_PATH, routes.accept_leases)
     application.router.add_get(ACK_WAITS_PATH, routes.read_ack_waits)
     AdoptionRoutes(host).add_routes(application)
     await host.start_supervisors()

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
+from ackctl.agent.log_continuity import LogContinuity
 from ackctl.agent.shielding import shield_operation
 from ackctl.protocol.configuration import Configuration, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -34,6 +35,7 @@ class StoredState(Struct, frozen=True, kw_only=True):
     clone_timing: CloneTiming | None = None
     incarnation: str | None = None
     """None from the start of a process until its first answer."""
+    log_continuity: LogContinuity | None = None
     guarantee: AckGuarantee | None = None
     """Stored before the gate of a primary opens, and cleared only after no client can get a success."""
     released_at: Version | None = None

@@ -22,7 +22,7 @@ class ControllerSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The host:port at which other controllers reach this one. The default is the bound address."""
     peer_host_map: dict[str, str] = {}
     """Rewrites the host of connections to agents, for networks with NAT."""
-    host_timeout: Annotated[float, Meta(ge=1)] = 2.5
+    host_timeout: Annotated[float, Meta(ge=1)] = 2.0
     """A host that sends nothing for this many seconds is unreachable."""
     lease_ttl: Annotated[int, Meta(ge=2)] = 3
     """The seconds after which the clusters of a dead controller move."""

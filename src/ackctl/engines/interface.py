@@ -85,6 +85,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     source_address: str | None
     """None when the receiver is stopped, by order or by an error."""
     is_source_connected: bool
+    received_position: int = 0
+    """Changes with each received part of a transaction."""
     is_acking: bool
     """The running receiver acks, or will when it connects."""
     is_applier_running: bool
@@ -190,6 +192,10 @@ class Engine(ABC):
     @abstractmethod
     async def set_gate(self, *, is_open: bool) -> None:
         """Closing refuses clients, and returns only when no waiting commit can report success any more."""
+
+    @abstractmethod
+    async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
+        """Close the gate of another instance of the cluster, if it is `incarnation` and is writable."""
 
     @abstractmethod
     async def set_read_only(self, *, is_read_only: bool) -> None: ...

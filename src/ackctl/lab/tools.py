@@ -10,9 +10,9 @@ from typing import Literal
 
 from ackctl.lab.errors import LabError
 
-Program = Literal["mysqld", "etcd"]
+Program = Literal["mysqld", "etcd", "strace"]
 
-DEFAULT_PACKAGES: dict[Program, str] = {"mysqld": "mysql-8.4", "etcd": "etcd"}
+DEFAULT_PACKAGES: dict[Program, str] = {"mysqld": "mysql-8.4", "etcd": "etcd", "strace": "strace"}
 PACKAGE_SPECS = {
     "mysql-8.4": ["mysql-server 8.4.*", "mysql-client 8.4.*"],
     "mysql-9": ["mysql-server 9.*", "mysql-client 9.*"],

@@ -4,6 +4,9 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+MIN_SYNC_RATE = 20 * 1000**2
+"""Bytes per second. A disk that is slower cannot follow the log of a busy cluster."""
+
 
 class ActivityKind(StrEnum):
     START = "start"
@@ -31,6 +34,8 @@ class ActivitySample(Struct, frozen=True, kw_only=True):
     """Counters of completed work. Any change is progress; a connection or a heartbeat changes none."""
     detail: str | None = None
     """The current phase or statement."""
+    unsynced_size: int = 0
+    """Bytes of log that an fsync may have to write before `position` changes again."""
     blocker: str | None = None
     error: str | None = None
 
@@ -47,6 +52,11 @@ class ActivityProgress(Struct, frozen=True):
     changed_at: float
 
 
+def extend_stall_timeout(stall_timeout: float, unsynced_size: int) -> float:
+    """An fsync shows no progress, so it gets the time that its size needs."""
+    return stall_timeout + unsynced_size / MIN_SYNC_RATE
+
+
 def classify_activity(
     previous: ActivityProgress | None, sample: ActivitySample, stall_timeout: float, now: float
 ) -> tuple[ActivityProgress, Activity]:
@@ -58,6 +68,6 @@ def classify_activity(
         return current, Activity(ActivityState.BLOCKED, sample.blocker)
     if previous is None or previous.position != sample.position:
         return current, Activity(ActivityState.PROGRESSING, sample.detail)
-    is_stalled = now - previous.changed_at >= stall_timeout
+    is_stalled = now - previous.changed_at >= extend_stall_timeout(stall_timeout, sample.unsynced_size)
     state = ActivityState.STALLED if is_stalled else ActivityState.PROGRESSING
     return previous, Activity(state, sample.detail)

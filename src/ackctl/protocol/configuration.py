@@ -59,6 +59,14 @@ class WriteMode(StrEnum):
     """Nothing is written, no commit waits, and `ack_count` is not applied. The allowed replicas attach."""
 
 
+class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
+    """A deposed primary that may still serve clients, because no agent has fenced it."""
+
+    instance: str
+    incarnation: str
+    address: str
+
+
 class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """After it confirms a version with this role, the agent writes one barrier for that version."""
 
@@ -72,6 +80,8 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """A clone reads from this primary; commits that wait without a quorum would block that clone."""
     passed_barrier: Version = INITIAL_VERSION
     """After a local release of waiting commits, the gate stays closed until this exceeds `released_at`."""
+    predecessor: Predecessor | None = None
+    """The agent closes its gate over the network before it makes this instance writable."""
 
 
 class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):

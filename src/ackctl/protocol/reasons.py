@@ -219,6 +219,13 @@ class AckRetryDelayed(Reason, frozen=True):
     delay: float
 
 
+class AckerTooSlow(Reason, frozen=True):
+    message_template = "{instance} does not ack, because it answers the primary too slowly"
+    action_template = "check the network and the load of host {host}"
+    instance: str
+    host: str
+
+
 class GateClosed(Reason, frozen=True):
     message_template = "the write gate is closed: {required_count} acks required, {available_count} available"
     action_template = "check the replicas and their network; writes resume when enough replicas ack"
@@ -244,8 +251,26 @@ class PrimaryUnreachable(Reason, frozen=True):
     cause: str
 
 
+class PrimaryLogStalled(Reason, frozen=True):
+    message_template = "the log of primary {instance} has stalled, and the replicas alone cannot take writes"
+    action_template = "check the disk of host {host}, or run `ackctl failover {cluster}`"
+    cluster: str
+    instance: str
+    host: str
+
+
+class AwaitingLeaseExpiry(Reason, frozen=True):
+    message_template = "waiting for the lease of {instance} to expire, so that it serves no stale reads"
+    instance: str
+
+
 class AwaitingPrimaryRestart(Reason, frozen=True):
     message_template = "waiting for {instance} to restart: without it fewer than ack_floor replicas remain"
+    instance: str
+
+
+class AwaitingPrimaryLog(Reason, frozen=True):
+    message_template = "waiting for {instance} to return before the logs of restarted ackers are used"
     instance: str
 
 
@@ -282,6 +307,14 @@ class FailoverUnsafe(Reason, frozen=True):
     )
     cluster: str
     instances: tuple[str, ...]
+    discontinuous_instances: tuple[str, ...] = ()
+
+    def describe(self) -> str:
+        suffix = self._format(
+            "; {discontinuous_instances} restarted, and may have lost received transactions "
+            "in a reboot or a restore"
+        )
+        return super().describe() + (suffix if self.discontinuous_instances else "")
 
 
 class NoSwitchoverTarget(Reason, frozen=True):

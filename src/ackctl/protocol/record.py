@@ -146,6 +146,8 @@ class Failover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cause: str
     is_ordered: bool = False
     accepts_data_loss: bool = False
+    is_primary_running: bool = False
+    """The replicas were still receiving from the primary."""
 
 
 class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

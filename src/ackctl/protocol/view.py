@@ -83,6 +83,23 @@ class ClusterView(ClusterEvidence):
         return since is not None and self.now >= since + FAILURE_GRACE_PERIOD
 
     def has_acker_failed(self, instance: InstanceRecord) -> bool:
+        return instance.name in self.late_acker_names or self._is_acker_lost(instance)
+
+    @functools.cached_property
+    def late_acker_names(self) -> frozenset[str]:
+        """The ackers that keep the gate closed. If too few others remain, the cause may be the primary."""
+        primary = self.primary_observation
+        if primary is None or primary.is_gate_open or not primary.late_replicas:
+            return frozenset()
+        timely_count = sum(
+            self.is_acker(replica)
+            and replica.name not in primary.late_replicas
+            and not self._is_acker_lost(replica)
+            for replica in self.replicas
+        )
+        return primary.late_replicas if timely_count >= self.record.spec.ack_floor else frozenset()
+
+    def _is_acker_lost(self, instance: InstanceRecord) -> bool:
         observation = self.observations.get(instance.name)
         if observation is None:
             # The instance outlives its agent, and the primary knows whether it still replicates.

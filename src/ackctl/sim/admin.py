@@ -52,11 +52,15 @@ class Admin:
             "connected_replicas": list(database.source.sessions),
             "connected_acker_count": database.source.count_ackers(),
             "has_waiting_commits": bool(committer.waiting_groups),
+            "is_committing": committer.is_committing,
+            "log_position": storage.log.end_position,
             "ack_wait_count": committer.ack_wait_count,
             "ack_wait_seconds": committer.ack_wait_seconds,
             "retains_logs": storage.retains_logs,
             "source_address": receiver.source_address,
             "is_source_connected": receiver.is_connected,
+            "received_position": receiver.received_size,
+            "heartbeat_count": receiver.heartbeat_count,
             "is_acking": receiver.is_acking,
             "is_applier_running": True,
             "replication_error": receiver.error,
@@ -146,6 +150,8 @@ class Admin:
         if log.is_disk_full and not database.faults.full_disk:
             log.is_failed = False
         log.is_disk_full = database.faults.full_disk
+        database.committer.flush_group()
+        database.receiver.resume_logging()
         database.receiver.applier.resume_applying()
         if self._recipient is not None:
             self._recipient.update_stall()

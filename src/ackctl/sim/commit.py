@@ -60,6 +60,8 @@ class Committer:
         self._keys: list[bytes] = []
         self._values: list[bytes] = []
         self._writers: Writers = []
+        self._completions: list[asyncio.Future[None]] = []
+        """Those of the group that a stalled disk keeps from being logged."""
         self._group_size = 0
         self._last_position = 0
         self._ack_positions: dict[str, int] = {}
@@ -69,6 +71,10 @@ class Committer:
     @property
     def effective_ack_count(self) -> int:
         return 0 if self.has_fallen_back else self.ack_count or 0
+
+    @property
+    def is_committing(self) -> bool:
+        return bool(self._keys or self.waiting_groups)
 
     def submit_write(self, key: bytes, value: bytes, writer: ReplyQueue | None, names_gtid: bool) -> None:
         """Add a write to the group that is logged after this turn of the event loop."""
@@ -83,7 +89,7 @@ class Committer:
 
     async def write_marker(self) -> GtidSet:
         self.submit_write(MARKER_KEY, b"", None, False)
-        self.flush_group()
+        await self._wait_for_flush()
         if self._storage.log.is_failed:
             raise OSError("cannot write the log")
         gtid_set = self._storage.log.held.get_set()
@@ -92,16 +98,23 @@ class Committer:
 
     async def wait_for_commits(self) -> None:
         """Wait for the commits that have started."""
-        self.flush_group()
+        await self._wait_for_flush()
         if self.waiting_groups:
             completion = self._loop.create_future()
             self.waiting_groups[-1].completions.append(completion)
             await completion
 
+    async def _wait_for_flush(self) -> None:
+        self.flush_group()
+        if self._keys:
+            self._completions.append(completion := self._loop.create_future())
+            await completion
+
     def flush_group(self) -> None:
         keys, values, writers = self._keys, self._values, self._writers
-        if not keys:
+        if not keys or self._faults.stall_disk:
             return
+        _complete_futures(self._completions)
         self._keys, self._values, self._writers, self._group_size = [], [], [], 0
         batch = Batch(
             self._incarnation, self._next_number, len(keys), time.time(), time.monotonic(), keys, values
@@ -172,9 +185,7 @@ class Committer:
                     answered[writer] = None
             for failed_writers, error_reply in group.failed_writes:
                 _send_errors(failed_writers, error_reply)
-            for completion in group.completions:
-                if not completion.done():
-                    completion.set_result(None)
+            _complete_futures(group.completions)
         flush_queues(answered)
 
     def abandon_writers(self, reply: bytes) -> None:
@@ -185,6 +196,8 @@ class Committer:
             for failed_writers, error_reply in group.failed_writes:
                 _send_errors(failed_writers, error_reply)
             group.writers, group.failed_writes = [], []
+        _send_errors(self._writers, reply)
+        self._writers = [(None, False)] * len(self._keys)
 
     def set_ack_count(self, ack_count: int | None) -> None:
         """Waiting commits use the new count, and a fallback ends. None releases them as successes."""
@@ -220,6 +233,12 @@ class Committer:
         self.has_fallen_back = True
         self.fallback_count += 1
         self._update_ack_count()
+
+
+def _complete_futures(futures: list[asyncio.Future[None]]) -> None:
+    while futures:
+        if not (future := futures.pop(0)).done():
+            future.set_result(None)
 
 
 def _send_errors(writers: Writers, reply: bytes) -> None:

@@ -10,7 +10,7 @@ from ackctl.sim.source import Source
 from ackctl.sim.storage import Storage
 from ackctl.sim.switches import Faults
 
-HEARTBEATS_PER_TIMEOUT = 3
+HEARTBEATS_PER_TIMEOUT = 6
 
 
 class Database:
@@ -38,7 +38,7 @@ class Database:
         request = self._read_only_request = object()
         try:
             self.committer.flush_group()
-            while is_read_only and self.committer.waiting_groups:
+            while is_read_only and self.committer.is_committing:
                 await self.committer.wait_for_commits()
                 if self._read_only_request is not request:
                     raise ValueError("a later call has superseded this one")

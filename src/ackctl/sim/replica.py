@@ -10,7 +10,7 @@ from ackctl.sim import files
 from ackctl.sim.commit import Committer
 from ackctl.sim.link import Link
 from ackctl.sim.options import Options
-from ackctl.sim.peer import FrameKind, OutgoingConnection, encode_frame, split_address
+from ackctl.sim.peer import FRAME_HEADER, FrameKind, OutgoingConnection, encode_frame, split_address
 from ackctl.sim.records import RECORD_HEADER, Batch, FormatError, decode_batch, encode_record, split_records
 from ackctl.sim.resp import ProtocolError, encode_array
 from ackctl.sim.storage import Storage
@@ -84,6 +84,7 @@ class Receiver:
         self.applier = Applier(storage, faults)
         self.source_address: str | None = None
         self.is_acking = False
+        self.received_size = self.heartbeat_count = 0
         self.error: str | None = None
         self._committer = committer
         self._forward_records = forward_records
@@ -104,6 +105,10 @@ class Receiver:
         ):
             return 0.0
         return max(0.0, time.time() - self.applier.last_commit_time)
+
+    def resume_logging(self) -> None:
+        if self._connection is not None and not self._connection.is_closed:
+            self._connection.resume_logging()
 
     def set_source(self, address: str | None, *, acking: bool) -> None:
         """Restart or stop the receiver. The old connection logs and acks nothing after this returns."""
@@ -168,6 +173,9 @@ class SourceConnection(OutgoingConnection):
     async def wait_for_close(self) -> None:
         timeout = self._receiver.options.replication_timeout
         while not self.is_closed:
+            if self._payloads:
+                # A receiver that waits for its disk does not read, so it cannot time out.
+                self._last_message_at = time.monotonic()
             remaining_time = self._last_message_at + timeout - time.monotonic()
             try:
                 async with asyncio.timeout(max(remaining_time, 0.01)):
@@ -184,7 +192,13 @@ class SourceConnection(OutgoingConnection):
             self.close_connection("the stream was interrupted")
         else:
             self._last_message_at = time.monotonic()
+            self._receiver.received_size += len(data)
             super().data_received(data)
+
+    def resume_logging(self) -> None:
+        if self._payloads and not self._receiver.faults.stall_disk:
+            self.transport.resume_reading()
+            self.data_received(b"")
 
     def handle_frame(self, kind: int, number: int, body: bytes) -> None:
         if kind == FrameKind.RECORDS or kind == FrameKind.OLD_RECORDS:
@@ -192,6 +206,8 @@ class SourceConnection(OutgoingConnection):
             self._position, self.is_behind = number, kind == FrameKind.OLD_RECORDS
         elif kind == FrameKind.HEARTBEAT:
             self.is_admitted, self._receiver.error = True, None
+            self._receiver.heartbeat_count += 1
+            self._receiver.received_size -= FRAME_HEADER.size
         elif kind == FrameKind.REFUSAL or kind == FrameKind.FATAL_ERROR:
             self.is_fatal = kind == FrameKind.FATAL_ERROR
             self.close_connection(body.decode(errors="replace"))
@@ -200,6 +216,9 @@ class SourceConnection(OutgoingConnection):
 
     def finish_frames(self) -> None:
         if not self._payloads:
+            return
+        if self._receiver.faults.stall_disk:
+            self.transport.pause_reading()
             return
         payloads, self._payloads = self._payloads, []
         receiver = self._receiver

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.commit import Committer
@@ -14,6 +15,8 @@ from ackctl.sim.storage import Storage
 
 MAX_CATCH_UP_GAIN = 32 * 1024
 """The most bytes by which one frame reduces a replica's backlog."""
+SEGMENT_SIZE = 64 * 1024
+"""A larger frame arrives in parts, as a large transaction does on MySQL, and shares the link meanwhile."""
 HEARTBEAT_FRAME = encode_frame(FrameKind.HEARTBEAT)
 
 logger = logging.getLogger(__name__)
@@ -82,6 +85,7 @@ class ReplicaSession(PeerConnection):
         self._instance = instance
         self._replica_set = GtidTracker(replica_set)
         self._catch_up_task: asyncio.Task[None] | None = None
+        self._segments: deque[bytes] = deque()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -99,6 +103,25 @@ class ReplicaSession(PeerConnection):
             del self._source.sessions[self._instance]
             self._source.storage.cursors.discard(self)
         super().close_connection(reason)
+
+    def send_frame(self, frame: bytes) -> None:
+        if len(frame) <= SEGMENT_SIZE and not self._segments:
+            super().send_frame(frame)
+            return
+        is_idle = not self._segments
+        self.queued_size += len(frame)
+        self._segments += (
+            frame[start : start + SEGMENT_SIZE] for start in range(0, len(frame), SEGMENT_SIZE)
+        )
+        if is_idle:
+            self.link.send_frame(self._segments[0], self._deliver_segment)
+
+    def _deliver_segment(self, segment: bytes) -> None:
+        self._deliver_frame(self._segments.popleft())
+        if self._segments and not self.is_closed:
+            asyncio.get_running_loop().call_soon(
+                self.link.send_frame, self._segments[0], self._deliver_segment
+            )
 
     def handle_frame(self, kind: int, number: int, body: bytes) -> None:
         if kind != FrameKind.ACK or not self.is_acking or number > self.position:

@@ -6,6 +6,8 @@ import msgspec
 class Faults(msgspec.Struct):
     full_disk: bool = False
     """Writes to the log and to a clone fail with ENOSPC."""
+    stall_disk: bool = False
+    """Writes to the log hang. The process still answers, sends heartbeats and keeps its connections."""
     stall_applier: bool = False
     """The replica receives and acks, but applies nothing."""
     stall_receiver: bool = False

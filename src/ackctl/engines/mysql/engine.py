@@ -17,7 +17,7 @@ from ackctl.engines.interface import (
     LogInventory,
     ProcessState,
 )
-from ackctl.engines.mysql import allow_list, clone, export, files, logs, replication
+from ackctl.engines.mysql import allow_list, clone, export, files, logs, remote_gate, replication
 from ackctl.engines.mysql.adopted import load_adopted_server, remove_server_uuid
 from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
 from ackctl.engines.mysql.markers import MarkerWriter
@@ -181,6 +181,8 @@ class MysqlEngine(Engine):
             await replication.discard_cloned_channel(session, self.context)
             if self._adopted_server and self._adopted_server.is_managed:
                 self._prepare_external_restart()
+            if self._adopted_server is None or self._adopted_server.is_managed:
+                await remote_gate.ensure_fence_account(session, self.context)
             marker_writer = MarkerWriter(connector)
             await marker_writer.open_sessions()
             self._current_connection = _Connection(
@@ -233,6 +235,9 @@ class MysqlEngine(Engine):
                     )
                 )
 
+    async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
+        await remote_gate.close_remote_gate(self.context, address, incarnation)
+
     async def set_read_only(self, *, is_read_only: bool) -> None:
         async with self._connection.control.acquire() as session:
             await replication.discard_partial_transaction(session)
@@ -242,6 +247,7 @@ class MysqlEngine(Engine):
             await session.execute(
                 "SET GLOBAL super_read_only = ON" if is_read_only else "SET GLOBAL read_only = OFF"
             )
+            await remote_gate.ensure_fence_account(session, self.context)
 
     async def set_ack_count(self, ack_count: int | None) -> None:
         async with self._connection.control.acquire() as session:

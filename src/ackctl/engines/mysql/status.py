@@ -8,6 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
+from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import EngineStatus, InstanceContext
 from ackctl.engines.mysql.allow_list import IS_DUMP_THREAD, UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.credentials import get_replica_instance
@@ -31,6 +32,7 @@ _VARIABLE_NAMES = (
     "version",
     "gtid_executed",
     "gtid_purged",
+    "log_bin_basename",
     "log_bin_index",
     "offline_mode",
     "read_only",
@@ -48,7 +50,11 @@ _STATUS_QUERIES = f"""
     SELECT user AS user, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
         WHERE {IS_DUMP_THREAD} OR (command = 'Connect' AND state = 'Waiting for acl cache lock');
     SHOW REPLICA STATUS;
-    SELECT @@global.gtid_owned AS gtid_owned;
+    SELECT @@global.gtid_owned AS gtid_owned,
+        (SELECT MAX(count_received_heartbeats) FROM performance_schema.replication_connection_status)
+            AS heartbeat_count,
+        EXISTS (SELECT 1 FROM performance_schema.threads WHERE name LIKE 'thread/sql/one_connection'
+            AND processlist_state = 'waiting for handler commit') AS is_committing;
     SELECT {", ".join(f"@@global.{name} AS {name}" for name in _VARIABLE_NAMES)}
 """
 _OWNER_PATTERN = re.compile(r"#[0-9]+")
@@ -67,11 +73,16 @@ def _measure_tablespaces(data_directory: Path) -> int:
     return size
 
 
-def find_log_number_error(index_path: str) -> str | None:
+def _read_log_number(index_path: str) -> int:
     """Read the index file, because SHOW BINARY LOG STATUS blocks behind a pending rotation."""
-    with contextlib.suppress(OSError, ValueError), open(index_path, "rb") as index_file:
+    with open(index_path, "rb") as index_file:
         index_file.seek(max(os.fstat(index_file.fileno()).st_size - 32, 0))
-        if (number := int(index_file.read().rpartition(b".")[2])) in UNSAFE_LOG_NUMBERS:
+        return int(index_file.read().rpartition(b".")[2])
+
+
+def find_log_number_error(index_path: str) -> str | None:
+    with contextlib.suppress(OSError, ValueError):
+        if (number := _read_log_number(index_path)) in UNSAFE_LOG_NUMBERS:
             return f"semi-sync fails when the binary log number {number} passes 999999; replace this instance"
     return None
 
@@ -101,6 +112,8 @@ class StatusReader:
         self._data_size = self._recovery_size = 0
         self._data_size_expiry = 0.0
         self._last_no_times = 0
+        self._commit_sampler = CommitSampler()
+        self._log_number = self._log_size = self._log_position = 0
         self._fallback_count = 0
 
     async def read_status(self, session: Session) -> EngineStatus:
@@ -124,6 +137,15 @@ class StatusReader:
             held_set |= owned_set - owned_set.exclude_uuid(variables["server_uuid"])
         connected_replicas = self._get_instances([row for row in threads if row["is_dump_thread"]])
         log_number_error = find_log_number_error(variables["log_bin_index"])
+        commit_counters = CommitCounters(
+            commit_count=len(applied_set),
+            log_position=self._measure_log_position(variables),
+            is_committing=bool(owned["is_committing"]) and not variables["read_only"],
+            has_waiting_commits=int(counters["source_wait_sessions"]) > 0,
+            is_source_connected=channel.get("Replica_IO_Running") == "Yes",
+            received_position=channel.get("Read_Source_Log_Pos", 0),
+            heartbeat_count=owned["heartbeat_count"] or 0,
+        )
         return EngineStatus(
             incarnation=variables["server_uuid"],
             engine_version=variables["version"].partition("-")[0],
@@ -132,6 +154,7 @@ class StatusReader:
             purged_set=GtidSet.parse(variables["gtid_purged"]),
             data_size=self._data_size,
             recovery_size=self._recovery_size,
+            activities=self._commit_sampler.create_samples(commit_counters),
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
             is_log_failed=self._is_disk_full() or log_number_error is not None,
@@ -141,7 +164,7 @@ class StatusReader:
             allowed_replicas=self._get_instances(accounts),
             connected_replicas=connected_replicas,
             connected_acker_count=min(int(counters["source_clients"]), len(connected_replicas)),
-            has_waiting_commits=int(counters["source_wait_sessions"]) > 0,
+            has_waiting_commits=commit_counters.has_waiting_commits,
             ack_wait_count=int(counters["source_tx_waits"]),
             ack_wait_seconds=int(counters["source_tx_wait_time"]) / 1e6,
             retains_logs=not variables["binlog_expire_logs_auto_purge"],
@@ -151,13 +174,23 @@ class StatusReader:
                 if is_receiver_running
                 else None
             ),
-            is_source_connected=channel.get("Replica_IO_Running") == "Yes",
+            is_source_connected=commit_counters.is_source_connected,
+            received_position=commit_counters.received_position,
             is_acking=is_receiver_running
             and (counters["replica_status"] == "ON" or bool(variables["rpl_semi_sync_replica_enabled"])),
             is_applier_running=channel.get("Replica_SQL_Running") == "Yes",
             replication_error=_get_replication_error(channel) or log_number_error,
             lag_seconds=channel.get("Seconds_Behind_Source"),
         )
+
+    def _measure_log_position(self, variables: Row) -> int:
+        """Add the growth of the current binary log. The index is briefly missing during a rotation."""
+        with contextlib.suppress(OSError, ValueError):
+            number = _read_log_number(variables["log_bin_index"])
+            size = os.path.getsize(f"{variables['log_bin_basename']}.{number:06}")
+            self._log_position += size - self._log_size if number == self._log_number else size
+            self._log_number, self._log_size = number, size
+        return self._log_position
 
     def _get_instances(self, rows: list[Row]) -> frozenset[str]:
         return frozenset(get_replica_instance(self._context, row["user"]) for row in rows)

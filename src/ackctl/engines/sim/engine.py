@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from ackctl.config.spec import SimSettings
+from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import (
     REPLICATION_TIMEOUT,
     CloneStatus,
@@ -27,6 +28,7 @@ from ackctl.engines.sim import process as sim_process
 from ackctl.engines.sim.session import AdminSession
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
+from ackctl.transport.addresses import parse_address
 from ackctl.transport.files import write_private_file
 
 EVIDENCE_DIRECTORY_VARIABLE = "ACKCTL_SIM_EVIDENCE_DIRECTORY"
@@ -48,9 +50,10 @@ class SimEngine(Engine):
         self._runtime_directory = context.runtime_directory
         self._session: AdminSession | None = None
         self._work_meter = ProcessWorkMeter()
+        self._commit_sampler = CommitSampler()
 
-    def _derive_admin_password(self) -> str:
-        account = f"admin:{self.context.instance}"
+    def _derive_admin_password(self, instance: str) -> str:
+        account = f"admin:{instance}"
         return hmac.digest(self.context.cluster_secret.encode(), account.encode(), "sha256").hex()
 
     def _write_options(self) -> None:
@@ -64,7 +67,7 @@ class SimEngine(Engine):
             "data_directory": str(context.data_directory.absolute()),
             "bind_host": context.bind_host,
             "port": context.port,
-            "admin_password": self._derive_admin_password(),
+            "admin_password": self._derive_admin_password(context.instance),
             "cluster_secret": context.cluster_secret,
             "ack_timeout": None,
             "replication_timeout": REPLICATION_TIMEOUT,
@@ -135,7 +138,7 @@ class SimEngine(Engine):
         await self.disconnect()
         context = self.context
         host = _LOOPBACK_BY_WILDCARD.get(context.bind_host, context.bind_host)
-        session = AdminSession(context.instance, self._derive_admin_password())
+        session = AdminSession(context.instance, self._derive_admin_password(context.instance))
         try:
             await asyncio.get_running_loop().create_connection(lambda: session, host, context.port)
             await session.call_method("read_status")
@@ -148,7 +151,7 @@ class SimEngine(Engine):
         except BaseException:
             session.close_session()
             raise
-        self._session = session
+        self._session, self._commit_sampler = session, CommitSampler()
 
     async def disconnect(self) -> None:
         if self._session is not None:
@@ -170,10 +173,23 @@ class SimEngine(Engine):
         status = await self._call_method("read_status")
         ack_timeout = status["ack_timeout"]
         status["unsafe_settings"] = () if ack_timeout is None else (f"ack_timeout={ack_timeout}",)
-        return msgspec.convert(status, EngineStatus)
+        engine_status = msgspec.convert(status, EngineStatus)
+        counters = msgspec.convert(status | {"commit_count": len(engine_status.applied_set)}, CommitCounters)
+        activities = engine_status.activities | self._commit_sampler.create_samples(counters)
+        return msgspec.structs.replace(engine_status, activities=activities)
 
     async def set_gate(self, *, is_open: bool) -> None:
         await self._call_method("set_gate", is_open=is_open)
+
+    async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
+        session = AdminSession(instance, self._derive_admin_password(instance))
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: session, *parse_address(address))
+            status = await session.call_method("read_status")
+            if status["incarnation"] == incarnation and not status["is_read_only"]:
+                await session.call_method("set_gate", is_open=False)
+        finally:
+            session.close_session()
 
     async def set_read_only(self, *, is_read_only: bool) -> None:
         await self._call_method("set_read_only", is_read_only=is_read_only)

@@ -245,6 +245,7 @@ class ScenarioGenerator:
                 {"kind": "power_loss", "target": choose((instance, f"host:{instance}"))},
                 {"kind": "power_loss", "target": choose(("host:primary", "ackers", "host:instances"))},
                 {"kind": "limit_disk", "target": instance, "capacity": choose(("1MB", "160MB"))},
+                {"kind": "stall_disk", "target": instance},
                 {"kind": "full_disk", "target": choose((instance, instance, f"host:{instance}"))},
             ]
         return choose(faults)

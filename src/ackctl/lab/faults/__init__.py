@@ -1,7 +1,7 @@
 """Faults on the real processes, disks and connections of a local fleet. docs/lab.md lists the targets."""
 
 from ackctl.lab.faults.base import ActiveFault, Fault, FaultInjector
-from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, SnapshotDisk, Wipe
+from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, SnapshotDisk, StallDisk, Wipe
 from ackctl.lab.faults.disk_capacity import LimitDisk
 from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
 from ackctl.lab.faults.process import ClockSkew, FailProvisioning, Kill, Pause, StallApplier, Terminate
@@ -21,6 +21,7 @@ AnyFault = (
     | RestoreDisk
     | FullDisk
     | LimitDisk
+    | StallDisk
     | Partition
     | Delay
     | LimitBandwidth
@@ -56,6 +57,7 @@ __all__ = [
     "RestoreStore",
     "SnapshotDisk",
     "StallApplier",
+    "StallDisk",
     "StoreDown",
     "Terminate",
     "Wipe",

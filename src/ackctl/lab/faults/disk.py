@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import ClassVar
 
+from ackctl.agent.log_continuity import TOKEN_FILE_NAME
 from ackctl.lab.faults.base import Fault, FaultInjector
 from ackctl.lab.faults.engine_hooks import deny_file_writes, get_engine_hooks
 from ackctl.lab.faults.targets import NoTargetError, Targets
@@ -60,6 +61,8 @@ class PowerLoss(DiskFault, frozen=True):
     def change_files(self, injector: FaultInjector, targets: Targets) -> None:
         for instance in targets.instances:
             get_engine_hooks(instance).drop_unsynced_data()
+            # The agent would notice a real power loss by the new boot ID.
+            (instance.data_directory / TOKEN_FILE_NAME).unlink(missing_ok=True)
 
 
 class Wipe(DiskFault, frozen=True):
@@ -132,4 +135,15 @@ class FullDisk(Fault, frozen=True):
                 stack.enter_context(get_engine_hooks(instance).fill_disk())
             for node in targets.nodes:
                 stack.enter_context(deny_file_writes(partial(injector.fleet.launcher.find_process, node)))
+            yield
+
+
+class StallDisk(Fault, frozen=True):
+    """The instances' fsync calls hang. The processes still answer and keep their connections."""
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for instance in targets.instances:
+                stack.enter_context(get_engine_hooks(instance).stall_disk())
             yield

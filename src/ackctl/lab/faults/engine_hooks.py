@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import resource
+import subprocess
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +16,9 @@ import psutil
 
 from ackctl.lab.errors import LabError
 from ackctl.lab.faults.base import repeat_in_background
+from ackctl.lab.faults.targets import NoTargetError
 from ackctl.lab.local.instance_files import LocalInstance
+from ackctl.lab.tools import find_program
 from ackctl.lab.waiting import wait_until
 from ackctl.sim import faults as sim_faults
 
@@ -63,6 +66,9 @@ class EngineHooks(ABC):
     def fill_disk(self) -> AbstractContextManager[None]: ...
 
     @abstractmethod
+    def stall_disk(self) -> AbstractContextManager[None]: ...
+
+    @abstractmethod
     def stall_applier(self) -> AbstractContextManager[None]: ...
 
 
@@ -72,6 +78,9 @@ class SimHooks(EngineHooks):
 
     def fill_disk(self) -> AbstractContextManager[None]:
         return self._enable_switch("full_disk")
+
+    def stall_disk(self) -> AbstractContextManager[None]:
+        return self._enable_switch("stall_disk")
 
     def stall_applier(self) -> AbstractContextManager[None]:
         return self._enable_switch("stall_applier")
@@ -114,6 +123,26 @@ class MysqlHooks(EngineHooks):
 
     def fill_disk(self) -> AbstractContextManager[None]:
         return deny_file_writes(self.instance.find_process)
+
+    @contextlib.contextmanager
+    def stall_disk(self) -> Iterator[None]:
+        """strace holds each thread at its next fsync, and the kernel resumes them when strace exits."""
+        if (process := self.instance.find_process()) is None:
+            raise NoTargetError(f"cannot stall the disk of {self.instance.name}: it is not running")
+        options = (
+            "--trace=fsync,fdatasync",
+            "--inject=fsync,fdatasync:delay_enter=3600s",
+            f"--output={os.devnull}",
+        )
+        command = [str(find_program("strace")), "--follow-forks", *options, f"--attach={process.pid}"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+            try:
+                assert tracer.stderr is not None
+                if "attached" not in (message := tracer.stderr.readline()):
+                    raise LabError(f"cannot stall the disk of {self.instance.name}: {message}")
+                yield
+            finally:
+                tracer.kill()
 
     @contextlib.contextmanager
     def stall_applier(self) -> Iterator[None]:

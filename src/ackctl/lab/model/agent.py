@@ -2,7 +2,17 @@
 
 from msgspec.structs import replace
 
+from ackctl.agent.gate_policy import (
+    Closed,
+    CloseGate,
+    GateAction,
+    Open,
+    OpenGate,
+    ReleaseCommits,
+    WriteMarker,
+)
 from ackctl.lab.model import database, safety
+from ackctl.lab.model.gate import decide_node_gate
 from ackctl.lab.model.state import (
     ACKS_FAIL,
     AGENT_DOWN,
@@ -64,6 +74,7 @@ def supervise_instance(world: World, name: str) -> bool:
             return False
         node.start_count += 1
         node.incarnation = create_incarnation_id(node)
+        node.log_incarnations += (node.incarnation,)
         database.append_transactions(world, node, 0)
         return True
     return PAUSED not in node.conditions and _apply_configuration(world, node, configuration)
@@ -154,7 +165,7 @@ def _apply_replica_role(world: World, node: Node, role: ReplicaRole) -> None:
         release_waiting_commits(node)
     if not isinstance(node.role, ReplicaRole) or node.role.source != role.source:
         node.attached_at = world.transaction_count
-    node.role, node.barrier = role, 0
+    node.role, node.barrier, node.gate_phase = role, 0, Open()
 
 
 def apply_primary_role(world: World, node: Node, role: PrimaryRole) -> None:
@@ -178,35 +189,34 @@ def release_waiting_commits(node: Node) -> None:
 
 
 def enforce_write_policy(world: World, name: str) -> bool:
-    """Close the gate, release commits for a clone, write the barrier, or open the gate."""
+    """Run the agent's `decide_gate`. Only its phase is kept, since the schedule decides when timeouts end."""
     node = world.nodes[name]
     role = node.role
     if not isinstance(role, PrimaryRole) or role.write_mode is WriteMode.READ_ONLY:
         return False
     if node.confirmed_version is None or not is_agent_up(node) or PAUSED in node.conditions:
         return False
-    has_quorum = database.has_ack_quorum(world, node, role)
-    if not has_quorum or LOG_FAILED in node.conditions:
-        if node.is_gate_open:
+    previous = node.gate_phase, node.has_lease
+    phase, actions = decide_node_gate(world, node, role)
+    for action in actions:
+        _run_gate_action(world, node, action)
+    node.gate_phase, node.has_lease = phase, node.is_gate_open
+    return bool(actions) or (node.gate_phase, node.has_lease) != previous
+
+
+def _run_gate_action(world: World, node: Node, action: GateAction) -> None:
+    match action:
+        case CloseGate():
             safety.check_gate_closure(world, node)
             database.close_gate(node)
-            return True
-        if role.is_donor and not has_quorum and node.held != node.applied:
+        case OpenGate():
+            node.is_gate_open = True
+        case ReleaseCommits():
             release_waiting_commits(node)
-            return True
-        return False
-    if not node.barrier:
-        # The barrier is reported before it commits, which is the least that the contract guarantees.
-        database.write_transaction(world, node)
-        node.barrier = node.held
-        return True
-    is_permitted = role.write_mode is WriteMode.WRITABLE and (
-        node.released_at is None or role.passed_barrier > node.released_at
-    )
-    if node.is_gate_open or not is_permitted or node.barrier & ~node.applied:
-        return False
-    node.is_gate_open = True
-    return True
+        case WriteMarker():
+            database.write_transaction(world, node)
+            # The barrier is reported before it commits, which is the least that the contract guarantees.
+            node.barrier = node.barrier or node.held
 
 
 def _get_state(node: Node, configuration: Configuration) -> InstanceState:
@@ -257,6 +267,9 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         confirmed_version=node.confirmed_version,
         incarnation=node.incarnation,
         peer_address=node.name,
+        continued_incarnations=node.log_incarnations[:-1],
+        is_lease_granted=node.role == FENCED_ROLE and any(other.has_lease for other in world.nodes.values()),
+        late_replicas=node.gate_phase.late_replicas if isinstance(node.gate_phase, Closed) else frozenset(),
         held_set=convert_to_gtid_set(origins, node.held),
         applied_set=convert_to_gtid_set(origins, node.applied),
         purged_set=convert_to_gtid_set(origins, node.purged),

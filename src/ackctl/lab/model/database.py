@@ -1,5 +1,6 @@
 """The modelled engine: semi-synchronous commit, replication and apply."""
 
+from ackctl.agent.gate_policy import Open
 from ackctl.lab.model import safety
 from ackctl.lab.model.state import (
     APPLIER_STALLED,
@@ -73,7 +74,7 @@ def mark_applied(node: Node, transactions: int) -> None:
 
 def close_gate(node: Node) -> None:
     """The waiting clients get an unknown outcome, and their commits go on waiting."""
-    node.is_gate_open, node.waiting_writes = False, ()
+    node.is_gate_open, node.has_lease, node.waiting_writes = False, False, ()
 
 
 def release_commits(node: Node) -> None:
@@ -88,7 +89,7 @@ def end_process(node: Node) -> None:
         # Recovery commits the transactions that were waiting.
         release_commits(node)
     node.incarnation = node.confirmed_version = node.released_at = None
-    node.role, node.barrier = FENCED_ROLE, 0
+    node.role, node.barrier, node.gate_phase = FENCED_ROLE, 0, Open()
     node.conditions -= {PAUSED}
 
 

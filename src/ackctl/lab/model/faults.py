@@ -11,6 +11,7 @@ def add_condition(world: World, name: str, condition: str) -> bool:
     if condition in node.conditions or (condition == PAUSED and node.incarnation is None):
         return False
     node.conditions |= {condition}
+    node.has_lease &= condition not in (AGENT_DOWN, PAUSED)
     if condition == AGENT_DOWN:
         # The next agent confirms the configuration again and writes a new barrier for the same version.
         node.confirmed_version, node.barrier = None, 0
@@ -63,6 +64,7 @@ def _fail_node(world: World, node: Node) -> None:
 def _truncate_disk(world: World, node: Node, retained: int) -> None:
     _fail_node(world, node)
     node.lost |= node.held & ~retained
+    node.log_incarnations = ()
     node.held, node.applied, node.purged = (
         node.held & retained,
         node.applied & retained,
@@ -92,6 +94,16 @@ def restore_old_disk(world: World, name: str, lost_count: int) -> bool:
     if retained == node.held:
         return False
     _truncate_disk(world, node, retained)
+    return True
+
+
+def roll_back_log(world: World, name: str) -> bool:
+    """A replica loses its last transactions in a way that its agent does not notice."""
+    node = world.nodes[name]
+    incarnations = node.log_incarnations
+    if isinstance(node.role, PrimaryRole) or not restore_old_disk(world, name, 2):
+        return False
+    node.log_incarnations = incarnations
     return True
 
 
@@ -203,6 +215,7 @@ NODE_FAULTS = (
     partition_host,
     kill_process,
     cut_power,
+    roll_back_log,
     wipe_disk,
     wipe_host,
     destroy_host,

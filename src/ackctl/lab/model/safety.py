@@ -123,6 +123,10 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     held = world.received[world.record.primary.incarnation]
     is_forced = previous_record.failover is not None and previous_record.failover.accepts_data_loss
     world.has_accepted_data_loss |= is_forced
+    if previous_record.primary and world.nodes[previous_record.primary.instance].has_lease and not is_forced:
+        raise ViolationError(
+            "promise 6", f"{previous_record.primary.instance} still serves as its successor is promoted"
+        )
     role = previous_record.primary_role
     is_handover = previous_record.switchover and role and role.write_mode is WriteMode.READ_ONLY
     world.failure_count += previous_record.primary is not None and not is_handover

@@ -12,6 +12,7 @@ from typing import Any, Final, NamedTuple
 
 from msgspec import Struct
 
+from ackctl.agent.gate_policy import Closed, Open
 from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Role, Version
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import CloneProgress, Exposure, Observation
@@ -82,6 +83,8 @@ class Node(Struct):
     has_had_data: bool = False
     exposure: Exposure | None = None
     released_at: Version | None = None
+    log_incarnations: tuple[str, ...] = ()
+    """The runs since the last reboot or restore that the agent has noticed."""
     clone: CloneProgress | None = None
     clone_snapshot: int = 0
 
@@ -95,6 +98,9 @@ class Node(Struct):
     role: Role = FENCED_ROLE
     confirmed_version: Version | None = None
     is_gate_open: bool = False
+    gate_phase: Open | Closed = Open()
+    has_lease: bool = False
+    """The gate is open, and a running agent closes it before the replicas' grants expire."""
     barrier: int = 0
     acks_in_transit: dict[str, int] = {}
     counted_acks: dict[str, int] = {}

@@ -108,6 +108,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "allowed_replicas": STEP,  # Rule 8
         "retains_logs": STEP,  # Policy
         "is_donor": STEP,  # Policy
+        "predecessor": STEP,  # Rule 13
         "passed_barrier": STEP,  # Rule 2
     },
     ReplicaRole: {

@@ -15,6 +15,7 @@ from ackctl.protocol.planner import (
     acks,
     cloning,
     failover,
+    failure_detection,
     removal,
     replication,
     sizing,
@@ -108,7 +109,7 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
         yield from _plan_creation(view, resources)
     elif record.failover:
         yield from failover.plan_failover(view, primary, record.failover)
-    elif decision := failover.plan_failure_detection(view, primary):
+    elif decision := failure_detection.plan_failure_detection(view, primary):
         yield decision
     elif record.primary_role and view.primary_observation:
         yield from acks.plan_barrier(view, primary)

@@ -2,7 +2,14 @@
 
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.planner.decisions import Decisions, Timer, check_lag
-from ackctl.protocol.reasons import AckRetryDelayed, AwaitingFloor, Blocked, TooFewCrossZoneReplicas, Wait
+from ackctl.protocol.reasons import (
+    AckerTooSlow,
+    AckRetryDelayed,
+    AwaitingFloor,
+    Blocked,
+    TooFewCrossZoneReplicas,
+    Wait,
+)
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
 from ackctl.protocol.steps import (
     ClearAckFailures,
@@ -57,6 +64,8 @@ def plan_ackers(view: ClusterView) -> Decisions:
         # Clock skew can prolong the period for rejoining, so it exempts no failed acker from its delay.
         if is_urgent and not (replica.ack_failure_count and view.has_ack_quorum()):
             yield StartAcking(replica.member)
+        elif view.primary_observation and replica.name in view.primary_observation.late_replicas:
+            yield Wait(AckerTooSlow(replica.name, replica.placement.host))
         elif is_current:
             yield _delay_ack_retry(view, replica) or StartAcking(replica.member)
 
@@ -68,7 +77,8 @@ def plan_ackers(view: ClusterView) -> Decisions:
             yield ClearAckFailures(replica.name)
         # An acker that has yet to connect does not count, or two failed ones would displace each other.
         if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
-            yield StopAcking(replica.name, view.get_problem(replica) or "it has failed", has_failed=True)
+            cause = "it does not ack in time" if replica.name in view.late_acker_names else "it has failed"
+            yield StopAcking(replica.name, view.get_problem(replica) or cause, has_failed=True)
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
         elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
@@ -98,7 +108,13 @@ def _is_stalled_and_lost(view: ClusterView, replica: InstanceRecord) -> bool:
 
 
 def _plan_degradation(view: ClusterView, acker_count: int) -> Decisions:
+    """A lower K needs more ackers for a failover, so the primary itself must report that commits fail.
+
+    The last report of a primary that has stopped answering shows an open gate, and so lowers nothing.
+    """
     record = view.record
+    if view.primary_observation is None or view.primary_observation.is_gate_open:
+        return
     reachable_count = max(acker_count, record.spec.ack_floor)
     if record.established_ack_count and reachable_count < record.ack_count:
         yield DegradeAckCount(reachable_count, acker_count)

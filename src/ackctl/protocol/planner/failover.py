@@ -7,11 +7,12 @@ from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
 from ackctl.protocol.reasons import (
     AwaitingApply,
     AwaitingConfirmation,
+    AwaitingLeaseExpiry,
+    AwaitingPrimaryLog,
     AwaitingPrimaryRestart,
     Blocked,
     CandidateCannotApply,
     FailoverUnsafe,
-    PrimaryUnreachable,
     Wait,
 )
 from ackctl.protocol.record import Failover, InstanceRecord, Member
@@ -21,7 +22,6 @@ from ackctl.protocol.steps import (
     Promote,
     PromoteWithDataLoss,
     ResumePrimary,
-    StartFailover,
 )
 from ackctl.protocol.view import ClusterView
 
@@ -30,31 +30,7 @@ FENCE_TIMEOUT = 1.0
 FAILOVER_TIMEOUT = 5.0
 """Seconds after which a failover reports `blocked`, or passes over a candidate that cannot apply."""
 HOST_RETURN_TIMEOUT = 10.0
-RECOVERY_TIMEOUT = 300.0
-"""Seconds to wait for a primary that the floor needs: if its host is silent, and if it is recovering."""
-
-
-def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decision | None:
-    """Return None while the primary is healthy."""
-    if view.primary_observation and not primary.is_defective:
-        is_log_failed = view.primary_observation.is_log_failed
-        return StartFailover(f"{primary.name} cannot write its log") if is_log_failed else None
-    observation = view.get_current_observation(primary)
-    if view.record.primary_role is None or (observation and observation.state is InstanceState.DOWN):
-        return StartFailover(f"the process of {primary.name} has exited")
-    replicas = [(replica, live) for replica in view.replicas if (live := view.get_live_observation(replica))]
-    is_connected = any(live.is_source_connected for _, live in replicas)
-    # A replica that was never attached, or has been detached, is disconnected from a healthy primary too.
-    has_attached_replica = any(
-        replica.is_caught_up or view.is_past_grace_period(primary) for replica, _ in replicas
-    )
-    if has_attached_replica and not is_connected:
-        return StartFailover(f"the controller and the replicas have lost {primary.name}")
-    cause = (
-        "replicas are still connected to it" if is_connected else "no attached replica is reachable either"
-    )
-    reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
-    return Wait(reason) if is_connected or not view.is_past_grace_period(primary) else Blocked(reason)
+"""Seconds to wait for a needed primary whose host does not answer. Its recovery has no time limit."""
 
 
 def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Decisions:
@@ -74,13 +50,15 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
     for replica in view.replicas:
         if replica.configuration.role != FENCED_ROLE:
             yield FenceInstance(replica.name)
-    for timeout in (FENCE_TIMEOUT, FAILOVER_TIMEOUT, HOST_RETURN_TIMEOUT, RECOVERY_TIMEOUT):
+    for timeout in (FENCE_TIMEOUT, FAILOVER_TIMEOUT, HOST_RETURN_TIMEOUT):
         if view.now < failover.started_at + timeout:
             yield Timer(failover.started_at + timeout)
     decision = _Election(view, primary, failover).decide()
     is_overdue = view.now >= failover.started_at + FAILOVER_TIMEOUT
     if is_primary_healthy and is_overdue and not isinstance(decision, Promote):
         yield AbortFailover(primary.name, "no replica could be promoted in time")
+    if isinstance(decision, Promote) and view.may_primary_hold_lease():
+        decision = Wait(AwaitingLeaseExpiry(primary.name))
     yield decision
 
 
@@ -112,12 +90,14 @@ class _Election:
         )
         if unconfirmed and not self._has_elapsed(FENCE_TIMEOUT):
             return Wait(AwaitingConfirmation(unconfirmed))
-        decision = self._plan_promotion() or self._plan_resumption()
+        decision = self._plan_promotion() or self._plan_resumption() or self._plan_continued_promotion()
         if decision is None or isinstance(decision, Blocked):
             decision = self._plan_lossy_promotion() or decision
         if decision:
             return decision
-        reason = FailoverUnsafe(self.view.record.name, self._get_missing_instances())
+        reason = FailoverUnsafe(
+            self.view.record.name, self._get_missing_instances(), self._get_discontinuous_instances()
+        )
         return Blocked(reason) if self._has_elapsed(FAILOVER_TIMEOUT) else Wait(reason)
 
     def _has_elapsed(self, timeout: float) -> bool:
@@ -180,10 +160,11 @@ class _Election:
         if self.primary.name in self.fenced or self.primary.is_defective or self.view.primary_observation:
             return False
         observation = self.view.observations.get(self.primary.name)
-        is_recovering = observation and observation.state is InstanceState.DOWN and not observation.error
         is_restarted = observation and observation.state is InstanceState.RUNNING and not observation.error
-        return not self._has_elapsed(
-            RECOVERY_TIMEOUT if is_recovering or is_restarted else HOST_RETURN_TIMEOUT
+        return (
+            bool(is_restarted)
+            or self.view.is_starting(self.primary)
+            or not self._has_elapsed(HOST_RETURN_TIMEOUT)
         )
 
     def _plan_resumption(self) -> Decision | None:
@@ -195,6 +176,19 @@ class _Election:
             return None
         member, evidence = self._choose_candidate(candidates)
         return self._await_apply(evidence) or ResumePrimary(member, evidence.held_set)
+
+    def _plan_continued_promotion(self) -> Decision | None:
+        """Count restarted ackers whose logs are continuous, once the primary's own log is not expected."""
+        ackers = self.view.find_continued_quorum()
+        if not ackers or self.durability.is_exposed:
+            return None
+        candidates = self._get_holders(self.usable_replicas, self._get_required_set(ackers))
+        if not candidates:
+            return None
+        if self._is_primary_expected() and not self.failover.is_ordered:
+            return Wait(AwaitingPrimaryLog(self.primary.name))
+        member, evidence = self._choose_candidate(candidates)
+        return self._await_apply(evidence) or Promote(member, evidence.held_set)
 
     def _plan_lossy_promotion(self) -> Decision | None:
         if not self.failover.accepts_data_loss:
@@ -237,9 +231,13 @@ class _Election:
             return Blocked(CandidateCannotApply(self.view.record.name, evidence.instance, len(backlog)))
         return Wait(AwaitingApply(evidence.instance, len(backlog))) if backlog else None
 
+    def _get_discontinuous_instances(self) -> tuple[str, ...]:
+        return tuple(
+            sorted({member.instance for member in self.view.get_unaccounted_members()} & self.fenced.keys())
+        )
+
     def _get_missing_instances(self) -> tuple[str, ...]:
-        missing = {member.instance for member in self.durability.ack_set}
-        missing -= {replica.name for replica in self.fenced_ackers}
+        missing = {member.instance for member in self.view.get_unaccounted_members()}
         missing |= {replica.name for replica in self.usable_replicas if replica.name not in self.fenced}
         missing |= {name for name, evidence in self.fenced.items() if evidence.is_log_failed}
         return (self.primary.name, *sorted(missing - {self.primary.name}))

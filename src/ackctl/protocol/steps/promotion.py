@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
-from ackctl.protocol.configuration import PrimaryRole, WriteMode
+from ackctl.protocol.configuration import Predecessor, PrimaryRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.record import ClusterRecord, Durability, Failover, Member, Switchover
 from ackctl.protocol.steps.base import Step
@@ -29,11 +29,21 @@ def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> Cluste
     return replace(record, ack_count=ack_count, barrier_requested_at=now, failover=None, switchover=None)
 
 
+def _find_unfenced_predecessor(record: ClusterRecord) -> Predecessor | None:
+    """Return the primary if it has no agent to fence it, and if the replicas may still reach it."""
+    failover, primary = record.failover, record.primary
+    if primary and record.primary_role and failover and (failover.is_primary_running or failover.is_ordered):
+        return Predecessor(*primary, record.instances[primary.instance].peer_address)
+    return None
+
+
 class StartFailover(Step, frozen=True):
     cause: str
+    is_primary_running: bool = False
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return replace(record, failover=Failover(started_at=now, cause=self.cause))
+        failover = Failover(started_at=now, cause=self.cause, is_primary_running=self.is_primary_running)
+        return replace(record, failover=failover)
 
     def describe(self) -> str:
         return f"failover starts: {self.cause}"
@@ -74,6 +84,7 @@ class Promote(Step, frozen=True):
     held_set: GtidSet
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        predecessor = _find_unfenced_predecessor(record)
         if record.primary:
             record = record_updates.fence_instance(record, record.primary.instance)
         for name in record.instances:
@@ -91,7 +102,10 @@ class Promote(Step, frozen=True):
         record = replace(
             record, primary=self.member, term=record.version, promoted_at=now, durability=durability
         )
-        return _assign_primary_role(record, self.member.instance, now)
+        record = _assign_primary_role(record, self.member.instance, now)
+        return (
+            record_updates.configure_primary(record, now, predecessor=predecessor) if predecessor else record
+        )
 
     def describe(self) -> str:
         return f"promote {self.member.instance}, which holds {self.held_set}"

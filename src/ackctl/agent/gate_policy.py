@@ -1,0 +1,363 @@
+"""When a primary serves clients. No I/O and no clock: the agent and the model checker both run this.
+
+    Closed -> Open    a transaction logged after the closure has its acks, and no `ClosureCause` holds
+    Open -> Closed    a `ClosureCause` holds, or the engine's gate was closed by another operation
+
+docs/safety.md explains the lease.
+"""
+
+import math
+from collections.abc import Mapping
+from enum import StrEnum
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from ackctl.engines.interface import EngineStatus
+from ackctl.protocol.activity import ActivityKind, extend_stall_timeout
+from ackctl.protocol.configuration import PrimaryRole, Version, WriteMode
+from ackctl.protocol.gtid import GtidSet
+
+LEASE_DURATION = 1.75
+LEASE_RENEWAL_AGE = 0.75
+"""A lease that no grant or commit has renewed for this many seconds is renewed with a marker."""
+LEASE_RENEWAL_TIMEOUT = LEASE_DURATION - LEASE_RENEWAL_AGE
+MAX_COUNTED_POLL_INTERVAL = 0.25
+"""A longer interval between two decisions is a pause of the agent, which says nothing about the replicas."""
+RECONNECT_GRACE_PERIOD = 0.5
+"""An acker that reconnects within this many seconds delays writes but fails none."""
+LOST_ACK_TIMEOUT = 0.09
+"""After this many seconds without a commit, a new marker asks the replicas for a new ack."""
+LOG_PROBE_INTERVAL = 1.0
+"""While one session commits for this long, a marker shows whether the log still accepts other commits."""
+BLOCKED_LOG_TIMEOUT = 2.0
+MAX_MARKER_INTERVAL = 2.0
+MAX_PENDING_MARKER_COUNT = 32
+"""Each pending marker occupies a database session."""
+
+
+class ReplicaProgress(Struct, frozen=True, kw_only=True):
+    """The last report of a replica's agent to the primary's agent."""
+
+    granted_at: float
+    """The time on the primary's clock from which the replica grants a lease; -inf unless it acks."""
+    held_set: GtidSet
+    received_position: int = 0
+    unsynced_size: int = 0
+    round_trip_time: float = 0.0
+
+
+class GateStatus(Struct, frozen=True, kw_only=True):
+    engine: EngineStatus
+    replicas: Mapping[str, ReplicaProgress]
+    released_at: Version | None
+    has_barrier: bool
+    """A marker that began after the last confirmation has committed."""
+    is_marker_pending: bool
+    """A marker that began after the last confirmation has not returned."""
+    marker_session_count: int = 0
+    heartbeat_interval: float = math.inf
+
+
+class ClosureCause(StrEnum):
+    TOO_FEW_ACKERS = "too_few_ackers"
+    COMMIT_TIMEOUT = "commit_timeout"
+    LEASE_EXPIRED = "lease_expired"
+    LOG_FAILED = "log_failed"
+    NOT_PERMITTED = "not_permitted"
+
+
+class ReleaseCause(StrEnum):
+    CLONE_BLOCKED = "clone_blocked"
+    LOGINS_BLOCKED = "logins_blocked"
+    LOG_BLOCKED = "log_blocked"
+    TOO_MANY_MARKERS = "too_many_markers"
+
+
+class Open(Struct, frozen=True):
+    """Clients read and write."""
+
+
+class Closed(Struct, frozen=True):
+    held_set: GtidSet
+    """Only the acks of a transaction outside this set show that commits work again."""
+    cause: ClosureCause | None = None
+    """None if the gate was found closed, as after a promotion."""
+    late_replicas: frozenset[str] = frozenset()
+    """The replicas for which commits were waiting when they last timed out."""
+
+
+class Lease(Struct, frozen=True, kw_only=True):
+    renewed_at: float = -math.inf
+    """`ack_count` ackers were unfenced at some time after this one."""
+    probe_set: GtidSet | None = None
+    probed_at: float = -math.inf
+    """A transaction outside `probe_set` was logged, and so acked, after this time."""
+    overdue_seconds: float | None = None
+    """How long the agent has been waiting for a renewal."""
+
+    @property
+    def expires_at(self) -> float:
+        return self.renewed_at + LEASE_DURATION
+
+
+class AckWait(Struct, frozen=True, kw_only=True):
+    """Commits wait for acks, and none has completed since `started_at`."""
+
+    started_at: float
+    held_set: GtidSet
+    progressed_at: float
+    received_positions: dict[str, int]
+    """Of the replicas that hold every completed commit and are receiving the waiting ones."""
+    unsynced_size: int
+
+
+class MarkerSchedule(Struct, frozen=True):
+    allowed_at: float = -math.inf
+    delay: float = 2 * LOST_ACK_TIMEOUT
+
+
+class GateState(Struct, frozen=True, kw_only=True):
+    phase: Open | Closed = Open()
+    """The first decision corrects this to what the engine reports."""
+    lease: Lease = Lease()
+    ack_wait: AckWait | None = None
+    marker_schedule: MarkerSchedule = MarkerSchedule()
+    shortage_since: float | None = None
+    unlogged_marker_since: float | None = None
+    committed_at: float = -math.inf
+    decided_at: float = -math.inf
+    previous_status: EngineStatus | None = None
+
+    def reset_marker_schedule(self) -> "GateState":
+        return replace(self, marker_schedule=MarkerSchedule())
+
+
+class CloseGate(Struct, frozen=True):
+    cause: ClosureCause
+
+
+class OpenGate(Struct, frozen=True):
+    ends_outage: bool
+
+
+class ReleaseCommits(Struct, frozen=True):
+    cause: ReleaseCause
+
+
+class WriteMarker(Struct, frozen=True):
+    pass
+
+
+GateAction = CloseGate | OpenGate | ReleaseCommits | WriteMarker
+
+
+def decide_gate(
+    state: GateState, role: PrimaryRole, status: GateStatus, now: float
+) -> tuple[GateState, list[GateAction]]:
+    """`status.engine` confirms `role`, and `now` is a time before it was read. Actions run in order."""
+    engine, actions = status.engine, list[GateAction]()
+    state = _track_progress(state, role, status, now)
+    phase, cause = state.phase, _find_closure_cause(state, role, status, now)
+    if engine.is_gate_open and cause:
+        phase = Closed(engine.held_set, cause, _find_late_replicas(state, role, status, cause))
+        actions.append(CloseGate(cause))
+    elif engine.is_gate_open:
+        phase = Open()
+    elif isinstance(phase, Open):
+        phase = Closed(engine.held_set)
+    elif state.shortage_since is not None or cause is ClosureCause.LOG_FAILED:
+        phase = Closed(engine.held_set, phase.cause, phase.late_replicas - engine.connected_replicas)
+    elif cause is ClosureCause.COMMIT_TIMEOUT or (cause is ClosureCause.LEASE_EXPIRED and phase.cause):
+        phase = replace(phase, late_replicas=_find_late_replicas(state, role, status, cause))
+    elif not cause and _has_working_quorum(state, status, now):
+        actions.append(OpenGate(ends_outage=phase.cause is not None))
+        phase = Open()
+    state = replace(state, phase=phase)
+    if role.write_mode is WriteMode.READ_ONLY:
+        return state, actions
+    if isinstance(phase, Closed) and (release_cause := _find_release_cause(state, role, status, now)):
+        return replace(state, ack_wait=None, unlogged_marker_since=None), [
+            *actions,
+            ReleaseCommits(release_cause),
+        ]
+    if _needs_marker(state, role, status, now):
+        return _schedule_marker(state, now), [*actions, WriteMarker()]
+    return state, actions
+
+
+def get_late_replicas(state: GateState, role: PrimaryRole, status: GateStatus) -> frozenset[str]:
+    """Return the replicas that have closed the gate, and those whose round trip would close it."""
+    timeout = min(role.commit_timeout, LEASE_RENEWAL_TIMEOUT)
+    names = frozenset(name for name, replica in status.replicas.items() if replica.round_trip_time >= timeout)
+    return names | state.phase.late_replicas if isinstance(state.phase, Closed) else names
+
+
+def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> GateState:
+    engine, previous = status.engine, state.previous_status
+    has_committed = previous is None or engine.applied_set != previous.applied_set
+    has_logged = previous is None or engine.held_set != previous.held_set
+    has_new_acker = previous is not None and engine.connected_acker_count > previous.connected_acker_count
+    shortage_since = now if state.shortage_since is None else state.shortage_since
+    return GateState(
+        phase=state.phase,
+        lease=_renew_lease(state, role, status, now),
+        ack_wait=_track_ack_wait(None if has_committed else state.ack_wait, status, now),
+        marker_schedule=MarkerSchedule() if has_committed or has_new_acker else state.marker_schedule,
+        shortage_since=shortage_since if engine.connected_acker_count < role.ack_count else None,
+        unlogged_marker_since=(
+            state.unlogged_marker_since if engine.has_waiting_commits and not has_logged else None
+        ),
+        committed_at=now if has_committed else state.committed_at,
+        decided_at=now,
+        previous_status=engine,
+    )
+
+
+def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> Lease:
+    lease, engine = state.lease, status.engine
+    renewed_at, probe_set, probed_at = lease.renewed_at, lease.probe_set, lease.probed_at
+    is_probe_acked = probe_set is not None and not engine.applied_set <= probe_set
+    if is_probe_acked:
+        renewed_at = max(renewed_at, probed_at)
+    if is_probe_acked or probe_set in (None, engine.held_set):
+        probe_set, probed_at = engine.held_set, now
+    grant_times = sorted(
+        replica.granted_at for name, replica in status.replicas.items() if name in role.allowed_replicas
+    )
+    if len(grant_times) >= role.ack_count:
+        renewed_at = max(renewed_at, grant_times[-role.ack_count])
+    is_just_renewed = renewed_at > lease.renewed_at and renewed_at >= state.decided_at
+    if is_just_renewed or now - renewed_at < LEASE_RENEWAL_AGE:
+        overdue_seconds = None
+    elif lease.overdue_seconds is None:
+        overdue_seconds = 0.0
+    else:
+        overdue_seconds = lease.overdue_seconds + min(now - state.decided_at, MAX_COUNTED_POLL_INTERVAL)
+    return Lease(
+        renewed_at=renewed_at, probe_set=probe_set, probed_at=probed_at, overdue_seconds=overdue_seconds
+    )
+
+
+def _track_ack_wait(wait: AckWait | None, status: GateStatus, now: float) -> AckWait | None:
+    engine = status.engine
+    if not engine.has_waiting_commits:
+        return None
+    held_set = wait.held_set if wait else engine.held_set
+    # Markers advance a replica that holds the waiting commits, and a backlog one that is far from them.
+    receivers = {
+        name: replica
+        for name, replica in status.replicas.items()
+        if replica.granted_at > -math.inf
+        and engine.applied_set <= replica.held_set
+        and not held_set <= replica.held_set
+    }
+    positions = {name: replica.received_position for name, replica in receivers.items()}
+    sample = engine.activities.get(ActivityKind.ACK)
+    sizes = [source.unsynced_size for source in (wait, sample, *receivers.values()) if source is not None]
+    is_unchanged = wait is not None and all(
+        wait.received_positions.get(name, position) == position for name, position in positions.items()
+    )
+    return AckWait(
+        started_at=wait.started_at if wait else now,
+        held_set=held_set,
+        progressed_at=wait.progressed_at if wait and is_unchanged else now,
+        received_positions=positions,
+        unsynced_size=max(sizes, default=0),
+    )
+
+
+def _find_closure_cause(
+    state: GateState, role: PrimaryRole, status: GateStatus, now: float
+) -> ClosureCause | None:
+    wait, lease = state.ack_wait, state.lease
+    is_lease_expired = now >= lease.expires_at
+    grace_period = 0.0 if is_lease_expired else min(RECONNECT_GRACE_PERIOD, role.commit_timeout)
+    if _get_age(state.shortage_since, now) >= grace_period:
+        return ClosureCause.TOO_FEW_ACKERS
+    if wait and now - wait.progressed_at >= extend_stall_timeout(role.commit_timeout, wait.unsynced_size):
+        return ClosureCause.COMMIT_TIMEOUT
+    if status.engine.is_log_failed:
+        return ClosureCause.LOG_FAILED
+    if is_lease_expired and (lease.overdue_seconds or 0.0) >= LEASE_RENEWAL_TIMEOUT:
+        return ClosureCause.LEASE_EXPIRED
+    return None if _is_opening_permitted(role, status) else ClosureCause.NOT_PERMITTED
+
+
+def _find_late_replicas(
+    state: GateState, role: PrimaryRole, status: GateStatus, cause: ClosureCause
+) -> frozenset[str]:
+    timely_replicas = status.engine.connected_replicas
+    if cause in (ClosureCause.COMMIT_TIMEOUT, ClosureCause.LEASE_EXPIRED) and (wait := state.ack_wait):
+        timely_replicas &= {
+            name for name, replica in status.replicas.items() if wait.held_set <= replica.held_set
+        }
+    return role.allowed_replicas - timely_replicas
+
+
+def _is_opening_permitted(role: PrimaryRole, status: GateStatus) -> bool:
+    """After a release of waiting commits, only a later barrier shows that the replicas hold them."""
+    return role.write_mode is WriteMode.WRITABLE and (
+        status.released_at is None or role.passed_barrier > status.released_at
+    )
+
+
+def _has_working_quorum(state: GateState, status: GateStatus, now: float) -> bool:
+    return (
+        isinstance(state.phase, Closed)
+        and status.has_barrier
+        and not status.engine.applied_set <= state.phase.held_set
+        and now < state.lease.expires_at
+    )
+
+
+def _find_release_cause(
+    state: GateState, role: PrimaryRole, status: GateStatus, now: float
+) -> ReleaseCause | None:
+    if state.ack_wait is None:
+        return None
+    if role.is_donor and state.shortage_since is not None:
+        return ReleaseCause.CLONE_BLOCKED
+    if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= BLOCKED_LOG_TIMEOUT:
+        return ReleaseCause.LOGINS_BLOCKED
+    if _get_age(state.unlogged_marker_since, now) >= BLOCKED_LOG_TIMEOUT:
+        return ReleaseCause.LOG_BLOCKED
+    if status.marker_session_count >= MAX_PENDING_MARKER_COUNT:
+        return ReleaseCause.TOO_MANY_MARKERS
+    return None
+
+
+def _needs_marker(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> bool:
+    if (
+        state.shortage_since is not None
+        or now < state.marker_schedule.allowed_at
+        or status.marker_session_count >= MAX_PENDING_MARKER_COUNT
+    ):
+        return False
+    if state.ack_wait and now - state.ack_wait.progressed_at >= LOST_ACK_TIMEOUT:
+        return True
+    if status.is_marker_pending:
+        return False
+    if not status.has_barrier:
+        return True
+    if not _is_opening_permitted(role, status):
+        return False
+    if isinstance(state.phase, Closed):
+        return not _has_working_quorum(state, status, now)
+    interval = status.heartbeat_interval
+    if ActivityKind.LOG_WRITE in status.engine.activities:
+        interval = min(interval, LOG_PROBE_INTERVAL)
+    return state.lease.overdue_seconds is not None or now - state.committed_at >= interval
+
+
+def _schedule_marker(state: GateState, now: float) -> GateState:
+    delay, unlogged_since = state.marker_schedule.delay, state.unlogged_marker_since
+    return replace(
+        state,
+        marker_schedule=MarkerSchedule(now + delay, min(2 * delay, MAX_MARKER_INTERVAL)),
+        unlogged_marker_since=now if state.ack_wait and unlogged_since is None else unlogged_since,
+    )
+
+
+def _get_age(since: float | None, now: float) -> float:
+    return -math.inf if since is None else now - since

@@ -1,0 +1,197 @@
+"""The exchange in which the agents of replicas grant leases to the agents of their primaries.
+
+Each reply carries the primary host's time, and the next request returns it. A replica that was unfenced at
+that request was unfenced after that time, so no two clocks are compared. Unlike a commit, the exchange does
+not queue behind a large transaction, and it tells the primary how far each replica has received.
+"""
+
+import asyncio
+import math
+import time
+import uuid
+from collections.abc import Callable
+
+import aiohttp
+import msgspec
+import structlog
+from msgspec import Struct
+
+from ackctl.agent.gate_policy import LEASE_DURATION, ReplicaProgress
+from ackctl.agent.settings import AgentSettings
+from ackctl.engines.interface import EngineStatus
+from ackctl.protocol.activity import ActivityKind
+from ackctl.protocol.configuration import Peer, ReplicaRole, Role
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError
+
+LEASE_PATH = "/v1/leases"
+EXCHANGE_INTERVAL = 0.25
+EXCHANGE_TIMEOUT = 5.0
+GRANT_DURATION = LEASE_DURATION + 0.25
+"""The margin covers different clock rates, and the time that the primary's agent needs to close the gate."""
+AGENT_LOSS_TIMEOUT = 1.5
+
+log = structlog.get_logger()
+
+
+class Timestamp(Struct, frozen=True):
+    agent_run: str
+    """A time from another run of the agent may be from another boot, and so from another clock."""
+    time: float
+
+
+class ReplicaReport(Struct, frozen=True):
+    replica: str
+    source: str
+    progress: ReplicaProgress
+
+
+class LeaseRequest(Struct, frozen=True):
+    agent_run: str
+    """Of the `Timestamp` from which each `granted_at` was taken."""
+    reports: list[ReplicaReport]
+
+
+class LeaseReply(Struct, frozen=True):
+    timestamp: Timestamp
+    waiting_sources: frozenset[str]
+    """The primaries whose commits wait, and which therefore need current positions."""
+
+
+class LeaseGrantor:
+    """One run of a process in the replica role, as the exchange sees it."""
+
+    def __init__(self, name: str, request_poll: Callable[[], None]) -> None:
+        self.name = name
+        self.request_poll = request_poll
+        self.source: Peer | None = None
+        self.answered_at = time.monotonic()
+        """When the source's agent last answered, or the source was set."""
+        self.grant_expires_at = self.answered_at + GRANT_DURATION
+        """The initial value covers what a previous agent or process has granted."""
+        self._is_acking = False
+        self._status: EngineStatus | None = None
+
+    def add_status(self, role: Role, status: EngineStatus, now: float) -> None:
+        """`role` is in effect, and `status` was read before `now`."""
+        # An ack renews the primary's lease too, and can have been sent for any newly received transaction.
+        if self._status is None or status.held_set != self._status.held_set:
+            self.grant_expires_at = now + GRANT_DURATION
+        source = role.source if isinstance(role, ReplicaRole) else None
+        if source != self.source:
+            self.answered_at = now
+        self.source, self._status = source, status
+        self._is_acking = isinstance(role, ReplicaRole) and role.acking
+
+    def is_source_agent_lost(self, now: float) -> bool:
+        return self.source is not None and now - self.answered_at >= AGENT_LOSS_TIMEOUT
+
+    def grant_lease(self, source_time: float, received_at: float, round_trip_time: float) -> ReplicaReport:
+        """`received_at` is the local time at which `source_time` arrived."""
+        assert self.source is not None and self._status is not None
+        if self._is_acking:
+            self.grant_expires_at = max(self.grant_expires_at, received_at + GRANT_DURATION)
+        sample = self._status.activities.get(ActivityKind.RECEIVE)
+        progress = ReplicaProgress(
+            granted_at=source_time if self._is_acking else -math.inf,
+            held_set=self._status.held_set,
+            received_position=self._status.received_position,
+            unsynced_size=sample.unsynced_size if sample else 0,
+            round_trip_time=round_trip_time,
+        )
+        return ReplicaReport(self.name, self.source.instance, progress)
+
+
+class LeaseExchange:
+    """Both ends for one host. One request serves all the replicas whose primaries share an agent."""
+
+    def __init__(self, settings: AgentSettings, http_session: aiohttp.ClientSession) -> None:
+        self._settings = settings
+        self._http_session = http_session
+        self._agent_run = uuid.uuid4().hex
+        self._grantors: set[LeaseGrantor] = set()
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._progress: dict[str, dict[str, tuple[float, ReplicaProgress]]] = {}
+        """By source and replica, with the time of arrival."""
+        self._waiting_sources: set[str] = set()
+
+    def add_grantor(self, grantor: LeaseGrantor) -> None:
+        """Idempotent. Call it after each change of `grantor.source`."""
+        self._grantors.add(grantor)
+        if grantor.source and (address := grantor.source.agent_address) not in self._tasks:
+            self._tasks[address] = asyncio.create_task(self._exchange_with_agent(address))
+
+    def remove_instance(self, grantor: LeaseGrantor) -> None:
+        self._grantors.discard(grantor)
+        self._progress.pop(grantor.name, None)
+        self._waiting_sources.discard(grantor.name)
+
+    async def close(self) -> None:
+        tasks = list(self._tasks.values())
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def get_replica_progress(self, source: str) -> dict[str, ReplicaProgress]:
+        """Return the reports of the replicas whose agents are still in the exchange."""
+        reports, oldest_time = self._progress.setdefault(source, {}), time.monotonic() - EXCHANGE_TIMEOUT
+        for name in [name for name, (arrived_at, _) in reports.items() if arrived_at < oldest_time]:
+            del reports[name]
+        return {name: progress for name, (_, progress) in reports.items()}
+
+    def set_waiting(self, source: str, is_waiting: bool) -> None:
+        (self._waiting_sources.add if is_waiting else self._waiting_sources.discard)(source)
+
+    def handle_request(self, request: LeaseRequest) -> LeaseReply:
+        now = time.monotonic()
+        for report in request.reports:
+            if request.agent_run == self._agent_run and report.source in self._progress:
+                self._progress[report.source][report.replica] = (now, report.progress)
+        return LeaseReply(Timestamp(self._agent_run, now), frozenset(self._waiting_sources))
+
+    def _list_grantors(self, address: str) -> list[LeaseGrantor]:
+        return [item for item in self._grantors if item.source and item.source.agent_address == address]
+
+    async def _exchange_with_agent(self, address: str) -> None:
+        timestamp, received_at = Timestamp("", -math.inf), -math.inf
+        # The lower of two round trips excludes one that a pause or a healed partition has prolonged.
+        round_trip_times = (0.0, 0.0)
+        last_error = None
+        try:
+            while grantors := self._list_grantors(address):
+                reports = [
+                    grantor.grant_lease(timestamp.time, received_at, min(round_trip_times))
+                    for grantor in grantors
+                ]
+                sent_at = time.monotonic()
+                try:
+                    reply = await self._send_request(
+                        address, LeaseRequest(timestamp.agent_run, reports), grantors
+                    )
+                except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError) as error:
+                    if (description := f"{type(error).__name__}: {error}") != last_error:
+                        log.warning("lease_not_granted", agent_address=address, error=description)
+                    last_error = description
+                else:
+                    timestamp, received_at, last_error = reply.timestamp, time.monotonic(), None
+                    round_trip_times = (round_trip_times[1], received_at - sent_at)
+                    for grantor in grantors:
+                        if grantor.source and grantor.source.instance in reply.waiting_sources:
+                            grantor.request_poll()
+                await asyncio.sleep(EXCHANGE_INTERVAL)
+        finally:
+            del self._tasks[address]
+
+    async def _send_request(
+        self, address: str, request: LeaseRequest, grantors: list[LeaseGrantor]
+    ) -> LeaseReply:
+        base_url = get_base_url(self._settings.translate_address(address), self._settings.security.tls)
+        async with (
+            asyncio.timeout(EXCHANGE_TIMEOUT),
+            self._http_session.post(base_url + LEASE_PATH, data=msgspec.msgpack.encode(request)) as response,
+        ):
+            # A refusal also shows that the agent runs.
+            for grantor in grantors:
+                grantor.answered_at = time.monotonic()
+            response.raise_for_status()
+            return msgspec.msgpack.decode(await response.read(), type=LeaseReply)

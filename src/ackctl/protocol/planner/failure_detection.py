@@ -1,0 +1,73 @@
+"""When a failover starts. The controller's own loss of the primary is never sufficient."""
+
+from ackctl.protocol.activity import ActivityKind
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.planner.decisions import Decision
+from ackctl.protocol.reasons import Blocked, PrimaryLogStalled, PrimaryUnreachable, Wait
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.steps import StartFailover
+from ackctl.protocol.view import ClusterView
+
+AGENT_RETURN_TIMEOUT = 9.0
+"""Seconds to wait for the agent of a primary that still replicates. A restart of the agent takes 1 to 3."""
+DISK_RETURN_TIMEOUT = 300.0
+"""Seconds to wait for a stalled log if a failover would stop writes until a clone has finished."""
+
+
+def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decision | None:
+    """Return None while the primary is healthy."""
+    if view.primary_observation and not primary.is_defective:
+        return _plan_log_failure(view, primary, view.primary_observation)
+    observation = view.get_current_observation(primary)
+    if view.record.primary_role is None or (observation and observation.state is InstanceState.DOWN):
+        return StartFailover(f"the process of {primary.name} has exited")
+    replicas = [(replica, live) for replica in view.replicas if (live := view.get_live_observation(replica))]
+    is_agent_reachable = primary.name in view.observations
+    receivers = [live for _, live in replicas if _is_receiving(live, is_agent_reachable)]
+    # A replica that was never attached, or has been detached, is disconnected from a healthy primary too.
+    has_attached_replica = any(
+        replica.is_caught_up or view.is_past_grace_period(primary) for replica, _ in replicas
+    )
+    if has_attached_replica and not receivers:
+        return StartFailover(f"the controller and the replicas have lost {primary.name}")
+    cause = "replicas are still connected to it" if receivers else "no attached replica is reachable either"
+    reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
+    if not receivers:
+        return Blocked(reason) if view.is_past_grace_period(primary) else Wait(reason)
+    # Without an agent that reaches it, a primary fails its health checks and gets no new connections.
+    is_unsupervised = is_agent_reachable or all(live.is_source_agent_lost for live in receivers)
+    if not is_unsupervised or primary.unhealthy_since is None or not _can_failover_restore_writes(view):
+        return Wait(reason)
+    if view.now < (deadline := primary.unhealthy_since + AGENT_RETURN_TIMEOUT):
+        return Wait(reason, deadline)
+    return StartFailover(f"no agent has a session with {primary.name}", is_primary_running=True)
+
+
+def _is_receiving(replica: Observation, is_primary_agent_reachable: bool) -> bool:
+    """An engine notices a source that does not answer only after its own, longer timeout."""
+    is_confirmed = replica.is_source_agent_lost or is_primary_agent_reachable
+    return replica.is_source_connected and not (replica.is_stalled(ActivityKind.RECEIVE) and is_confirmed)
+
+
+def _plan_log_failure(
+    view: ClusterView, primary: InstanceRecord, observation: Observation
+) -> Decision | None:
+    if not observation.is_log_failed:
+        return None
+    deadline = (primary.unhealthy_since or view.now) + DISK_RETURN_TIMEOUT
+    is_stalled = observation.is_stalled(ActivityKind.LOG_WRITE)
+    if is_stalled and view.now < deadline and not _can_failover_restore_writes(view):
+        return Wait(PrimaryLogStalled(view.record.name, primary.name, primary.placement.host), deadline)
+    return StartFailover(f"{primary.name} cannot write its log")
+
+
+def _can_failover_restore_writes(view: ClusterView) -> bool:
+    """Return whether the replicas alone can meet rule 9, and then `ack_floor`."""
+    durability = view.record.durability
+    replicas = [replica for replica in view.get_attachable_replicas() if view.get_live_observation(replica)]
+    acker_count = sum(replica.member in durability.ack_set for replica in replicas)
+    return (
+        not durability.is_exposed
+        and acker_count > len(durability.ack_set) - durability.min_ack_count
+        and len(replicas) > view.record.spec.ack_floor
+    )

@@ -1,0 +1,174 @@
+"""`decide_gate` on a simulated clock."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.agent import gate_policy
+from ackctl.agent.gate_policy import (
+    CloseGate,
+    ClosureCause,
+    GateState,
+    GateStatus,
+    OpenGate,
+    ReplicaProgress,
+    WriteMarker,
+)
+from ackctl.agent.leases import GRANT_DURATION
+from ackctl.lab.model.gate import EMPTY_ENGINE_STATUS
+from ackctl.protocol.activity import ActivityKind, ActivitySample
+from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.gtid import GtidSet
+
+REPLICAS = frozenset("ab")
+POLL_INTERVAL = 1 / 16
+
+
+def create_set(count):
+    return GtidSet.parse(f"p:1-{count}")
+
+
+class Primary:
+    """Starts open at K=2, with 10 committed transactions."""
+
+    def __init__(self, commit_timeout=1.0):
+        self.role = PrimaryRole(2, commit_timeout, allowed_replicas=REPLICAS)
+        self.engine = replace(
+            EMPTY_ENGINE_STATUS, is_gate_open=True, connected_replicas=REPLICAS, connected_acker_count=2
+        )
+        self.set_log(10, 10)
+        self.replicas = dict.fromkeys(REPLICAS, ReplicaProgress(granted_at=0.0, held_set=create_set(10)))
+        self.grantors = REPLICAS
+        self.state, self.now = GateState(), 0.0
+        assert self.decide() == []
+
+    def set_log(self, held_count, applied_count):
+        self.engine = replace(
+            self.engine,
+            held_set=create_set(held_count),
+            applied_set=create_set(applied_count),
+            has_waiting_commits=held_count > applied_count,
+        )
+
+    def update_replica(self, name, **changes):
+        self.replicas[name] = replace(self.replicas[name], **changes)
+
+    def decide(self, elapsed=POLL_INTERVAL):
+        self.now += elapsed
+        for name in self.grantors:
+            self.update_replica(name, granted_at=self.now)
+        status = GateStatus(
+            engine=self.engine,
+            replicas=self.replicas,
+            released_at=None,
+            has_barrier=True,
+            is_marker_pending=False,
+        )
+        self.state, actions = gate_policy.decide_gate(self.state, self.role, status, self.now)
+        self.engine = replace(self.engine, is_gate_open=isinstance(self.state.phase, gate_policy.Open))
+        self.late_replicas = gate_policy.get_late_replicas(self.state, self.role, status)
+        return actions
+
+    def run_until_closure(self, before_decision=lambda: None, max_duration=100):
+        """Return the cause and the elapsed seconds, or None if the gate stays open."""
+        started_at = self.now
+        while self.now < started_at + max_duration:
+            before_decision()
+            for action in self.decide():
+                if isinstance(action, CloseGate):
+                    return action.cause, pytest.approx(self.now - started_at, abs=0.15)
+        return None
+
+
+def test_granted_lease_needs_no_marker():
+    primary = Primary()
+    assert not any(primary.decide() for _ in range(100))
+
+
+@pytest.mark.parametrize("grantors", ["", "a"])
+def test_gate_closes_before_the_grants_of_a_lost_quorum_expire(grantors):
+    primary = Primary(commit_timeout=120)
+    primary.grantors, granted_at = grantors, primary.now
+    assert primary.run_until_closure() == (ClosureCause.LEASE_EXPIRED, 1.75)
+    assert primary.now - granted_at <= GRANT_DURATION - 0.2
+
+
+def test_grant_of_a_denied_replica_does_not_count():
+    primary = Primary()
+    primary.role = replace(primary.role, allowed_replicas=frozenset("ac"))
+    assert primary.run_until_closure() == (ClosureCause.LEASE_EXPIRED, 1.75)
+
+
+def test_acked_markers_renew_the_lease_without_grants():
+    primary, count = Primary(), 10
+    primary.grantors = ""
+    for _ in range(200):
+        if actions := primary.decide():
+            assert actions == [WriteMarker()]
+            primary.set_log(count := count + 1, count)
+        assert primary.now < primary.state.lease.expires_at
+
+
+def test_late_ack_renews_the_lease_only_from_before_its_transaction():
+    primary = Primary(commit_timeout=120)
+    primary.grantors, logged_after = "", primary.now
+    primary.set_log(11, 10)
+    primary.decide()
+    primary.set_log(11, 11)
+    primary.decide(1.0)
+    assert primary.state.lease.renewed_at == logged_after
+
+
+def test_paused_agent_tries_a_renewal_before_it_closes_the_gate():
+    primary = Primary()
+    primary.grantors = ""
+    assert primary.decide(30) == [WriteMarker()]
+    assert primary.now > primary.state.lease.expires_at
+    assert primary.run_until_closure() == (ClosureCause.LEASE_EXPIRED, 1.0)
+
+
+@pytest.mark.parametrize(
+    ("held_count", "expected"),
+    [
+        pytest.param(10, None, id="receives the waiting commit"),
+        pytest.param(5, (ClosureCause.COMMIT_TIMEOUT, 1.0), id="receives a backlog"),
+        pytest.param(11, (ClosureCause.COMMIT_TIMEOUT, 1.0), id="receives later markers"),
+    ],
+)
+def test_commit_timeout_runs_unless_an_acker_receives_the_waiting_commit(held_count, expected):
+    primary = Primary()
+    primary.set_log(11, 10)
+
+    def receive_bytes():
+        primary.update_replica("a", held_set=create_set(held_count), received_position=int(primary.now * 4))
+
+    assert primary.run_until_closure(receive_bytes) == expected
+
+
+def test_commit_timeout_allows_for_the_fsync_of_a_large_transaction():
+    primary = Primary()
+    primary.set_log(11, 10)
+    primary.engine = replace(
+        primary.engine, activities={ActivityKind.ACK: ActivitySample(unsynced_size=4 * 10**8)}
+    )
+    assert primary.run_until_closure() == (ClosureCause.COMMIT_TIMEOUT, 21.0)
+
+
+def test_late_acker_is_named_until_a_later_commit_opens_the_gate():
+    primary = Primary()
+    primary.set_log(11, 10)
+    primary.update_replica("a", held_set=create_set(11))
+    assert primary.run_until_closure() == (ClosureCause.COMMIT_TIMEOUT, 1.0)
+    primary.set_log(11, 11)
+    assert (primary.decide(), primary.late_replicas) == ([WriteMarker()], {"b"})
+    primary.set_log(12, 12)
+    assert (primary.decide(), primary.late_replicas) == ([OpenGate(ends_outage=True)], set())
+
+
+def test_replica_with_a_long_round_trip_is_late_while_it_does_not_ack():
+    primary = Primary()
+    primary.replicas["c"] = ReplicaProgress(
+        granted_at=-math.inf, held_set=create_set(10), round_trip_time=1.4
+    )
+    assert (primary.decide(), primary.late_replicas) == ([], {"c"})
