@@ -11,7 +11,8 @@ import pytest
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.allow_list import IS_DUMP_THREAD
+from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.option_check import find_option_error
 from ackctl.engines.mysql.options import FENCING_OPTIONS, SMALL_FOOTPRINT_OPTIONS
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
 
@@ -203,3 +204,15 @@ async def test_first_allowed_replica_rotates_the_log_only_before_semi_sync_is_en
         file_count = len(await session.execute("SHOW BINARY LOGS"))
         await candidate.engine.set_allowed_replicas(frozenset({replica.name}))
         assert len(await session.execute("SHOW BINARY LOGS")) == file_count + expected_rotation_count
+
+
+async def test_option_of_a_component_passes_the_check_once_that_is_installed(mysql_cluster, mysqld_path):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+
+    async def check_option():
+        known_names = await server.engine.read_extension_variables()
+        return find_option_error(str(mysqld_path), {"validate_password.length": "9"}, known_names)
+
+    assert "unknown variable" in await check_option()
+    await server.execute_as_root("INSTALL COMPONENT 'file://component_validate_password'")
+    assert await check_option() is None

@@ -1,5 +1,7 @@
 """`ackctl adopt --server` on MySQL servers that the tests set up by hand."""
 
+import asyncio
+import contextlib
 import json
 import shutil
 import signal
@@ -14,10 +16,12 @@ from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.certificates import create_authority, issue_certificate
 from tests.support.foreign_cluster import (
+    APP_PASSWORD,
     ROOT_PASSWORD,
     SHARED_PASSWORD,
     TIMEOUT,
     ForeignServer,
+    connect_as_app,
     read_row_ids,
     run_write_load,
 )
@@ -469,3 +473,48 @@ def test_errant_transaction_is_exported_from_the_original_log(fleet, start_serve
     wait_until(lambda: "exported errant transactions" in read_event_text(fleet), "the export", TIMEOUT)
     (export_path,) = directory.glob("errant-transactions-*")
     assert "@1=-424242" in export_path.read_text()
+
+
+def test_option_lines_and_events_reach_a_new_primary(fleet, start_servers):
+    primary, replica = servers = start_servers(1, 2)
+    lines = ["transaction-isolation = READ-COMMITTED", "default_time_zone = '+02:00'", "core-file"]
+    has_native_password = primary.read_variable("version").startswith("8.")
+    if has_native_password:
+        lines.append("mysql_native_password")
+
+    def restart_with_options(server, *own_lines):
+        (path := server.directory / "included.cnf").write_text(
+            "\n".join(["[server]", *lines, *own_lines, ""])
+        )
+        server.option_file.write_text(f"{server.option_file.read_text()}!include {path}\n")
+        server.kill()
+        server.start()
+        server.wait_until_running()
+
+    restart_with_options(primary)
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    assert ("blocker", "settings", "host-2") in read_findings(run_adopt(fleet, servers, "--json"))
+    restart_with_options(replica, "sort_buffer_size = 1M")
+    primary.execute(
+        "CREATE TABLE app.ticks (id INT PRIMARY KEY, port INT); "
+        "CREATE EVENT app.tick ON SCHEDULE EVERY 1 SECOND DO REPLACE INTO app.ticks VALUES (1, @@port)"
+    )
+    if has_native_password:
+        primary.execute("ALTER USER app IDENTIFIED WITH mysql_native_password BY %s", APP_PASSWORD)
+    adopt_servers(fleet, servers)
+    assert 'sort_buffer_size="1048576"' in replica.option_file.read_text()
+    fleet.run_command("resize", "payments", "--replicas", "2", "--wait")
+    fleet.run_command("switchover", "payments", "--to", "payments-3", "--wait")
+
+    async def read_row():
+        with contextlib.closing(await connect_as_app(get_addresses(fleet)["payments-3"])) as session:
+            rows = await session.execute(
+                "SELECT @@time_zone, @@transaction_isolation, @@core_file FROM app.ticks WHERE port = @@port"
+            )
+            return [tuple(row.values()) for row in rows]
+
+    rows = wait_until(lambda: asyncio.run(read_row()), "the event to run on the new primary", TIMEOUT)
+    assert rows == [("+02:00", "READ-COMMITTED", 1)]
+    for instance in fleet.get_status("payments").instances:
+        assert (instance.state, instance.pending_options, instance.differing_settings) == ("serving", (), ())

@@ -15,9 +15,11 @@ from ackctl.agent.state_file import StateFile, StoredState
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError
 from ackctl.engines.mysql import allow_list, files, replication
 from ackctl.engines.mysql.adopted import AdoptedServer, load_adopted_server
-from ackctl.engines.mysql.credentials import derive_password, get_replica_user
-from ackctl.engines.mysql.engine import MysqlEngine, suspend_super_read_only
+from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
+from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.read_only import suspend_super_read_only
 from ackctl.engines.mysql.sessions import Session, StatementError
 from ackctl.engines.mysql.takeover import directory as takeover
 from ackctl.engines.mysql.takeover.inspection import read_variables
@@ -97,8 +99,8 @@ class ServerAdoption:
                 await session.execute(f"SET GLOBAL {name} = {value}")
         await session.execute("SET GLOBAL replica_net_timeout = %s", round(REPLICATION_TIMEOUT))
         if isinstance(self._role, PrimaryRole):
-            users = [get_replica_user(context, instance) for instance in self._allowed_replicas]
-            await allow_list.update_accounts(session, context, to_lock=(), to_unlock=users)
+            users = {get_replica_user(context, instance) for instance in self._allowed_replicas}
+            await allow_list.update_accounts(session, context, users, stores_password=context.stores_password)
             await session.execute("SET GLOBAL server_id = %s", int(self._plan.local_options["server_id"]))
             # A demotion would reuse the channel, with an account that is about to be locked.
             if await replication.read_channel(session):
@@ -118,9 +120,16 @@ class ServerAdoption:
         )
         try:
             await replication.change_account(session, self._context)
-            await replication.set_source(session, self._context, address, acking=True)
+            await replication.set_source(
+                session, self._context, address, acking=True, stores_password=self._context.stores_password
+            )
         except EngineError:
-            await session.execute("START REPLICA IO_THREAD")
+            if await replication.has_stored_password(session):
+                await session.execute("START REPLICA IO_THREAD")
+            else:
+                await replication.start_receiver(
+                    session, self._context, stores_password=self._context.stores_password
+                )
             raise
         while (channel := await replication.read_channel(session)) and channel["Replica_IO_Running"] != "Yes":
             if channel["Last_IO_Error"]:
@@ -130,11 +139,12 @@ class ServerAdoption:
     async def _check_source_login(self, address: str) -> None:
         """A receiver that could not reconnect would stall the commits that need its acks."""
         user = get_replica_user(self._context, self._plan.instance)
+        password = derive_replica_password(self._context, user, is_stored=self._context.stores_password)
         tls_context = ssl.create_default_context(cafile=files.get_authority_path(self._context))
         tls_context.check_hostname = False
         host, port = parse_address(address)
         connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
-            host=host, port=port, user=user, password=derive_password(self._context, user), ssl=tls_context
+            host=host, port=port, user=user, password=password, ssl=tls_context
         )
         try:
             await connection.connect()
@@ -169,6 +179,9 @@ class ServerAdoption:
             for account in self._load_server().locked_accounts:
                 await self._session.execute(
                     "ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", account.user, account.host
+                )
+                await self._session.kill_threads(
+                    await self._session.list_threads(f"user = %s AND {IS_DUMP_THREAD}", account.user)
                 )
         async with self._connect_engine() as engine:
             await engine.set_allowed_replicas(self._allowed_replicas)

@@ -19,6 +19,7 @@ from ackctl.agent.roles import (
 )
 from ackctl.agent.timing import Backoff, RateMeter, get_wait_poll_interval
 from ackctl.agent.transfer.catch_up import CatchUpPacer
+from ackctl.agent.warning_filter import WarningFilter
 from ackctl.agent.write_gate import WriteGate
 from ackctl.engines.interface import EngineError, EngineStatus
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
@@ -67,6 +68,7 @@ class IncarnationMonitor:
         self._observed_seconds = 0.0
         """A clock that omits pauses of this host, during which no activity could progress."""
         self._apply_meter = RateMeter()
+        self._warning_filter = WarningFilter()
         self._applier_progress_at = time.monotonic()
         self._safe_applied_set: GtidSet | None = None
 
@@ -171,6 +173,8 @@ class IncarnationMonitor:
     async def _reconcile(self) -> EngineStatus:
         instance = self._instance
         configuration = instance.configuration
+        if configuration is not self._applied_configuration:
+            instance.engine.declare_settings(configuration.engine_settings)
         status = await self._check_guarantee(await self._read_status())
         if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
@@ -210,6 +214,10 @@ class IncarnationMonitor:
             self._gate.cancel_markers()
             self._gate = WriteGate(self._instance)
         self._withdraw_confirmation()
+        if role != FENCED_ROLE and await self._instance.engine.switch_password(
+            stores_password=configuration.stores_password
+        ):
+            status = await self._read_status()
         role = await self._catch_up_pacer.route_role(role)
         if find_differences(self._settings, role, status) or self._is_receiver_missing(role, status):
             await apply_role(self._instance, role, status)
@@ -289,6 +297,8 @@ class IncarnationMonitor:
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.
             is_urgent |= self._role.source is None and not has_backlog
+        for warning in self._warning_filter.select_new_warnings(status.warnings, now):
+            instance.add_notice(warning.kind, warning.message)
         instance.last_held_set = status.held_set
         instance.is_serving_reads = isinstance(self._role, ReplicaRole) and self._role.serving
         instance.publish_observation(
@@ -300,6 +310,8 @@ class IncarnationMonitor:
             continued_incarnations=continuity.predecessors if continuity else (),
             is_source_agent_lost=self._grantor.is_source_agent_lost(now),
             is_lease_granted=self._role == FENCED_ROLE and now < self._grantor.grant_expires_at,
+            settings=status.settings,
+            warnings=tuple(warning.message for warning in status.warnings),
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,

@@ -228,6 +228,7 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
         port=state.port,
         settings=state.configuration.engine_settings,
         cluster_secret=state.configuration.cluster_secret,
+        stores_password=state.configuration.stores_password,
         mysqld_path=settings.mysqld_path,
         mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,
     )

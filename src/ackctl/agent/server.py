@@ -1,5 +1,6 @@
 """The agent's HTTP routes."""
 
+import functools
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -12,9 +13,11 @@ from ackctl.agent.host import Host
 from ackctl.agent.import_routes import AdoptionRoutes
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.leases import LEASE_PATH, LeaseRequest
+from ackctl.agent.option_routes import check_options
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
 from ackctl.agent.transfer.throttle import ACK_WAITS_PATH
+from ackctl.engines.mysql.options import OPTION_CHECK_PATH
 from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.headers import AGENT_ID_HEADER
 from ackctl.transport.server import create_application, start_server
@@ -86,6 +89,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     for path, handler in public_handlers.items():
         application.router.add_get(path, handler)
     application.router.add_get("/v1/stream", routes.serve_stream)
+    application.router.add_post(OPTION_CHECK_PATH, functools.partial(check_options, host))
     application.router.add_get("/v1/instances", routes.list_instances)
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_post(LEASE_PATH, routes.accept_leases)

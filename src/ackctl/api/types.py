@@ -212,6 +212,11 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     """The client port. Empty while the instance is unreachable."""
     engine_version: str = ""
     """The release of the running MySQL server. Empty if it is unknown, and for the simulator."""
+    pending_options: tuple[str, ...] = ()
+    """The declared engine options that take effect when the instance restarts."""
+    differing_settings: tuple[str, ...] = ()
+    """The settings that applications see and that differ from the primary's, each with both values."""
+    warnings: tuple[str, ...] = ()
     lag_seconds: float | None = None
     apply_rate: float = 0.0
     data_size: int = 0

@@ -79,7 +79,7 @@ def format_status(clusters: Sequence[ClusterStatus], is_detailed: bool) -> str:
             _format_toward(cluster.ack_count, cluster.spec.ack_count),
             cluster.spec.ack_floor,
             _format_gate(cluster),
-            "" if cluster.state == "ready" else format_reason(cluster),
+            _format_notes(cluster) if cluster.state == "ready" else format_reason(cluster),
         )
         for cluster in clusters
     )
@@ -152,6 +152,8 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
         f"being replaced ({instance.replacement_cause})" if instance.replacement_cause else None,
         instance.error,
         f"low disk space ({format_size(disk.free_size)} free)" if disk and disk.is_low else None,
+        f"MySQL {instance.engine_version}" if instance.engine_version else None,
+        *_list_notes(instance),
     )
     return (
         instance.name,
@@ -170,6 +172,18 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
 
 def _format_growth(size: int, rate: int) -> str:
     return format_size(size) + (f"+{format_rate(rate)}" if rate > 0 else "")
+
+
+def _list_notes(instance: InstanceStatus) -> list[str]:
+    terms = {
+        "pending until a restart": instance.pending_options,
+        "settings differ": instance.differing_settings,
+    }
+    return [*(f"{label}: {', '.join(names)}" for label, names in terms.items() if names), *instance.warnings]
+
+
+def _format_notes(cluster: ClusterStatus) -> str:
+    return "; ".join(dict.fromkeys(note for instance in cluster.instances for note in _list_notes(instance)))
 
 
 def _count_serving_replicas(cluster: ClusterStatus) -> int:

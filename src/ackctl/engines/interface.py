@@ -10,6 +10,7 @@ from msgspec import Struct
 from ackctl.config.spec import EngineSettings
 from ackctl.protocol.activity import ActivityKind, ActivitySample
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import SettingsReport
 
 REPLICATION_TIMEOUT = 3.0
 """A receiver that hears nothing for this many seconds treats the source as lost and reconnects."""
@@ -32,6 +33,7 @@ class InstanceContext:
     """Serves clients, replication and clones."""
     settings: EngineSettings
     cluster_secret: str
+    stores_password: bool = False
     mysqld_path: str = "mysqld"
     mysql_bootstrap_file: Path | None = None
     """SQL that creates the initial databases and accounts on the first copy of a cluster."""
@@ -45,6 +47,11 @@ class ProcessState(StrEnum):
     """No process exists, and the last one began a graceful shutdown."""
     EXITED = "exited"
     """No process exists, and the last one, if any, crashed or was killed."""
+
+
+class EngineWarning(Struct, frozen=True):
+    kind: str
+    message: str
 
 
 class EngineStatus(Struct, frozen=True, kw_only=True):
@@ -61,6 +68,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     recovery_size: int = 0
     activities: dict[ActivityKind, ActivitySample] = {}
     """The activities that have pending work."""
+    settings: SettingsReport | None = None
+    warnings: tuple[EngineWarning, ...] = ()
     is_gate_open: bool
     is_read_only: bool
     is_log_failed: bool
@@ -188,6 +197,13 @@ class Engine(ABC):
 
     @abstractmethod
     async def read_status(self) -> EngineStatus: ...
+
+    def declare_settings(self, settings: EngineSettings) -> None:  # noqa: B027
+        """Name the settings of the next start. The status lists those that are not in effect."""
+
+    async def switch_password(self, *, stores_password: bool) -> bool:
+        """Follow `Configuration.stores_password`, and return whether the receiver was restarted for it."""
+        return False
 
     @abstractmethod
     async def set_gate(self, *, is_open: bool) -> None:

@@ -157,6 +157,11 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     role: Role = FENCED_ROLE
     errant_set: GtidSet = EMPTY_GTID_SET
     """Transactions that the agent exports before it stops or deletes the instance."""
+    stores_password: bool = True
+    """Replicas log in with the password that release 0.2 stored in data directories, and so in their copies.
+
+    Only configurations from that release have True. The planner clears it, on the primary first.
+    """
     manifest: Manifest | None = None
     """Attached when the configuration is sent, so that a changed member list causes no new version."""
 

@@ -68,6 +68,15 @@ class Notice(Struct, frozen=True):
     message: str
 
 
+class SettingsReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    values: dict[str, str] = {}
+    """The effective settings that change what applications see, except those that have their default."""
+    pending_options: tuple[str, ...] = ()
+    """The declared options, added, changed or removed, that take effect at the next start."""
+    pending_names: frozenset[str] = frozenset()
+    """The names in `values` that those options change."""
+
+
 class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One consistent report: the sets were read from `incarnation` after `confirmed_version` took effect."""
 
@@ -99,6 +108,9 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Why the last attempt to provision, start or configure the instance failed."""
     activities: dict[ActivityKind, Activity] = {}
     """Omits idle activities, and those that progress without a detail."""
+    settings: SettingsReport | None = None
+    warnings: tuple[str, ...] = ()
+    """Conditions that need an operator, but leave the instance healthy."""
     is_log_failed: bool = False
     """The engine cannot write its log."""
     provisioning_phase: ProvisioningPhase = ProvisioningPhase.READY

@@ -317,6 +317,16 @@ class FailoverUnsafe(Reason, frozen=True):
         return super().describe() + (suffix if self.discontinuous_instances else "")
 
 
+class SettingsDiffer(Reason, frozen=True):
+    message_template = "{instance} has other settings than the primary: {differences}"
+    action_template = (
+        "give both the same values with SET GLOBAL, and declare them in mysql.options; "
+        "until then {instance} acks, but does not start to serve reads and is no switchover target"
+    )
+    instance: str
+    differences: tuple[str, ...]
+
+
 class NoSwitchoverTarget(Reason, frozen=True):
     message_template = "the switchover waits for a healthy, caught-up target and a full quorum"
 

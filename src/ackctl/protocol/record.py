@@ -70,6 +70,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     clone_started_at: float = 0.0
     clone_stalled_since: float | None = None
     """Since when the agent has reported, without interruption, that the clone does not progress."""
+    needs_settings_check: bool = False
+    """The incarnation has not served clients yet."""
     is_caught_up: bool = False
     """The configured incarnation has applied, in time, a barrier written after it attached."""
     required_barrier: Version | None = None

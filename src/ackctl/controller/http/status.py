@@ -19,6 +19,7 @@ from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import Progress
 from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.settings import describe_differences
 from ackctl.protocol.status import get_cluster_state, get_instance_state
 
 UNOBSERVED_CODE = "unobserved"
@@ -123,6 +124,11 @@ def _create_instance_status(
         zone=instance.placement.zone,
         address=observation.client_address,
         engine_version=observation.engine_version,
+        pending_options=observation.settings.pending_options if observation.settings else (),
+        differing_settings=describe_differences(
+            observation, observations.get(record.primary.instance) if record.primary else None
+        ),
+        warnings=observation.warnings,
         lag_seconds=observation.lag_seconds,
         apply_rate=observation.apply_rate,
         data_size=observation.data_size,

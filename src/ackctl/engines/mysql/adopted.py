@@ -10,7 +10,7 @@ import psutil
 from msgspec import Struct
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.takeover.messages import Account
+from ackctl.engines.mysql.takeover.messages import Account, OwnOption
 from ackctl.transport.files import sync_directory
 
 ADOPTED_FILE_NAME = "adopted.json"
@@ -28,6 +28,14 @@ class AdoptedServer(Struct, frozen=True, kw_only=True):
     """The original error log also has the shutdowns of earlier runs, before this offset."""
     is_managed: bool = False
     """The option files fence a restart. Until then, a restart must keep the server's UUID."""
+    own_options: tuple[OwnOption, ...] = ()
+
+    def add_own_options(self, declared_options: dict[str, str]) -> dict[str, str]:
+        return declared_options | {
+            option.name: option.value
+            for option in self.own_options
+            if declared_options.get(option.name) == option.declared_value
+        }
 
 
 def load_adopted_server(runtime_directory: Path) -> AdoptedServer | None:

@@ -1,21 +1,28 @@
-"""The allow list: one account per replica, which is unlocked only while that replica is allowed."""
+"""The allow list: one account per replica, which exists only while that replica is allowed."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Set
 
 from ackctl.engines.interface import InstanceContext
-from ackctl.engines.mysql.credentials import derive_password
-from ackctl.engines.mysql.options import REPLICA_USER_PREFIX
+from ackctl.engines.mysql.credentials import derive_replica_password
+from ackctl.engines.mysql.dump_threads import read_replica_threads
+from ackctl.engines.mysql.options import IS_OWN_USER, REPLICA_USER_PREFIX, UNLIMITED_CONNECTIONS
+from ackctl.engines.mysql.read_only import suspend_super_read_only
 from ackctl.engines.mysql.sessions import POLL_INTERVAL, Session
 
 LOGIN_TIMEOUT = 0.5
 """How long a login that began before an account was locked may take before it is killed."""
 
+_IS_REPLICA_USER = f"LEFT(user, {len(REPLICA_USER_PREFIX)}) = '{REPLICA_USER_PREFIX}'"
 UNLOCKED_USERS_QUERY = (
-    "SELECT user AS user FROM mysql.user "
-    f"WHERE LEFT(user, {len(REPLICA_USER_PREFIX)}) = '{REPLICA_USER_PREFIX}' AND account_locked = 'N'"
+    f"SELECT user AS user FROM mysql.user WHERE {_IS_REPLICA_USER} AND account_locked = 'N'"
 )
-IS_DUMP_THREAD = "command IN ('Binlog Dump', 'Binlog Dump GTID')"
+"""A start locks every replica account."""
+_ACCOUNT_QUERY = f"""
+    SELECT user AS user, host AS host, account_locked = 'Y' AS is_locked,
+        NOT user_attributes ->> '$.metadata.comment' <=> 'memory' AS is_stored
+        FROM mysql.user WHERE {_IS_REPLICA_USER}
+"""
 
 
 async def list_unlocked_users(session: Session) -> set[str]:
@@ -23,20 +30,46 @@ async def list_unlocked_users(session: Session) -> set[str]:
 
 
 async def update_accounts(
-    session: Session, context: InstanceContext, *, to_lock: Collection[str], to_unlock: Collection[str]
+    session: Session, context: InstanceContext, users: Set[str], *, stores_password: bool
+) -> bool:
+    """Make `users` the only replica accounts, and return whether any changed. Open sessions stay."""
+    rows = await session.execute(_ACCOUNT_QUERY)
+    obsolete_rows = [
+        row
+        for row in rows
+        if row["user"] not in users or row["is_locked"] or row["is_stored"] != stores_password
+    ]
+    new_users = users - {row["user"] for row in rows if row not in obsolete_rows}
+    if not obsolete_rows and not new_users:
+        return False
+    async with suspend_super_read_only(session):
+        if obsolete_rows:
+            await session.execute(
+                f"DROP USER {', '.join(['%s@%s'] * len(obsolete_rows))}",
+                *(row[column] for row in obsolete_rows for column in ("user", "host")),
+            )
+        if new_users:
+            await _create_accounts(session, context, new_users, is_stored=stores_password)
+    return True
+
+
+async def _create_accounts(
+    session: Session, context: InstanceContext, users: Collection[str], *, is_stored: bool
 ) -> None:
-    if to_lock:
-        await session.execute(f"ALTER USER {', '.join(['%s'] * len(to_lock))} ACCOUNT LOCK", *to_lock)
-    if to_unlock:
-        users = ", ".join(["%s"] * len(to_unlock))
-        definitions = ", ".join(["%s IDENTIFIED BY %s"] * len(to_unlock))
-        credentials = [value for user in to_unlock for value in (user, derive_password(context, user))]
-        await session.execute(
-            f"CREATE USER IF NOT EXISTS {definitions} REQUIRE SSL ACCOUNT LOCK", *credentials
-        )
-        # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
-        await session.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {users}", *to_unlock)
-        await session.execute(f"ALTER USER {users} PASSWORD EXPIRE NEVER ACCOUNT UNLOCK", *to_unlock)
+    names = ", ".join(["%s"] * len(users))
+    await session.execute(
+        f"CREATE USER {', '.join(['%s IDENTIFIED BY %s'] * len(users))} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
+        "PASSWORD EXPIRE NEVER ACCOUNT LOCK COMMENT %s",
+        *(
+            value
+            for user in users
+            for value in (user, derive_replica_password(context, user, is_stored=is_stored))
+        ),
+        "stored" if is_stored else "memory",
+    )
+    # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
+    await session.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {names}", *users)
+    await session.execute(f"ALTER USER {names} ACCOUNT UNLOCK", *users)
 
 
 async def _end_pending_logins(session: Session) -> None:
@@ -51,16 +84,24 @@ async def _end_pending_logins(session: Session) -> None:
 
 
 async def disconnect_other_replicas(session: Session, allowed_users: Collection[str]) -> None:
-    """Kill the sessions of denied replica accounts, and the dump threads of all other accounts.
+    """Kill the sessions of denied replica accounts, and every foreign acker.
 
     KILL closes the socket before it returns, so the replica receives no later transaction. The thread
     itself can need another second to exit, until the ack receiver's poll times out.
     """
     await _end_pending_logins(session)
-    await session.kill_threads(
-        await session.list_threads(
-            f"(user LIKE %s OR {IS_DUMP_THREAD}) AND user NOT IN %s",
-            f"{REPLICA_USER_PREFIX}%",
-            ("", *allowed_users),
-        )
-    )
+    denied_ids = await session.list_threads(f"{_IS_REPLICA_USER} AND user NOT IN %s", ("", *allowed_users))
+    foreign_ackers = (await read_replica_threads(session)).foreign_ackers
+    await session.kill_threads(denied_ids | foreign_ackers.keys())
+    if foreign_ackers and not await session.read_value("SELECT @@global.read_only"):
+        await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
+
+
+async def _revoke_log_access(session: Session, users: Set[str]) -> None:
+    """MySQL counts the acks of any reader from its login on, so each reconnect would close the gate again."""
+    for row in await session.execute(
+        "SELECT user AS user, host AS host FROM mysql.user "
+        f"WHERE user IN %s AND repl_slave_priv = 'Y' AND NOT {IS_OWN_USER}",
+        tuple(users),
+    ):
+        await session.execute("REVOKE REPLICATION SLAVE ON *.* FROM %s@%s", row["user"], row["host"])

@@ -28,6 +28,11 @@ def derive_password(context: InstanceContext, user: str) -> str:
     return f"Aa1-{_derive_key(context, f'password:{user}').hex()}"[:MAX_PASSWORD_LENGTH]
 
 
+def derive_replica_password(context: InstanceContext, user: str, *, is_stored: bool) -> str:
+    """Release 0.2 stored its password in data directories. The other one exists only in a server's memory."""
+    return derive_password(context, user if is_stored else f"{user}:memory")
+
+
 def get_instance_number(context: InstanceContext, instance: str) -> int:
     cluster, _, number = instance.rpartition("-")
     if cluster != context.cluster or not number.isdecimal():
@@ -40,10 +45,7 @@ def get_replica_user(context: InstanceContext, instance: str) -> str:
 
 
 def get_replica_instance(context: InstanceContext, user: str) -> str:
-    """Invert `get_replica_user`. Another account maps to a name that no allow list contains."""
-    if user.startswith(REPLICA_USER_PREFIX):
-        return f"{context.cluster}-{user.removeprefix(REPLICA_USER_PREFIX)}"
-    return f"account:{user}"
+    return f"{context.cluster}-{user.removeprefix(REPLICA_USER_PREFIX)}"
 
 
 def derive_certificate(context: InstanceContext) -> tuple[str, str]:

@@ -1,12 +1,13 @@
 """`Engine` for MySQL. docs/mysql.md maps each operation to its statements."""
 
 import asyncio
-import contextlib
 import shutil
-from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
+import msgspec
+
+from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import (
     CloneStatus,
     Engine,
@@ -17,9 +18,21 @@ from ackctl.engines.interface import (
     LogInventory,
     ProcessState,
 )
-from ackctl.engines.mysql import allow_list, clone, export, files, logs, remote_gate, replication
+from ackctl.engines.mysql import (
+    allow_list,
+    clone,
+    export,
+    files,
+    logs,
+    option_check,
+    password_upgrade,
+    remote_gate,
+    replication,
+)
 from ackctl.engines.mysql.adopted import load_adopted_server, remove_server_uuid
+from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
+from ackctl.engines.mysql.maintenance import Maintenance
 from ackctl.engines.mysql.markers import MarkerWriter
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
 from ackctl.engines.mysql.process import ServerProcess
@@ -55,25 +68,8 @@ class _Connection:
     logs: SerialSession
     status_reader: StatusReader
     marker_writer: MarkerWriter
+    maintenance: Maintenance
     clone_recipient: clone.CloneRecipient
-
-
-@contextlib.asynccontextmanager
-async def suspend_super_read_only(session: Session) -> AsyncIterator[None]:
-    """Permit account statements, which super_read_only rejects. read_only still excludes clients.
-
-    After a cancellation the variable stays OFF; the status then reports it as an unsafe setting.
-    """
-    if not await session.read_value("SELECT @@global.super_read_only"):
-        yield
-        return
-    await replication.discard_partial_transaction(session)
-    await session.execute("SET GLOBAL super_read_only = OFF")
-    try:
-        yield
-    finally:
-        if session.is_open:
-            await session.execute("SET GLOBAL super_read_only = ON")
 
 
 async def _require_no_x_protocol_commit(session: Session) -> None:
@@ -98,6 +94,9 @@ class MysqlEngine(Engine):
         self._adopted_server = load_adopted_server(context.runtime_directory)
         self._process = ServerProcess(context, self._adopted_server)
         self._current_connection: _Connection | None = None
+        self._stores_password = context.stores_password
+        self._declared_settings = context.settings
+        self._needs_password_check = True
         self._is_empty_recipient = False
         """True from the initialization for a clone until the next start, which only receives that clone."""
 
@@ -181,7 +180,10 @@ class MysqlEngine(Engine):
             await replication.discard_cloned_channel(session, self.context)
             if self._adopted_server and self._adopted_server.is_managed:
                 self._prepare_external_restart()
-            if self._adopted_server is None or self._adopted_server.is_managed:
+            is_managed = self._adopted_server is None or self._adopted_server.is_managed
+            limiter = ConnectionLimiter(self.context.runtime_directory, connector.server_uuid)
+            if is_managed:
+                await limiter.add_reserve(session)
                 await remote_gate.ensure_fence_account(session, self.context)
             marker_writer = MarkerWriter(connector)
             await marker_writer.open_sessions()
@@ -193,9 +195,18 @@ class MysqlEngine(Engine):
                 logs=await open_serial_session(),
                 status_reader=StatusReader(self.context),
                 marker_writer=marker_writer,
+                maintenance=Maintenance(
+                    replace(self.context, settings=self._declared_settings),
+                    connector,
+                    await open_serial_session(),
+                    limiter,
+                ),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
             )
+            if is_managed:
+                await self._connection.maintenance.start_tasks(self._connection.control)
         except BaseException:
+            self._current_connection = None
             connector.close()
             raise
 
@@ -208,6 +219,7 @@ class MysqlEngine(Engine):
         connection, self._current_connection = self._current_connection, None
         if connection:
             connection.clone_recipient.detach()
+            connection.maintenance.cancel_tasks()
             connection.connector.close()
 
     async def stop(self) -> None:
@@ -217,13 +229,39 @@ class MysqlEngine(Engine):
     async def read_status(self) -> EngineStatus:
         connection = self._connection
         async with connection.status.acquire() as session:
-            return await connection.status_reader.read_status(session)
+            settings = await connection.maintenance.read_settings(session)
+            status = await connection.status_reader.read_status(session)
+        return msgspec.structs.replace(
+            status, settings=settings, warnings=connection.maintenance.get_warnings()
+        )
+
+    async def read_extension_variables(self) -> set[str]:
+        async with self._connection.status.acquire() as session:
+            return await option_check.read_extension_variables(session)
+
+    def declare_settings(self, settings: EngineSettings) -> None:
+        self._connection.maintenance.declare_settings(settings)
+        self._declared_settings = settings
+
+    async def switch_password(self, *, stores_password: bool) -> bool:
+        self._needs_password_check |= stores_password != self._stores_password
+        self._stores_password = stores_password
+        if not self._needs_password_check:
+            return False
+        async with self._connection.control.acquire() as session:
+            await password_upgrade.switch_accounts(session, self.context, stores_password=stores_password)
+            has_restarted = await password_upgrade.switch_receiver(
+                session, self.context, stores_password=stores_password
+            )
+        self._needs_password_check = False
+        return has_restarted
 
     async def set_gate(self, *, is_open: bool) -> None:
         async with self._connection.gate.acquire() as session:
             # Each assignment of ON kills the logins in progress, those of replicas too.
             if bool(await session.read_value("SELECT @@global.offline_mode")) == is_open:
                 await session.execute("SET GLOBAL offline_mode = %s", int(not is_open))
+            self._connection.maintenance.handle_gate_change(is_open=is_open)
             if not is_open:
                 # offline_mode spares a session that had CONNECTION_ADMIN at its login, also after a REVOKE.
                 await session.kill_threads(
@@ -239,6 +277,8 @@ class MysqlEngine(Engine):
         await remote_gate.close_remote_gate(self.context, address, incarnation)
 
     async def set_read_only(self, *, is_read_only: bool) -> None:
+        if is_read_only:
+            await self._connection.maintenance.events.prepare_demotion()
         async with self._connection.control.acquire() as session:
             await replication.discard_partial_transaction(session)
             if not is_read_only:
@@ -273,18 +313,17 @@ class MysqlEngine(Engine):
             if users and not unlocked_users:
                 await replication.rotate_log_for_promotion(session)
             if unlocked_users != users:
-                async with suspend_super_read_only(session):
-                    await allow_list.update_accounts(
-                        session,
-                        self.context,
-                        to_lock=unlocked_users - users,
-                        to_unlock=users - unlocked_users,
-                    )
+                await allow_list.update_accounts(
+                    session, self.context, users, stores_password=self._stores_password
+                )
+                self._connection.maintenance.copy_detector.ignore_recent_refusals()
             await allow_list.disconnect_other_replicas(session, users)
 
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         async with self._connection.control.acquire() as session:
-            await replication.set_source(session, self.context, address, acking=acking)
+            await replication.set_source(
+                session, self.context, address, acking=acking, stores_password=self._stores_password
+            )
 
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         async with self._connection.control.acquire() as session:

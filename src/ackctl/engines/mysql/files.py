@@ -1,6 +1,7 @@
 """The option files, SQL scripts and certificate in an instance's runtime directory."""
 
 import os
+import re
 import uuid
 from collections.abc import Mapping
 from pathlib import Path
@@ -20,9 +21,13 @@ from ackctl.engines.mysql.credentials import (
 from ackctl.engines.mysql.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
+    IS_OWN_USER,
+    MAX_CONNECTION_COUNT,
     REPLICA_USER_PREFIX,
     REPLICATION_OPTIONS,
     SERVER_ID_OFFSET,
+    UNLIMITED_CONNECTIONS,
+    is_option_permitted,
     normalize_option_name,
     validate_mysql_options,
 )
@@ -69,12 +74,22 @@ _RECIPIENT_INITIALIZATION_OPTIONS = _EMPTY_RECIPIENT_OPTIONS | {
 }
 """The shutdown that ends an initialization syncs every file, and an interrupted one starts over."""
 
+LOG_OPTIONS = {"log_error_verbosity": "3", "log_error_suppression_list": "MY-010914"}
+"""A refused login, which reveals an unmanaged copy, is a note. So is each aborted connection."""
+
+_RUNTIME_OPTIONS = LOG_OPTIONS | {"event_scheduler": "OFF"}
+"""These override the user's options, and the driver sets them on the running server."""
+
+_FLAG_NAMES = ("ansi", "core_file", "skip_new", "skip_stack_trace")
+"""mysqld rejects these options with any value."""
+_OPTION_LINE_PATTERN = re.compile(r'^([\w.]+)(?:="(.*)")?$', re.MULTILINE)
+
 PLUGIN_LIBRARIES = {
     "rpl_semi_sync_source": "semisync_source.so",
     "rpl_semi_sync_replica": "semisync_replica.so",
     "clone": "mysql_clone.so",
 }
-_PLUGIN_OPTIONS = {
+PLUGIN_OPTIONS = {
     "plugin_load": ";".join(PLUGIN_LIBRARIES.values()),
     **dict.fromkeys(PLUGIN_LIBRARIES, "FORCE_PLUS_PERMANENT"),
 }
@@ -88,32 +103,36 @@ MARKER_TABLE_STATEMENTS = (
 _FENCING_SCRIPT = f"""\
 SET sql_log_bin = 0;
 UPDATE mysql.user SET account_locked = 'Y' WHERE user LIKE '{REPLICA_USER_PREFIX}%';
+UPDATE mysql.user SET max_user_connections = {MAX_CONNECTION_COUNT} WHERE {IS_OWN_USER};
 FLUSH PRIVILEGES;
 """
 """mysqld runs `init_file` before it accepts a connection and before it enables `super_read_only`."""
 
 
-def _write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:
+def write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:
     lines = [f"[{group}]"]
     for name, value in options.items():
         escaped_value = str(value).replace("\\", "\\\\").replace('"', '\\"')
-        lines.append(f'{name}="{escaped_value}"')
+        is_flag = name.removeprefix("loose_") in _FLAG_NAMES and value == "ON"
+        lines.append(name if is_flag else f'{name}="{escaped_value}"')
     write_private_file(path, "\n".join(lines) + "\n")
 
 
-def _get_user_options(context: InstanceContext) -> dict[str, str]:
+def get_user_options(context: InstanceContext) -> dict[str, str]:
     assert isinstance(context.settings, MysqlSettings)
     try:
         validate_mysql_options(context.settings.options)
     except ValueError as error:
         raise EngineError(str(error)) from None
-    return {normalize_option_name(name): value for name, value in context.settings.options.items()}
+    options = {normalize_option_name(name): value for name, value in context.settings.options.items()}
+    adopted_server = load_adopted_server(context.runtime_directory)
+    return adopted_server.add_own_options(options) if adopted_server else options
 
 
 def get_authority_path(context: InstanceContext) -> str:
     """Return the certificate against which replicas and clone recipients verify their peer."""
     default_path = context.runtime_directory.absolute() / CERTIFICATE_NAME
-    return _get_user_options(context).get("ssl_ca", str(default_path))
+    return get_user_options(context).get("ssl_ca", str(default_path))
 
 
 def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
@@ -127,8 +146,8 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
         "password": derive_password(context, ROOT_USER),
         "socket": directory / SOCKET_NAME,
     }
-    _write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
-    tuning_options = DEFAULT_OPTIONS | _get_user_options(context)
+    write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
+    tuning_options = DEFAULT_OPTIONS | get_user_options(context)
     if "plugin_load" not in fixed_options:
         # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
         tuning_options = {
@@ -148,7 +167,7 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
         "socket": os.path.relpath((directory / SOCKET_NAME).resolve(), context.data_directory.resolve()),
         **fixed_options,
     }
-    _write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
+    write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
 
 
 def renew_server_uuid(context: InstanceContext) -> None:
@@ -175,13 +194,35 @@ def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = F
         {
             **options,
             **(_EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}),
-            **_PLUGIN_OPTIONS,
+            **PLUGIN_OPTIONS,
             **DURABILITY_OPTIONS,
             **REPLICATION_OPTIONS,
             **FENCING_OPTIONS,
+            **_RUNTIME_OPTIONS,
             **(adopted_server.options if adopted_server else {}),
         },
     )
+
+
+def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
+    """Return the user's options that differ from those of the last start, with None for a removed one."""
+    directory = context.runtime_directory.absolute()
+    started_options = {
+        match[1]: "ON" if match[2] is None else re.sub(r"\\(.)", r"\1", match[2])
+        for match in _OPTION_LINE_PATTERN.finditer((directory / OPTION_FILE_NAME).read_text())
+    }
+    adopted_server = load_adopted_server(directory)
+    fixed_names = {*_RUNTIME_OPTIONS, *(adopted_server.options if adopted_server else ())}
+    options = get_user_options(context)
+    defaults = DEFAULT_OPTIONS | {
+        "ssl_cert": str(directory / CERTIFICATE_NAME),
+        "ssl_key": str(directory / KEY_NAME),
+    }
+    return {
+        name: options.get(name)
+        for name in (started_options.keys() | options.keys()) - fixed_names
+        if started_options.get(name) != options.get(name, defaults.get(name)) and is_option_permitted(name)
+    }
 
 
 def list_account_statements(context: InstanceContext) -> list[str]:
@@ -205,7 +246,7 @@ def list_account_statements(context: InstanceContext) -> list[str]:
         f"CREATE USER IF NOT EXISTS {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
         f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
         f"ALTER USER {ADMIN_USER}@localhost, {MARKER_USER}@localhost, {CLONE_USER}@localhost, {CLONE_USER} "
-        "PASSWORD EXPIRE NEVER",
+        f"{UNLIMITED_CONNECTIONS} PASSWORD EXPIRE NEVER",
     ]
 
 

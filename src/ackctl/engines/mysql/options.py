@@ -3,6 +3,8 @@
 import re
 from collections.abc import Mapping
 
+from msgspec import Struct
+
 DURABILITY_OPTIONS = {
     "rpl_semi_sync_source_timeout": str(2**64 - 1),
     "rpl_semi_sync_source_wait_no_replica": "ON",
@@ -44,6 +46,13 @@ SERVER_ID_OFFSET = 2**31
 """The ID is the same in every run, so the source never counts two runs of one instance as two acks."""
 
 REPLICA_USER_PREFIX = "ackctl_replica_"
+
+IS_OWN_USER = "LEFT(user, 7) = 'ackctl_'"
+MAX_CONNECTION_COUNT = 100_000
+UNLIMITED_CONNECTIONS = f"WITH MAX_USER_CONNECTIONS {MAX_CONNECTION_COUNT}"
+"""An account's own limit exempts it from max_user_connections."""
+
+OPTION_CHECK_PATH = "/v1/options/check"
 
 TLS_OPTION_NAMES = ("ssl_ca", "ssl_cert", "ssl_key")
 
@@ -103,6 +112,14 @@ _MODIFIER_PATTERN = re.compile(r"(loose|skip|disable|enable|maximum|plugin)_")
 _DURABLE_FLUSH_METHODS = ("fsync", "O_DSYNC", "O_DIRECT", "O_DIRECT_NO_FSYNC")
 
 
+class OptionCheck(Struct, frozen=True):
+    """The request on which an agent runs `mysqld --validate-config`."""
+
+    options: dict[str, str]
+    accepted_names: frozenset[str]
+    """The names that the cluster has already. Only their values are checked."""
+
+
 def normalize_option_name(name: str) -> str:
     return name.lower().replace("-", "_")
 
@@ -136,3 +153,11 @@ def validate_mysql_options(options: Mapping[str, str]) -> None:
     names = set(map(normalize_option_name, options))
     if 0 < len(missing_names := [name for name in TLS_OPTION_NAMES if name not in names]) < 3:
         raise ValueError(f"mysql.options lacks {', '.join(missing_names)}; set all three TLS options or none")
+
+
+def is_option_permitted(name: str) -> bool:
+    try:
+        validate_mysql_options({name: ""})
+    except ValueError:
+        return False
+    return True

@@ -26,6 +26,14 @@ _SHUTDOWN_PATTERN = re.compile(rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
 _READY_PATTERN = re.compile(rb"\[System\] \[MY-010931\]")
 
 
+def resolve_program(mysqld_path: str) -> str:
+    if program := shutil.which(mysqld_path):
+        # mysqld finds its plugins relative to argv[0]. A link to a launcher must keep its name.
+        target = Path(program).resolve()
+        return str(target) if target.name.startswith("mysqld") else os.path.abspath(program)
+    raise EngineError(f"mysqld_path={mysqld_path!r} is not an executable file")
+
+
 class ServerProcess:
     def __init__(self, context: InstanceContext, adopted_server: AdoptedServer | None) -> None:
         self._context = context
@@ -43,11 +51,7 @@ class ServerProcess:
     def find_program(self) -> str:
         if self._adopted_server and shutil.which(self._adopted_server.program):
             return self._adopted_server.program
-        if program := shutil.which(self._context.mysqld_path):
-            # mysqld finds its plugins relative to argv[0]. A link to a launcher must keep its name.
-            target = Path(program).resolve()
-            return str(target) if target.name.startswith("mysqld") else os.path.abspath(program)
-        raise EngineError(f"mysqld_path={self._context.mysqld_path!r} is not an executable file")
+        return resolve_program(self._context.mysqld_path)
 
     def spawn(self, *arguments: str) -> "subprocess.Popen[bytes]":
         command = [self.find_program(), self._option_file_argument, *arguments]

@@ -3,7 +3,7 @@
 import asyncio
 
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
-from ackctl.engines.mysql.credentials import derive_password, get_replica_user
+from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
 from ackctl.engines.mysql.files import get_authority_path
 from ackctl.engines.mysql.options import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.sessions import POLL_INTERVAL, Row, Session
@@ -12,7 +12,7 @@ from ackctl.transport.addresses import parse_address
 
 _MAX_RETRY_COUNT = 2**31 - 1
 _LOGIN_OPTIONS = (
-    "SOURCE_USER = %s, SOURCE_PASSWORD = %s, SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
+    "SOURCE_USER = %s, SOURCE_PASSWORD = '', SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
     "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s"
 )
 _IDLE_APPLIER_STATE = "has read all relay log"
@@ -42,7 +42,12 @@ async def discard_cloned_channel(session: Session, context: InstanceContext) -> 
 
 
 async def set_source(
-    session: Session, context: InstanceContext, address: str | None, *, acking: bool
+    session: Session,
+    context: InstanceContext,
+    address: str | None,
+    *,
+    acking: bool,
+    stores_password: bool = False,
 ) -> None:
     channel = await read_channel(session)
     if channel is None:
@@ -70,7 +75,29 @@ async def set_source(
         await session.execute(
             "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
         )
-    await session.execute("START REPLICA IO_THREAD")
+    is_applier_stable = (
+        not channel or channel["Replica_SQL_Running"] == "Yes" or not get_unapplied_set(channel)
+    )
+    # With an applier that is about to fail, the change would delete the relay log.
+    if is_applier_stable and await has_stored_password(session) != stores_password:
+        password = derive_replica_password(
+            context, get_replica_user(context, context.instance), is_stored=True
+        )
+        await session.execute(
+            "CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s", password if stores_password else ""
+        )
+    await start_receiver(session, context, stores_password=stores_password)
+
+
+async def has_stored_password(session: Session) -> bool:
+    return bool(await session.read_value("SELECT user_password != '' FROM mysql.slave_master_info"))
+
+
+async def start_receiver(session: Session, context: InstanceContext, *, stores_password: bool) -> None:
+    """The password of START REPLICA stays in memory, so a copy of the data directory cannot log in."""
+    user = get_replica_user(context, context.instance)
+    password = derive_replica_password(context, user, is_stored=stores_password)
+    await session.execute("START REPLICA IO_THREAD USER = %s PASSWORD = %s", user, password)
 
 
 async def prepare_channel(session: Session, context: InstanceContext) -> None:
@@ -101,7 +128,7 @@ async def _create_channel(session: Session, context: InstanceContext) -> None:
 
 def _get_login_values(context: InstanceContext) -> tuple[object, ...]:
     user = get_replica_user(context, context.instance)
-    return user, derive_password(context, user), _MAX_RETRY_COUNT, REPLICATION_TIMEOUT / 6
+    return user, _MAX_RETRY_COUNT, REPLICATION_TIMEOUT / 6
 
 
 async def change_account(session: Session, context: InstanceContext) -> None:

@@ -10,8 +10,9 @@ from pathlib import Path
 
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import EngineStatus, InstanceContext
-from ackctl.engines.mysql.allow_list import IS_DUMP_THREAD, UNLOCKED_USERS_QUERY
+from ackctl.engines.mysql.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.credentials import get_replica_instance
+from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.sessions import Row, Session
 from ackctl.protocol.gtid import GtidSet
@@ -47,7 +48,7 @@ _VARIABLE_NAMES = (
 _STATUS_QUERIES = f"""
     SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync%';
     {UNLOCKED_USERS_QUERY};
-    SELECT user AS user, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
+    SELECT id AS id, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
         WHERE {IS_DUMP_THREAD} OR (command = 'Connect' AND state = 'Waiting for acl cache lock');
     SHOW REPLICA STATUS;
     SELECT @@global.gtid_owned AS gtid_owned,
@@ -115,6 +116,7 @@ class StatusReader:
         self._commit_sampler = CommitSampler()
         self._log_number = self._log_size = self._log_position = 0
         self._fallback_count = 0
+        self._thread_cache = ReplicaThreadCache()
 
     async def read_status(self, session: Session) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
@@ -135,7 +137,7 @@ class StatusReader:
             # An applier also owns the GTID of a partial transaction, which the server does not hold.
             owned_set = GtidSet.parse(_OWNER_PATTERN.sub("", owned["gtid_owned"]))
             held_set |= owned_set - owned_set.exclude_uuid(variables["server_uuid"])
-        connected_replicas = self._get_instances([row for row in threads if row["is_dump_thread"]])
+        connected_replicas = await self._read_connected_replicas(session, threads)
         log_number_error = find_log_number_error(variables["log_bin_index"])
         commit_counters = CommitCounters(
             commit_count=len(applied_set),
@@ -191,6 +193,15 @@ class StatusReader:
             self._log_position += size - self._log_size if number == self._log_number else size
             self._log_number, self._log_size = number, size
         return self._log_position
+
+    async def _read_connected_replicas(self, session: Session, rows: list[Row]) -> frozenset[str]:
+        """A foreign acker gets a name that no allow list contains."""
+        threads = await self._thread_cache.read_threads(
+            session, {row["id"] for row in rows if row["is_dump_thread"]}
+        )
+        return frozenset(
+            get_replica_instance(self._context, thread.user) for thread in threads.members.values()
+        ) | {f"{thread.user}@{thread.client_address}" for thread in threads.foreign_ackers.values()}
 
     def _get_instances(self, rows: list[Row]) -> frozenset[str]:
         return frozenset(get_replica_instance(self._context, row["user"]) for row in rows)

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from ackctl.config.spec import SimSettings
+from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import (
     REPLICATION_TIMEOUT,
@@ -28,6 +28,7 @@ from ackctl.engines.sim import process as sim_process
 from ackctl.engines.sim.session import AdminSession
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import SettingsReport
 from ackctl.transport.addresses import parse_address
 from ackctl.transport.files import write_private_file
 
@@ -51,6 +52,7 @@ class SimEngine(Engine):
         self._session: AdminSession | None = None
         self._work_meter = ProcessWorkMeter()
         self._commit_sampler = CommitSampler()
+        self._settings_report: SettingsReport | None = None
 
     def _derive_admin_password(self, instance: str) -> str:
         account = f"admin:{instance}"
@@ -176,7 +178,14 @@ class SimEngine(Engine):
         engine_status = msgspec.convert(status, EngineStatus)
         counters = msgspec.convert(status | {"commit_count": len(engine_status.applied_set)}, CommitCounters)
         activities = engine_status.activities | self._commit_sampler.create_samples(counters)
-        return msgspec.structs.replace(engine_status, activities=activities)
+        return msgspec.structs.replace(engine_status, activities=activities, settings=self._settings_report)
+
+    def declare_settings(self, settings: EngineSettings) -> None:
+        started_options = msgspec.json.decode((self._runtime_directory / OPTIONS_FILE).read_bytes())
+        started_options = msgspec.structs.asdict(SimSettings()) | started_options
+        changed_options = msgspec.structs.asdict(settings).items() - started_options.items()
+        pending_options = sorted(name for name, _ in changed_options if name != "data_size")
+        self._settings_report = SettingsReport(pending_options=tuple(pending_options))
 
     async def set_gate(self, *, is_open: bool) -> None:
         await self._call_method("set_gate", is_open=is_open)

@@ -76,6 +76,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "clone_error": STEP,  # Policy
         "clone_started_at": STEP,  # Policy
         "clone_stalled_since": STEP,  # Policy
+        "needs_settings_check": STEP,  # Policy
         "is_caught_up": STEP,  # Rule 3
         "required_barrier": STEP,  # Rule 2
         "unhealthy_since": STEP,  # Policy
@@ -93,6 +94,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "instance_id": IMMUTABLE,
         "version": STEP,  # Rule 1
         "engine_settings": STEP,  # Policy
+        "stores_password": STEP,  # Policy
         "cluster_secret": IMMUTABLE,
         "lifecycle": STEP,  # Rule 10
         "provisioning": STEP,  # Rule 10

@@ -18,6 +18,7 @@ from ackctl.protocol.planner import (
     failure_detection,
     removal,
     replication,
+    settings,
     sizing,
     switchover,
     tracking,
@@ -105,6 +106,7 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
         yield Blocked(reason)
         return
     yield from tracking.plan_tracking(view)
+    yield from settings.plan_engine_settings(view)
     if primary is None:
         yield from _plan_creation(view, resources)
     elif record.failover:
@@ -171,6 +173,8 @@ def _plan_with_primary(
         yield from removal.plan_removals(view, primary)
         yield from removal.plan_deletions(view, primary, resources)
     yield from replication.plan_settings(view, primary, role, observation)
+    yield from settings.plan_password_replacement(view, primary)
+    yield from settings.explain_withheld_replicas(view)
     if unconfirmed := tuple(instance.name for instance in view.instances if not view.get_evidence(instance)):
         yield Wait(AwaitingConfirmation(unconfirmed))
     if lagging := tuple(replica.name for replica in view.replicas if not view.is_ready(replica)):

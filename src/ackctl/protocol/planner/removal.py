@@ -5,6 +5,7 @@ from collections import Counter
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
+from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import AwaitingBarrier, AwaitingConfirmation, CatchingUp, RemovalHeld, Wait
@@ -80,6 +81,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             if observation and observation.clone and not replica.has_data
             else 0,
             replica.is_caught_up and view.get_problem(replica) is None,
+            not is_withheld_from_clients(view, replica),
             replica.name == switchover_target,
             view.is_ack_eligible(replica),
             -zone_sizes[replica.placement.zone],
@@ -96,6 +98,9 @@ def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
     required_count = max(view.record.ack_count, spec.ack_count)
     remaining_ackers = [acker for acker in view.get_ready_ackers() if acker is not replica]
     if len(remaining_ackers) < required_count or replica.name in view.get_donor_names():
+        return Wait(RemovalHeld(replica.name))
+    withheld_names = {other.name for other in view.replicas if is_withheld_from_clients(view, other)}
+    if withheld_names and replica.name not in withheld_names and view.is_ready(replica):
         return Wait(RemovalHeld(replica.name))
     return check_lag(view, remaining_ackers, required_count, spec.max_replica_lag) or BeginRemoval(
         replica.name

@@ -6,6 +6,7 @@ from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.log_retention import needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
+from ackctl.protocol.planner.settings import may_serve_clients
 from ackctl.protocol.reasons import CatchUpDiverging, Wait
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
 from ackctl.protocol.steps import (
@@ -15,7 +16,6 @@ from ackctl.protocol.steps import (
     MarkCaughtUp,
     RequestBarrier,
     ScheduleReplacement,
-    UpdateEngineSettings,
 )
 from ackctl.protocol.view import ClusterView, get_peer
 
@@ -40,7 +40,8 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
         role = replica.configuration.role
         if replica.name in primary_role.allowed_replicas:
             is_attached = isinstance(role, ReplicaRole) and role.source == source
-            desired_role = ReplicaRole(source, view.is_acker(replica), replica.is_caught_up)
+            is_serving = replica.is_caught_up and may_serve_clients(view, replica)
+            desired_role = ReplicaRole(source, view.is_acker(replica), is_serving)
             # A receiver that the primary refuses retries only after a delay, so the primary goes first.
             if role != desired_role and (is_attached or view.get_evidence(primary)):
                 yield ConfigureReplica(replica.name, desired_role)
@@ -81,9 +82,6 @@ def plan_settings(
     view: ClusterView, primary: InstanceRecord, role: PrimaryRole, observation: Observation
 ) -> Decisions:
     record = view.record
-    for instance in view.instances:
-        if instance.configuration.engine_settings != record.spec.engine_settings:
-            yield UpdateEngineSettings(instance.name)
     passed_barrier = role.passed_barrier
     if observation.released_at is not None and observation.released_at >= passed_barrier:
         if record.durability.passed_barrier > observation.released_at:

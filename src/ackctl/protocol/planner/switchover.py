@@ -2,7 +2,8 @@
 
 from ackctl.protocol.configuration import WriteMode
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
-from ackctl.protocol.reasons import AwaitingConfirmation, CatchingUp, NoSwitchoverTarget, Wait
+from ackctl.protocol.planner.settings import find_differences
+from ackctl.protocol.reasons import AwaitingConfirmation, CatchingUp, NoSwitchoverTarget, SettingsDiffer, Wait
 from ackctl.protocol.record import InstanceRecord, Switchover
 from ackctl.protocol.steps import AbortSwitchover, GateWrites, MakePrimaryReadOnly, Promote
 from ackctl.protocol.view import ClusterView
@@ -25,7 +26,11 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
             return sum(member.placement.zone != target.placement.zone for member in members)
         return len(members) - 1
 
-    return [replica for replica in ready_replicas if count_ackers(replica) >= view.record.ack_count]
+    return [
+        replica
+        for replica in ready_replicas
+        if count_ackers(replica) >= view.record.ack_count and not find_differences(view, replica)
+    ]
 
 
 def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> Decisions:
@@ -38,6 +43,10 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
     if not targets:
         deadline = switchover.requested_at + TARGET_TIMEOUT
         is_overdue = view.now >= deadline
+        for replica in view.replicas:
+            if switchover.target in (None, replica.name) and (differences := find_differences(view, replica)):
+                reason = SettingsDiffer(replica.name, differences)
+                yield AbortSwitchover(reason.describe()) if is_overdue else Wait(reason, deadline)
         yield AbortSwitchover("no target is ready") if is_overdue else Wait(NoSwitchoverTarget(), deadline)
         return
     elapsed = max(0.0, view.now - switchover.requested_at)

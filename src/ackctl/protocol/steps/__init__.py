@@ -53,6 +53,7 @@ from ackctl.protocol.steps.replication import (
     MarkErrant,
     RecordNotice,
     RegisterIncarnation,
+    ReplaceStoredPassword,
     UpdateEngineSettings,
     UpdateHealth,
 )
@@ -91,6 +92,7 @@ __all__ = [
     "RecordNotice",
     "RegisterIncarnation",
     "RemovalProof",
+    "ReplaceStoredPassword",
     "RequestBarrier",
     "RestoreAckCount",
     "ResumePrimary",

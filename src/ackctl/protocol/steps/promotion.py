@@ -91,7 +91,7 @@ class Promote(Step, frozen=True):
             record = record_updates.update_instance(record, name, is_caught_up=False, required_barrier=None)
             record = record_updates.clear_ack_failures(record, name)
         record = record_updates.update_instance(
-            record, self.member.instance, is_leaving=False, unhealthy_since=None
+            record, self.member.instance, is_leaving=False, unhealthy_since=None, needs_settings_check=False
         )
         record = record_updates.issue_version(record)
         durability = Durability(

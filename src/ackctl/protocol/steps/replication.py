@@ -37,6 +37,7 @@ class RegisterIncarnation(Step, frozen=True):
         name = self.member.instance
         record = record_updates.clear_ack_failures(record_updates.detach_instance(record, name, now), name)
         record = record_updates.update_instance(record, name, has_data=True, peer_address=self.peer_address)
+        record = record_updates.update_instance(record, name, needs_settings_check=True)
         return record_updates.configure_instance(
             record, name, incarnation=self.member.incarnation, provisioning=None
         )
@@ -114,6 +115,8 @@ class ConfigureReplica(Step, frozen=True):
         if instance.configuration.role == FENCED_ROLE and instance.unhealthy_since is not None:
             # The grace period for connecting starts when the replica is given a source.
             record = record_updates.update_instance(record, self.instance, unhealthy_since=now)
+        if self.role.serving:
+            record = record_updates.update_instance(record, self.instance, needs_settings_check=False)
         return record_updates.configure_instance(record, self.instance, role=self.role)
 
     def describe(self) -> str:
@@ -165,6 +168,18 @@ class UpdateEngineSettings(Step, frozen=True):
 
     def describe(self) -> str:
         return f"update the engine settings of {self.instance}"
+
+
+class ReplaceStoredPassword(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(record, self.instance, stores_password=False)
+
+    def describe(self) -> str:
+        return f"replace the replication password that {self.instance} stores or accepts"
 
 
 class CompleteResize(Step, frozen=True):

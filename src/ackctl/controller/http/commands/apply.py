@@ -11,6 +11,7 @@ from ackctl.api import types as api
 from ackctl.config.spec import ClusterSpec, HostSpec
 from ackctl.config.validation import ValidationError, validate_fleet
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT, FleetInventory
+from ackctl.controller.agents.option_check import check_changed_options
 from ackctl.controller.http.commands.common import (
     CommandContext,
     check_generation,
@@ -32,6 +33,7 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
         for name, spec in request.hosts.items()
         if name not in cache.hosts.values or cache.hosts.values[name].spec.address != spec.address
     }
+    await check_changed_options(cache, context.agents, request)
     # A cluster that the store lacks may exist on the agents, after a loss or a restore of the store.
     needs_inventory = new_hosts or request.clusters.keys() - cache.clusters.values.keys()
     hosts = cache.hosts.values | new_hosts if needs_inventory else {}

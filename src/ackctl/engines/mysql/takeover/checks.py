@@ -2,15 +2,18 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
+from ackctl.engines.mysql.effective_settings import select_visible_values
 from ackctl.engines.mysql.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
     REPLICATION_OPTIONS,
     TLS_OPTION_NAMES,
 )
+from ackctl.engines.mysql.takeover import options
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 from ackctl.engines.mysql.takeover.options import has_own_certificate
 from ackctl.engines.mysql.takeover.report import Finding, Severity
+from ackctl.protocol.settings import describe_value_differences
 
 GATE_PRIVILEGES = frozenset(
     {"SUPER", "CONNECTION_ADMIN", "SYSTEM_VARIABLES_ADMIN", "SESSION_VARIABLES_ADMIN"}
@@ -57,6 +60,7 @@ def check_server(host: str, facts: ServerFacts, admin_accounts: Collection[str])
     for check in (
         _check_settings(facts),
         _check_startup(facts),
+        _check_option_lines(facts),
         _check_tls(facts),
         _check_accounts(facts, admin_accounts),
     ):
@@ -117,6 +121,16 @@ def _check_startup(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:
             yield "warning", "runtime_directory", message
 
 
+def _check_option_lines(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:
+    if names := options.list_unsupported_options(facts):
+        yield "blocker", "options", f"the lines of {', '.join(names)} cannot be kept; remove them"
+    if names := options.list_replaced_options(facts):
+        yield "corrected", "options", f"the next start uses ackctl's values of {', '.join(names)}"
+    if paths := options.list_local_paths(facts):
+        message = f"only this server keeps {', '.join(paths)}; for new replicas, add that to mysql.options"
+        yield "warning", "options", message
+
+
 def _check_tls(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:
     if has_own_certificate(facts):
         if not facts.variables["ssl_ca"]:
@@ -168,6 +182,11 @@ def check_primary(host: str, facts: ServerFacts) -> Iterator[Finding]:
             yield Finding("blocker", "channel", host, message)
 
 
+def _get_visible_settings(facts: ServerFacts) -> dict[str, str]:
+    native_password = {"mysql_native_password": "ON" if facts.has_native_password else "OFF"}
+    return select_visible_values(facts.variables | native_password)
+
+
 def check_replica(host: str, facts: ServerFacts, primary: ServerFacts) -> Iterator[Finding]:
     """`primary` must have been read after `facts`."""
     problems = {}
@@ -196,6 +215,11 @@ def check_replica(host: str, facts: ServerFacts, primary: ServerFacts) -> Iterat
         problems["tls"] = f"{', '.join(TLS_OPTION_NAMES)} differ from the primary's; use the same paths"
     if has_own_certificate(facts) and not has_own_certificate(primary):
         problems["tls"] = "it has its own ssl_cert and the primary has none; configure both alike"
+    values, primary_values = _get_visible_settings(facts), _get_visible_settings(primary)
+    if differences := describe_value_differences(values, primary_values):
+        problems["settings"] = (
+            f"applications would see {', '.join(differences)} after a promotion; give both the same values"
+        )
     for code, message in problems.items():
         yield Finding("blocker", code, host, message)
     if facts.variables["super_read_only"] != "ON":
@@ -211,7 +235,8 @@ def check_replication_accounts(
     member_uuids = {facts.variables["server_uuid"] for facts in servers.values()}
     for host, facts in servers.items():
         for thread in facts.dump_threads:
-            if thread.replica_uuid not in member_uuids and thread.user not in member_users:
+            is_member = thread.replica_uuid in member_uuids or thread.user in member_users
+            if not is_member and (thread.is_acking or thread.user in shared_users):
                 code, kind = (
                     ("unknown_acker", "acks") if thread.is_acking else ("unknown_replica", "replicates")
                 )
@@ -231,7 +256,7 @@ def check_replication_accounts(
                 yield Finding("blocker", "shared_account", host, message)
             elif entry.account.user not in shared_users and "SUPER" not in entry.privileges:
                 message = (
-                    f"{entry.account} has {REPLICATION_PRIVILEGE}; if it ever replicates, the agent closes "
-                    "the write gate to disconnect it; revoke that privilege"
+                    f"{entry.account} has {REPLICATION_PRIVILEGE}; if a semi-sync replica ever uses it, "
+                    "the agent closes the write gate to disconnect that replica"
                 )
                 yield Finding("warning", "replication_account", host, message)

@@ -45,6 +45,7 @@ def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Map
     server = AdoptedServer(
         program=find_process(variables).exe(),
         options=plan.local_options,
+        own_options=plan.own_options,
         option_files=tuple(sorted({*plan.option_files, *(previous.option_files if previous else ())})),
         locked_accounts=plan.locked_accounts.union(previous.locked_accounts if previous else ()),
         error_log_offset=error_log_path.stat().st_size,

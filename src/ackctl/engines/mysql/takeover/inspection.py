@@ -1,40 +1,38 @@
 """Reads `ServerFacts` from a foreign server. It changes nothing."""
 
+import asyncio
 import os
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
+import msgspec
 import psutil
 from cryptography import x509
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.adopted import find_server_process
-from ackctl.engines.mysql.allow_list import IS_DUMP_THREAD
+from ackctl.engines.mysql.dump_threads import read_dump_threads
+from ackctl.engines.mysql.effective_settings import NATIVE_PASSWORD_QUERY
 from ackctl.engines.mysql.files import PLUGIN_LIBRARIES
+from ackctl.engines.mysql.option_check import find_option_error, read_extension_variables
 from ackctl.engines.mysql.options import normalize_option_name
 from ackctl.engines.mysql.replication import get_unapplied_set
 from ackctl.engines.mysql.sessions import Row, Session
 from ackctl.engines.mysql.status import find_log_number_error
-from ackctl.engines.mysql.takeover.messages import Account, AccountFacts, Channel, DumpThread, ServerFacts
-from ackctl.engines.mysql.takeover.options import GENERATED_CERTIFICATE_NAME
+from ackctl.engines.mysql.takeover.messages import Account, AccountFacts, Channel, ServerFacts
+from ackctl.engines.mysql.takeover.option_lines import read_option_lines
+from ackctl.engines.mysql.takeover.options import GENERATED_CERTIFICATE_NAME, get_cluster_options
 from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.addresses import format_address
 
 _FILE_SOURCES = ("GLOBAL", "SERVER", "EXPLICIT", "EXTRA", "USER")
 _WILDCARD_ADDRESSES = {"*", "0.0.0.0", "::"}
-_SECRET_NAMES = ("report_password",)
-_SECRET_PATTERN = re.compile(r".*_(pwd|secret_id|token)")
-_FACT_QUERIES = f"""
+_SECRET_PATTERN = re.compile(r"(loose_)?report_password|.*_(pwd|secret_id|token)")
+_FACT_QUERIES = """
     SELECT variable_name AS name, variable_source AS source, variable_path AS path
         FROM performance_schema.variables_info WHERE variable_source != 'COMPILED';
-    SELECT user AS user, host AS host,
-        MAX(IF(variable_name IN ('replica_uuid', 'slave_uuid'), CAST(variable_value AS CHAR), NULL)) AS uuid,
-        MAX(variable_name IN ('rpl_semi_sync_replica', 'rpl_semi_sync_slave')) AS is_acking
-        FROM information_schema.processlist LEFT JOIN performance_schema.threads ON processlist_id = id
-        LEFT JOIN performance_schema.user_variables_by_thread USING (thread_id)
-        WHERE {IS_DUMP_THREAD} GROUP BY id, user, host;
     SELECT LOWER(filter_name) AS name FROM performance_schema.replication_applier_filters
         WHERE filter_rule != ''
         UNION SELECT LOWER(filter_name) FROM performance_schema.replication_applier_global_filters
@@ -73,7 +71,7 @@ async def read_variables(session: Session) -> dict[str, str]:
     return {
         row["Variable_name"]: row["Value"] or ""
         for row in rows
-        if row["Variable_name"] not in _SECRET_NAMES and not _SECRET_PATTERN.fullmatch(row["Variable_name"])
+        if not _SECRET_PATTERN.fullmatch(row["Variable_name"])
     }
 
 
@@ -93,7 +91,6 @@ async def inspect_server(session: Session, bind_host: str, advertised_host: str 
     command_line = {normalize_option_name(name): value for name, _, value in arguments}
     (
         sources,
-        threads,
         filters,
         plugins,
         tables,
@@ -110,7 +107,9 @@ async def inspect_server(session: Session, bind_host: str, advertised_host: str 
     held_set |= GtidSet.parse(re.sub(r"#[0-9]+", "", owned["gtid_set"]))
     option_files = _list_option_files(command_line, sources)
     login_user, _, login_host = login["name"].rpartition("@")
-    return ServerFacts(
+    option_lines = await asyncio.to_thread(read_option_lines, process)
+    secret_names = {name for name, _ in option_lines if _SECRET_PATTERN.fullmatch(name)}
+    facts = ServerFacts(
         address=format_address(advertised_host or bind_host, int(variables["port"])),
         variables=variables,
         configured_names=frozenset(row["name"] for row in sources),
@@ -122,9 +121,7 @@ async def inspect_server(session: Session, bind_host: str, advertised_host: str 
         option_files=option_files,
         held_set=held_set,
         channels=tuple(map(_convert_channel, channels)),
-        dump_threads=tuple(
-            DumpThread(row["user"], row["host"], row["uuid"], bool(row["is_acking"])) for row in threads
-        ),
+        dump_threads=tuple((await read_dump_threads(session)).values()),
         accounts=await _read_accounts(session),
         login=Account(login_user, login_host),
         filters=(*(row["name"] for row in filters), *await _read_log_filters(session, variables)),
@@ -133,7 +130,19 @@ async def inspect_server(session: Session, bind_host: str, advertised_host: str 
         x_session_count=sum(int(row["Value"]) for row in await session.execute(_X_SESSION_QUERY)),
         host_problems=tuple(_find_host_problems(process, variables, command_line, option_files, bind_host)),
         applier_accounts=tuple(row["name"] for row in applier_accounts),
+        has_native_password=(await session.execute(NATIVE_PASSWORD_QUERY))[0]["value"] == "ON",
+        option_lines=tuple(line for line in option_lines if line[0] not in secret_names),
     )
+    problems = [
+        f"the option {name} is a secret, which cannot be carried over; remove it"
+        for name in sorted(secret_names)
+    ]
+    known_names = await read_extension_variables(session)
+    if error := await asyncio.to_thread(
+        find_option_error, process.exe(), get_cluster_options(facts), known_names
+    ):
+        problems.append(f"mysqld would reject the options at the next start: {error}")
+    return msgspec.structs.replace(facts, host_problems=(*facts.host_problems, *problems))
 
 
 def _list_option_files(command_line: Mapping[str, str], sources: list[Row]) -> tuple[str, ...]:

@@ -37,11 +37,20 @@ class Channel(Struct, frozen=True, kw_only=True):
     unapplied_set: GtidSet
 
 
+class OwnOption(Struct, frozen=True):
+    """A replica's option that differed from the primary's. It holds until the declared value changes."""
+
+    name: str
+    value: str
+    declared_value: str | None
+
+
 class DumpThread(Struct, frozen=True):
     user: str
     client_address: str
     replica_uuid: str | None
     is_acking: bool
+    """Also true for a thread that performance_schema does not instrument."""
 
 
 class ServerFacts(Struct, frozen=True, kw_only=True):
@@ -69,6 +78,9 @@ class ServerFacts(Struct, frozen=True, kw_only=True):
     """Why the agent could not manage the process or its files."""
     applier_accounts: tuple[str, ...] = ()
     """The PRIVILEGE_CHECKS_USER of each channel that has one."""
+    has_native_password: bool = False
+    option_lines: tuple[tuple[str, str], ...] = ()
+    """The names and values in the option files and on the command line, in order, except secrets."""
 
 
 class InspectionRequest(Struct, frozen=True):
@@ -85,6 +97,7 @@ class ServerPlan(Struct, frozen=True, kw_only=True):
     option_files: tuple[str, ...]
     locked_accounts: frozenset[Account]
     replaces_certificate: bool
+    own_options: tuple[OwnOption, ...] = ()
 
 
 class StepRequest(Struct, frozen=True, kw_only=True):

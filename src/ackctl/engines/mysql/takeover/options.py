@@ -3,7 +3,7 @@
 import posixpath
 import re
 
-from ackctl.engines.mysql.options import TLS_OPTION_NAMES, validate_mysql_options
+from ackctl.engines.mysql.options import TLS_OPTION_NAMES, is_option_permitted
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 
 GENERATED_CERTIFICATE_NAME = "server-cert.pem"
@@ -22,31 +22,102 @@ _PRESERVED_NAMES = (
     "disabled_storage_engines",
 )
 """ackctl's defaults for these would change what applications see, or prevent a clone."""
-_IGNORED_NAMES = frozenset({"gtid_purged", "foreign_key_checks", "report_password", *TLS_OPTION_NAMES})
+_IGNORED_NAMES = frozenset(
+    {"gtid_purged", "foreign_key_checks", "report_password", "plugin_load_add", *TLS_OPTION_NAMES}
+)
+"""ackctl loads its own plugins, and any other that only an option loads is a blocker."""
+_LOCAL_NAMES = (
+    "datadir",
+    "port",
+    "socket",
+    "pid_file",
+    "server_id",
+    "user",
+    "log_bin",
+    "log_bin_index",
+    "relay_log",
+    "relay_log_index",
+)
+_UNTRACKED_DEFAULTS = {
+    "autocommit": "ON",
+    "time_zone": "SYSTEM",
+    "transaction_isolation": "REPEATABLE-READ",
+    "transaction_read_only": "OFF",
+}
+_UNSUPPORTED_PATTERN = re.compile(
+    r"init_(file|replica|slave)|grant_tables|group_replication.*|chroot|server_id_bits"
+    r"|replicate_(do|ignore|wild|rewrite)_.*|binlog_(do|ignore)_db"
+)
+_OWN_SCRIPT_PATTERN = re.compile(r"/.*/run/init\.sql")
+"""An interrupted import has appended ackctl's init_file."""
+_CUMULATIVE_NAMES = ("performance_schema_instrument", "performance_schema_meter")
+"""Each line of these adds to the previous ones, but a spec holds one value for a name."""
+_PREFIX_PATTERN = re.compile(r"^(loose_)?((skip|disable|enable)_)?")
+_MAX_VALUE_LENGTH = 1024
 
 
 def has_own_certificate(facts: ServerFacts) -> bool:
     return not _GENERATED_CERTIFICATE_PATTERN.fullmatch(facts.variables["ssl_cert"])
 
 
-def _is_permitted(name: str) -> bool:
-    try:
-        validate_mysql_options({name: ""})
-    except ValueError:
-        return False
-    return True
+def _resolve_name(name: str, facts: ServerFacts) -> str:
+    """Return the variable that the option `name` sets, or `name` if there is none."""
+    unprefixed_name = _PREFIX_PATTERN.sub("", name)
+    # A deprecated alias has the same value as the variable that replaces it.
+    for candidate in (name.removeprefix("loose_"), unprefixed_name):
+        for alias in (candidate.replace("slave", "replica").replace("master", "source"), candidate):
+            if alias in facts.variables:
+                return alias
+    return "time_zone" if unprefixed_name == "default_time_zone" else name
 
 
 def _get_configured_options(facts: ServerFacts) -> dict[str, str]:
-    names = facts.configured_names.union(_PRESERVED_NAMES) - _IGNORED_NAMES
-    # A deprecated alias has the same value as the variable that replaces it.
-    current_names = {
-        alias
-        if (alias := name.replace("slave", "replica").replace("master", "source")) in facts.variables
-        else name
-        for name in names
-    }
-    return {name: facts.variables[name] for name in sorted(current_names) if name in facts.variables}
+    """The effective value wins over the written one, unless SHOW VARIABLES has truncated it."""
+    options = {_resolve_name(name, facts): value for name, value in facts.option_lines}
+    names = {*options, *_PRESERVED_NAMES, *(_resolve_name(name, facts) for name in facts.configured_names)}
+    # variables_info misses these if an option line that has since been removed set them.
+    names |= {name for name, default in _UNTRACKED_DEFAULTS.items() if facts.variables.get(name) != default}
+    for name in names & facts.variables.keys():
+        if name not in options or len(facts.variables[name]) < _MAX_VALUE_LENGTH:
+            options[name] = facts.variables[name]
+    if "time_zone" in options:
+        options["default_time_zone"] = options.pop("time_zone")
+    return {name: options[name] for name in sorted(options.keys() - _IGNORED_NAMES)}
+
+
+def list_replaced_options(facts: ServerFacts) -> list[str]:
+    """Return the written options for which the server gets ackctl's value."""
+    names = {_resolve_name(name, facts) for name, _ in facts.option_lines}
+    return sorted(
+        name
+        for name in names - {*_LOCAL_NAMES, *list_unsupported_options(facts)}
+        if not is_option_permitted(name) and not _LOCAL_PATTERN.fullmatch(name)
+    )
+
+
+def list_unsupported_options(facts: ServerFacts) -> list[str]:
+    """Return the written options that can be neither kept nor replaced."""
+    names = [
+        _PREFIX_PATTERN.sub("", name)
+        for name, value in set(facts.option_lines)
+        if not _OWN_SCRIPT_PATTERN.fullmatch(value)
+    ]
+    return sorted(
+        {
+            name
+            for name in names
+            if _UNSUPPORTED_PATTERN.fullmatch(name) or (name in _CUMULATIVE_NAMES and names.count(name) > 1)
+        }
+    )
+
+
+def list_local_paths(facts: ServerFacts) -> list[str]:
+    """Return the options that a spec could have, but that stay with the server because they name a path."""
+    return [
+        f"{name}={value}"
+        for name, value in _get_configured_options(facts).items()
+        if value.startswith("/") and is_option_permitted(name) and not _LOCAL_PATTERN.fullmatch(name)
+    ]
 
 
 def _is_local(name: str, value: str) -> bool:
@@ -57,7 +128,7 @@ def get_cluster_options(facts: ServerFacts) -> dict[str, str]:
     options = {
         f"loose_{name}" if name in facts.runtime_names and name not in _PRESERVED_NAMES else name: value
         for name, value in _get_configured_options(facts).items()
-        if _is_permitted(name) and not _is_local(name, value)
+        if is_option_permitted(name) and not _is_local(name, value)
     }
     if has_own_certificate(facts):
         options |= {name: facts.variables[name] for name in TLS_OPTION_NAMES}
@@ -77,7 +148,7 @@ def get_local_options(facts: ServerFacts, server_id: int) -> dict[str, str]:
         for name, value in _get_configured_options(facts).items()
         if name in _FORMAT_NAMES
         or _LOCAL_PATTERN.fullmatch(name)
-        or (_is_permitted(name) and _is_local(name, value))
+        or (is_option_permitted(name) and _is_local(name, value))
     }
     return options | {
         "datadir": data_directory,

@@ -7,7 +7,7 @@ from ackctl.config.validation import ValidationError, validate_cluster
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICA_USER_PREFIX, SERVER_ID_OFFSET
 from ackctl.engines.mysql.takeover import checks, options
 from ackctl.engines.mysql.takeover.checks import REPLICATION_PRIVILEGE
-from ackctl.engines.mysql.takeover.messages import ServerFacts, ServerPlan
+from ackctl.engines.mysql.takeover.messages import OwnOption, ServerFacts, ServerPlan
 from ackctl.engines.mysql.takeover.report import AdoptionReport, AdoptionStep, Finding, StepKind
 from ackctl.protocol.commands import CommandError
 
@@ -44,7 +44,9 @@ class AdoptionPlan:
         self._primary_host = next(iter(instances))
         self._primary = servers[self._primary_host]
         self._replica_hosts = [host for host in instances if host in servers and host != self._primary_host]
-        users = {thread.user for facts in servers.values() for thread in facts.dump_threads}
+        users = {
+            thread.user for facts in servers.values() for thread in facts.dump_threads if thread.is_acking
+        }
         users |= {channel.user for facts in servers.values() for channel in facts.channels}
         self._shared_users = {user for user in users if not user.startswith(REPLICA_USER_PREFIX)}
         self.servers = {host: self._plan_server(host) for host in instances if host in servers}
@@ -82,6 +84,7 @@ class AdoptionPlan:
         is_duplicate = host != self._primary_host and self._list_hosts_with_same_id(host)
         if is_duplicate or server_id in _RESERVED_SERVER_IDS:
             server_id = SERVER_ID_OFFSET + self._get_number(host)
+        declared_options = options.get_cluster_options(self._primary)
         return ServerPlan(
             host=host,
             instance=self._instances[host],
@@ -95,6 +98,14 @@ class AdoptionPlan:
                 if entry.account.user in self._shared_users and REPLICATION_PRIVILEGE in entry.privileges
             ),
             replaces_certificate=not options.has_own_certificate(facts),
+            own_options=tuple(
+                OwnOption(name, value, declared_options.get(name))
+                for name, value in sorted(
+                    options.get_cluster_options(facts).items() - declared_options.items()
+                )
+                # A replica that is promoted must run the events.
+                if not name.endswith("event_scheduler")
+            ),
         )
 
     def _iterate_findings(
@@ -116,9 +127,11 @@ class AdoptionPlan:
                     "the primary counts their acks as one"
                 )
                 yield Finding("corrected", "duplicate_server_id", host, message)
-            if differences := options.get_cluster_options(facts).items() - spec.mysql.options.items():
-                values = ", ".join(f"{name}={value}" for name, value in sorted(differences))
-                message = f"its next start uses the primary's options instead of {values}"
+            if own_options := self.servers[host].own_options:
+                values = ", ".join(f"{option.name}={option.value}" for option in own_options)
+                message = (
+                    f"unlike the primary it has {values}, and keeps each until you change it in the spec"
+                )
                 yield Finding("warning", "options", host, message)
         member_users = {f"{REPLICA_USER_PREFIX}{self._get_number(host)}" for host in self._instances}
         yield from checks.check_replication_accounts(self._facts, member_users, self._shared_users)

@@ -1,0 +1,81 @@
+"""Has the agents' mysqld check changed server options before they are stored."""
+
+import asyncio
+import itertools
+from collections.abc import Iterable
+
+import msgspec
+
+from ackctl.api import types as api
+from ackctl.config.validation import ValidationError
+from ackctl.controller.agents.client import AgentClient
+from ackctl.controller.http.errors import RequestError
+from ackctl.controller.state.cache import StoreCache
+from ackctl.engines.mysql.options import OPTION_CHECK_PATH, OptionCheck, normalize_option_name
+from ackctl.protocol.record import ClusterRecord
+
+CHECK_TIMEOUT = 4.0
+SAMPLE_HOST_COUNT = 8
+"""How many hosts check the options of a cluster that has no instance yet."""
+
+
+async def check_changed_options(cache: StoreCache, agents: AgentClient, request: api.ApplyRequest) -> None:
+    hosts = {name: host.spec for name, host in cache.hosts.values.items()} | request.hosts
+    checker = _OptionChecker(agents, {name: host.address for name, host in hosts.items()})
+    checks = []
+    for name, spec in request.clusters.items():
+        record = cluster.record if (cluster := cache.clusters.values.get(name)) else None
+        previous_options = record.spec.mysql.options if record else {}
+        if spec.engine == "mysql" and spec.mysql.options.items() - previous_options.items():
+            checks.append(checker.find_problem(name, spec.mysql.options, record))
+    if problems := [problem for problem in await asyncio.gather(*checks) if problem]:
+        raise ValidationError(*problems)
+
+
+class _OptionChecker:
+    """Sends each distinct check to a host once."""
+
+    def __init__(self, agents: AgentClient, addresses: dict[str, str]) -> None:
+        self._agents = agents
+        self._addresses = addresses
+        self._requests: dict[tuple[str, bytes], asyncio.Task[str]] = {}
+
+    async def find_problem(
+        self, name: str, options: dict[str, str], record: ClusterRecord | None
+    ) -> str | None:
+        """Every member's host that answers must accept the options. Without members, one host is enough."""
+        instances = record.instances.values() if record else ()
+        member_hosts = {
+            item.placement.host for item in instances if not item.is_removed
+        } & self._addresses.keys()
+        accepted_names = frozenset(map(normalize_option_name, record.spec.mysql.options if record else ()))
+        hosts = sorted(member_hosts) or itertools.islice(self._addresses, SAMPLE_HOST_COUNT)
+        answers = await self._collect_answers(hosts, OptionCheck(options, accepted_names))
+        rejections = [(host, error) for host, error in answers.items() if error]
+        if rejections and (member_hosts or len(rejections) == len(answers)):
+            host, error = rejections[0]
+            return (
+                f"{name}: mysqld on {host} rejects mysql.options: {error.rstrip('.')}; correct the option, "
+                "or give it the prefix loose_ if its plugin or component is not installed yet"
+            )
+        if member_hosts and not answers:
+            return f"{name}: no agent of its instances could check mysql.options; start one and apply again"
+        return None
+
+    async def _collect_answers(self, hosts: Iterable[str], check: OptionCheck) -> dict[str, str]:
+        keys = [(host, msgspec.json.encode(check, order="deterministic")) for host in hosts]
+        for key in keys:
+            if key not in self._requests:
+                self._requests[key] = asyncio.create_task(self._send_check(key[0], check))
+        answers = {}
+        for key in keys:
+            try:
+                answers[key[0]] = await self._requests[key]
+            except RequestError:
+                continue
+        return answers
+
+    async def _send_check(self, host: str, check: OptionCheck) -> str:
+        return await self._agents.post_request(
+            self._addresses[host], OPTION_CHECK_PATH, check, str, CHECK_TIMEOUT
+        )

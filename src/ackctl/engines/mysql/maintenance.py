@@ -1,0 +1,88 @@
+"""What the driver does by itself for one run of a server, whatever the instance's role."""
+
+import asyncio
+import time
+from dataclasses import replace
+
+from ackctl.config.spec import EngineSettings
+from ackctl.engines.interface import EngineWarning, InstanceContext
+from ackctl.engines.mysql import allow_list, files
+from ackctl.engines.mysql.connection_limits import ConnectionLimiter
+from ackctl.engines.mysql.credentials import get_replica_instance
+from ackctl.engines.mysql.effective_settings import SettingsReader
+from ackctl.engines.mysql.events import EventScheduler
+from ackctl.engines.mysql.periodic import PeriodicTask
+from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
+from ackctl.engines.mysql.unmanaged_copies import CopyDetector
+from ackctl.protocol.observation import SettingsReport
+
+
+def _is_scheduler_declared_on(context: InstanceContext) -> bool:
+    options = files.get_user_options(context)
+    return options.get("event_scheduler", options.get("loose_event_scheduler", "ON")).upper() in ("ON", "1")
+
+
+class Maintenance:
+    def __init__(
+        self,
+        context: InstanceContext,
+        connector: Connector,
+        session: SerialSession,
+        limiter: ConnectionLimiter,
+    ) -> None:
+        self._context = context
+        self._session = session
+        self._limiter = limiter
+        self._settings_reader = SettingsReader(context)
+        self._tasks: dict[str, PeriodicTask] = {}
+        self.events = EventScheduler(connector, session, is_declared_on=_is_scheduler_declared_on(context))
+        self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
+
+    async def start_tasks(self, control: SerialSession) -> None:
+        # A server that release 0.2 or its former service started has other values.
+        async with self._session.acquire() as session:
+            await session.execute(
+                "SET GLOBAL log_error_suppression_list = %s, GLOBAL log_error_verbosity = %s",
+                files.LOG_OPTIONS["log_error_suppression_list"],
+                int(files.LOG_OPTIONS["log_error_verbosity"]),
+            )
+        self._tasks = {
+            kind: PeriodicTask(kind, run_once)
+            for kind, run_once in (
+                ("connection_limit", lambda: self._limiter.enforce_limits(self._session, control)),
+                ("scheduled_event", self.events.reconcile_events),
+                ("unmanaged_copy", self._find_copies),
+            )
+        }
+
+    def cancel_tasks(self) -> None:
+        self.events.cancel_recording()
+        for task in self._tasks.values():
+            task.cancel()
+
+    def handle_gate_change(self, *, is_open: bool) -> None:
+        if is_open:
+            self.events.request_start()
+        if task := self._tasks.get("scheduled_event"):
+            task.wake_up()
+
+    def declare_settings(self, settings: EngineSettings) -> None:
+        if settings != self._settings_reader.settings:
+            context = replace(self._context, settings=settings)
+            self._settings_reader = SettingsReader(context)
+            self.events.declare_scheduler(is_on=_is_scheduler_declared_on(context))
+
+    async def read_settings(self, session: Session) -> SettingsReport:
+        return await self._settings_reader.read_report(session, self._limiter.get_user_variables())
+
+    def get_warnings(self) -> tuple[EngineWarning, ...]:
+        return tuple(warning for task in self._tasks.values() for warning in task.warnings)
+
+    async def _find_copies(self) -> list[str]:
+        async with self._session.acquire() as session:
+            users = await allow_list.list_unlocked_users(session)
+        return [
+            f"a server on {host} tries to replicate as {get_replica_instance(self._context, user)} and is "
+            "refused; if it is a copy of that instance, run STOP REPLICA and RESET REPLICA ALL on it"
+            for user, host in await asyncio.to_thread(self.copy_detector.find_copies, users, time.monotonic())
+        ]

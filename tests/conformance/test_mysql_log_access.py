@@ -1,0 +1,120 @@
+"""Who may read a server's log, and whose acks count."""
+
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+
+from ackctl.engines.mysql.credentials import derive_replica_password
+from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
+from tests.support.engine_cluster import get_result, is_blocked, wait_until
+
+pytestmark = pytest.mark.mysql
+
+
+async def start_unmanaged_copy(cluster, replica, primary):
+    """Restart `replica`, and start a server without an agent on a copy of its data directory."""
+    copy = cluster.create_instance()
+    await replica.engine.stop()
+    shutil.copytree(replica.context.data_directory, copy.context.data_directory, dirs_exist_ok=True)
+    await copy.engine.start()
+    await replica.start_process()
+    await replica.attach_to(primary)
+
+    async def start_replication():
+        with contextlib.suppress(Exception):
+            return await copy.execute_as_root(
+                "SET GLOBAL rpl_semi_sync_replica_enabled = ON; START REPLICA; SELECT 1"
+            )
+
+    await wait_until(start_replication)
+    return copy
+
+
+async def wait_for_receiver_error(server, text):
+    query = "SELECT last_error_message FROM performance_schema.replication_connection_status"
+    await wait_until(lambda: server.execute_as_root(query), lambda error: text in error)
+
+
+async def test_copy_of_a_data_directory_cannot_ack_and_is_reported(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=2)
+    await replica.attach_to(primary)
+    assert not (await primary.engine.read_status()).warnings
+    copy = await start_unmanaged_copy(mysql_cluster, replica, primary)
+    write = await primary.start_waiting_write("key")
+    await wait_for_receiver_error(copy, "Access denied")
+    (warning,) = (await primary.wait_for_status(lambda status: status.warnings)).warnings
+    assert (warning.kind, replica.name in warning.message) == ("unmanaged_copy", True)
+    assert await is_blocked(write)
+    password = derive_replica_password(replica.context, "ackctl_replica_2", is_stored=False).encode()
+    paths = [path for path in copy.context.data_directory.iterdir() if path.is_file()]
+    assert not [path for path in paths if password in path.read_bytes()]
+
+
+async def test_copy_that_has_the_stored_password_is_refused_after_the_switch(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    for member in (primary, replica):
+        await member.engine.switch_password(stores_password=True)
+    await replica.attach_to(primary)
+    copy = await start_unmanaged_copy(mysql_cluster, replica, primary)
+    await primary.wait_for_status(lambda status: status.connected_replicas - {replica.name})
+
+    assert not await primary.engine.switch_password(stores_password=False)
+    assert await replica.engine.switch_password(stores_password=False)
+    assert await replica.execute_as_root("SELECT user_password FROM mysql.slave_master_info") == ""
+    assert await primary.write_row("first")
+    await replica.wait_until_held(primary)
+    await primary.engine.set_allowed_replicas(frozenset({replica.name}))
+    await wait_for_receiver_error(copy, "Access denied")
+    await primary.wait_for_status(lambda status: status.connected_replicas == {replica.name})
+
+    # The receiver reconnects by itself, with the password that it has in memory.
+    async with primary.open_root_session() as session:
+        await session.kill_threads(await session.list_threads(IS_DUMP_THREAD))
+    assert await get_result(primary.write_row("second"))
+    await replica.detach()
+    assert await is_blocked(await primary.start_waiting_write("third"))
+
+
+async def test_reader_is_left_alone_and_foreign_acker_is_refused(mysql_cluster, mysqld_path):
+    primary, replica, foreign = await mysql_cluster.start_members(2, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(
+        "CREATE USER reader, acker; GRANT REPLICATION SLAVE ON *.* TO reader, acker"
+    )
+    await replica.wait_until_applied(primary)
+    query = f"SELECT id FROM information_schema.processlist WHERE user = 'reader' AND {IS_DUMP_THREAD}"
+    with contextlib.ExitStack() as cleanup:
+        thread_ids = []
+        for member in (primary, replica):
+            command = [mysqld_path.with_name("mysqlbinlog"), "--no-defaults", "--read-from-remote-server"]
+            command += ["--stop-never", "-ureader", "-h127.0.0.1", f"-P{member.context.port}"]
+            command.append(await member.execute_as_root("SHOW BINARY LOG STATUS"))
+            cleanup.callback(cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL)).kill)
+            thread_ids.append(await wait_until(lambda member=member: member.execute_as_root(query)))
+        assert (await primary.engine.read_status()).connected_replicas == {replica.name}
+        assert not (await replica.engine.read_status()).connected_replicas
+
+        await foreign.execute_as_root(
+            "SET GLOBAL rpl_semi_sync_replica_enabled = ON; CHANGE REPLICATION SOURCE TO "
+            "SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %s, SOURCE_USER = 'acker', SOURCE_AUTO_POSITION = 1, "
+            "SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1; START REPLICA",
+            primary.context.port,
+        )
+        await primary.wait_for_status(lambda status: status.connected_replicas - {replica.name})
+        await primary.engine.set_allowed_replicas(frozenset())
+        await replica.engine.set_allowed_replicas(frozenset())
+        await wait_for_receiver_error(foreign, "Access denied")
+        assert [await member.execute_as_root(query) for member in (primary, replica)] == thread_ids
+        assert await is_blocked(await primary.start_waiting_write("key"))
+
+
+async def test_only_allowed_replicas_have_an_account(mysql_cluster):
+    (server,) = await mysql_cluster.start_copies(1)
+    query = "SELECT GROUP_CONCAT(user) FROM mysql.user WHERE LEFT(user, 15) = 'ackctl_replica_'"
+    for number in range(2, 6):
+        await server.engine.set_allowed_replicas(frozenset({f"test-{number}"}))
+        assert await server.execute_as_root(query) == f"ackctl_replica_{number}"
+        if number == 3:
+            await server.restart_process()
