@@ -1,13 +1,22 @@
 """The checks of reads, rows and checksums pass on correct data, and fail when one value is changed."""
 
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.lab.checker.evidence import ClusterEvidence, Declaration, FinalState, Incarnation, Receipt
+from ackctl.lab import faults
+from ackctl.lab.checker.evidence import (
+    ClusterEvidence,
+    Declaration,
+    FinalState,
+    Incarnation,
+    Receipt,
+)
 from ackctl.lab.checker.promises import check_cluster
+from ackctl.lab.faults.fencing_gaps import find_fencing_gaps
 from ackctl.lab.load import ClusterLoad, Outcome
 from ackctl.lab.load.history import READ_DTYPE, Read
 from ackctl.lab.load.transfers import CORRUPT_WRITE_ID, NO_WRITE_ID, Row, compute_amount, compute_updated_keys
@@ -63,6 +72,9 @@ def get_kinds(evidence):
         (6, True, 8, set()),
         (1, False, 8, set()),
         (NO_WRITE_ID, False, 8, set()),
+        (NO_WRITE_ID, True, 1.2, {"stale_read"}),
+        (1, True, 2.3, {"stale_read"}),
+        (3, True, 6.2, {"stale_read"}),
         (4, False, 8, {"unwritten_value"}),
         (6, False, 5, {"unwritten_value"}),
         (7, False, 8, {"unwritten_value"}),
@@ -75,6 +87,28 @@ def test_read_is_judged_by_the_writes_to_its_key(engine, write_id, is_primary, s
     reads = np.array([(0, 0, *Read(KEY, write_id, is_primary, sent, sent + 0.01))], READ_DTYPE)
     evidence.history = dataclasses.replace(evidence.history, reads=reads)
     assert get_kinds(evidence) == expected
+
+
+@pytest.mark.parametrize(
+    ("injected", "host", "sent", "is_excused"),
+    [
+        ([faults.Pause()], "host", 9, True),
+        ([faults.Kill(), faults.Partition()], "host", 9, True),
+        ([faults.Pause()], "host", 14, False),
+        ([faults.Pause()], "other", 9, False),
+        ([faults.Kill()], "host", 9, False),
+        ([faults.Partition()], "host", 9, False),
+    ],
+)
+def test_stale_read_is_only_counted_while_nothing_can_fence_the_primary(injected, host, sent, is_excused):
+    targets = SimpleNamespace(nodes=[SimpleNamespace(kind="agent", host=host)], instances=["a"])
+    active = [SimpleNamespace(fault=fault, targets=targets, injected_at=3, healed_at=8) for fault in injected]
+    evidence = create_evidence("sim")
+    evidence.fencing_gaps = list(find_fencing_gaps(active))
+    reads = np.array([(0, 1, *Read(KEY, 1, True, sent, sent + 0.01))], READ_DTYPE)
+    evidence.history = dataclasses.replace(evidence.history, reads=reads, texts=["a", "host:1"])
+    assert check_cluster(evidence).unfenced_read_count == is_excused
+    assert get_kinds(evidence) == (set() if is_excused else {"stale_read"})
 
 
 @pytest.mark.parametrize("engine", ["sim", "mysql"])

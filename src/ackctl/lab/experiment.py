@@ -19,6 +19,7 @@ from ackctl.config.validation import validate_cluster
 from ackctl.lab.checker import Checker
 from ackctl.lab.errors import InvalidLabInputError, LabError, WaitTimeoutError
 from ackctl.lab.faults import ActiveFault, Fault, FaultInjector
+from ackctl.lab.faults.fencing_gaps import find_fencing_gaps
 from ackctl.lab.faults.targets import Targets
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions, LocalFleet
 from ackctl.lab.instances import InstanceLocation
@@ -166,6 +167,7 @@ class Experiment:
             stopped=self.stopped_clusters,
             max_p99_ratio=self.max_p99_ratio,
             allows_loss=self.allows_loss,
+            fencing_gaps=list(find_fencing_gaps(self.injector.injected_faults)),
         )
         problems += find_logged_exceptions(self.fleet)
         self.verdict = Verdict(

@@ -5,7 +5,7 @@ import math
 import os
 import threading
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 from time import monotonic
@@ -15,7 +15,7 @@ import msgspec
 
 from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE
 from ackctl.lab.checker import final_data, sim_source
-from ackctl.lab.checker.evidence import ClusterEvidence, Declaration, Fault, FinalState
+from ackctl.lab.checker.evidence import ClusterEvidence, Declaration, Fault, FencingGap, FinalState
 from ackctl.lab.checker.mysql_source import MysqlSampler
 from ackctl.lab.checker.promises import check_cluster
 from ackctl.lab.checker.report import Report
@@ -80,6 +80,7 @@ class Checker:
         stopped: Mapping[str, str] | None = None,
         max_p99_ratio: float | None = None,
         allows_loss: bool = False,
+        fencing_gaps: Sequence[FencingGap] = (),
     ) -> Report:
         """Call while the instances still run. `stopped` has the reported reason of each unfinished resize."""
         if self._error or not self._thread.is_alive():
@@ -88,7 +89,7 @@ class Checker:
         for history in histories.values():
             collection = self._collect_evidence(history, (stopped or {}).get(history.cluster))
             evidence = asyncio.run_coroutine_threadsafe(collection, self._loop.result()).result()
-            evidence.allows_loss = allows_loss
+            evidence.allows_loss, evidence.fencing_gaps = allows_loss, fencing_gaps
             reports.append(check_cluster(evidence, max_p99_ratio))
         report = Report(reports)
         self._output_directory.mkdir(parents=True, exist_ok=True)

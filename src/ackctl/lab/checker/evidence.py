@@ -1,5 +1,6 @@
 """The checker's input. Nothing here comes from a controller or an agent. Times are time.monotonic()."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -27,6 +28,14 @@ class Fault(NamedTuple):
     time: float
     instance: str | None
     destroys_data: bool
+
+
+class FencingGap(NamedTuple):
+    """Neither its agent nor a successor could stop a primary at the IP address `host` from serving reads."""
+
+    host: str
+    start: float
+    end: float
 
 
 class Receipt(NamedTuple):
@@ -84,6 +93,7 @@ class ClusterEvidence:
     """Why the resize stopped, as reported to the operator. None if it was reported as complete."""
     allows_loss: bool = False
     """The faults were meant to destroy more than K copies of some writes together."""
+    fencing_gaps: Sequence[FencingGap] = ()
     stored_rows: list[Row] = field(default_factory=list)
     """The rows that the production workload updates, from the same primary as `stored_write_ids`."""
     checksums: dict[str, Checksums] = field(default_factory=dict)

@@ -10,7 +10,13 @@ import numpy as np
 
 from ackctl.lab.checker.evidence import ClusterEvidence, Declaration
 from ackctl.lab.checker.report import SLOW_SCALE_UP, ClusterReport, Promise, Violation
-from ackctl.lab.checker.rows import check_checksums, check_ledger, check_reads, check_updated_rows
+from ackctl.lab.checker.rows import (
+    check_checksums,
+    check_ledger,
+    check_reads,
+    check_updated_rows,
+    judge_recorded_reads,
+)
 from ackctl.lab.checker.scale_up import MAX_CAUGHT_UP_LAG, judge_scale_ups
 from ackctl.lab.checker.timeline import Counts, Mask, Timeline
 from ackctl.lab.load.history import Outcome
@@ -28,6 +34,7 @@ def check_cluster(evidence: ClusterEvidence, max_p99_ratio: float | None = None)
     """A missed latency bound is always reported, but is a violation only with `max_p99_ratio`."""
     timeline = Timeline(evidence)
     is_excused = _find_excused_writes(timeline)
+    read_judgment = judge_recorded_reads(timeline, is_excused)
     scale_ups = list(judge_scale_ups(timeline, max_p99_ratio))
     replica_counts = timeline.count_holders(timeline.receipt_times, timeline.finished) - 1
     violations = [
@@ -36,7 +43,7 @@ def check_cluster(evidence: ClusterEvidence, max_p99_ratio: float | None = None)
         *check_stored_values(timeline),
         *check_updated_rows(timeline, is_excused),
         *check_ledger(evidence),
-        *check_reads(timeline, is_excused),
+        *check_reads(timeline, read_judgment),
         *check_checksums(evidence),
         *check_ack_floor(timeline),
         *check_gate_errors(timeline),
@@ -58,6 +65,7 @@ def check_cluster(evidence: ClusterEvidence, max_p99_ratio: float | None = None)
         replica_counts=dict(zip(counts.tolist(), totals.tolist(), strict=True)),
         violations=violations,
         read_count=len(evidence.history.reads),
+        unfenced_read_count=int(read_judgment.is_stale_in_fencing_gap.sum()),
         compared_copies=sorted(evidence.checksums),
         uncompared_copies=sorted(evidence.final_states.keys() - evidence.checksums.keys()),
         scale_ups=scale_ups,

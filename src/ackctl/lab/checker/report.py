@@ -53,6 +53,8 @@ class ClusterReport(Struct, frozen=True):
     """Maps n to the number of writes that exactly n replicas held when they succeeded."""
     violations: list[Violation]
     read_count: int = 0
+    unfenced_read_count: int = 0
+    """Stale reads from a primary that nothing could fence."""
     compared_copies: list[str] = []
     """The instances whose table checksums were compared."""
     uncompared_copies: list[str] = []
@@ -91,6 +93,10 @@ class Report(Struct, frozen=True):
             f"Writes by the number of replicas that held them at success: {distribution}",
             f"Compared the table checksums of {compared_count:,} of {copy_count:,} running copies",
         ]
+        if count := sum(cluster.unfenced_read_count for cluster in self.clusters):
+            lines.append(
+                f"{count:,} stale reads came from an unreachable former primary without a running agent"
+            )
         for promise, description in PROMISE_DESCRIPTIONS.items():
             details = [
                 f"{item.cluster}: {item.message}"

@@ -1,6 +1,7 @@
 """The checks of the values that readers saw, of the final rows, and of the copies' checksums."""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,16 +14,38 @@ from ackctl.lab.load.transfers import NO_WRITE_ID, compute_amount, compute_updat
 _INDEX_MASK = (1 << 32) - 1
 
 
-def check_reads(timeline: Timeline, is_excused: Mask) -> Iterator[Violation]:
+class ReadJudgment(NamedTuple):
+    """Each mask has one element per read."""
+
+    is_unwritten: Mask
+    is_stale: Mask
+    is_stale_in_fencing_gap: Mask
+    """No promise covers these reads, so the report only counts them."""
+
+
+def judge_recorded_reads(timeline: Timeline, is_excused: Mask) -> ReadJudgment:
     """`is_excused` marks the successful writes that may be lost."""
     history = timeline.evidence.history
     reads = history.reads
-    is_unwritten, _ = _judge_reads(history, timeline.writes[~is_excused], reads)
+    is_unwritten, is_stale = _judge_reads(history, timeline.writes[~is_excused], reads)
+    is_stale &= reads["is_primary"]
+    is_in_gap = np.zeros(len(reads), np.bool_)
+    for gap in timeline.evidence.fencing_gaps:
+        indexes = [index for index, text in enumerate(history.texts) if text.startswith(f"{gap.host}:")]
+        overlaps = (reads["finished"] >= gap.start) & (reads["sent"] <= gap.end)
+        is_in_gap |= overlaps & np.isin(reads["address_index"], indexes)
+    return ReadJudgment(is_unwritten, is_stale & ~is_in_gap, is_stale & is_in_gap)
+
+
+def check_reads(timeline: Timeline, judgment: ReadJudgment) -> Iterator[Violation]:
+    history = timeline.evidence.history
+    is_unwritten, is_stale, _ = judgment
     for kind, is_affected, problem in (
         ("unwritten_value", is_unwritten, "returned a value that no write had stored under their key"),
+        ("stale_read", is_stale, "of a primary missed an earlier successful write"),
     ):
         if count := int(is_affected.sum()):
-            read = reads[is_affected.argmax()]
+            read = history.reads[is_affected.argmax()]
             message = (
                 f"{count:,} reads {problem}; the first returned write_id={read['write_id']} for "
                 f"key={read['key']} on {history.texts[read['address_index']]} at "

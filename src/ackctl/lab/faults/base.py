@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import math
 import signal
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -56,6 +58,8 @@ class ActiveFault:
     def __init__(self, fault: Fault, targets: Targets, cleanup: ExitStack) -> None:
         self.fault = fault
         self.targets = targets
+        self.injected_at = time.monotonic()
+        self.healed_at = math.inf
         self._cleanup = cleanup
         self._lock = threading.Lock()
 
@@ -63,6 +67,7 @@ class ActiveFault:
         """Idempotent. Lost data stays lost."""
         with self._lock:
             self._cleanup.close()
+            self.healed_at = min(self.healed_at, time.monotonic())
 
     def __enter__(self) -> Self:
         return self
@@ -88,7 +93,7 @@ class FaultInjector:
         """By instance or host name."""
         self._before_fault = before_fault
         self._log_message = log_message
-        self._active_faults: list[ActiveFault] = []
+        self.injected_faults: list[ActiveFault] = []
         self._pause_counts: Counter[psutil.Process] = Counter()
         self._outage_counts: Counter[str] = Counter()
         self._lock = threading.RLock()
@@ -105,12 +110,12 @@ class FaultInjector:
         cleanup.enter_context(fault.activate(self, targets))
         cleanup.callback(self._log_message, f"heal {description}")
         active_fault = ActiveFault(fault, targets, cleanup)
-        self._active_faults.append(active_fault)
+        self.injected_faults.append(active_fault)
         return active_fault
 
     def heal_all(self) -> None:
         with ExitStack() as stack:
-            for active_fault in self._active_faults:
+            for active_fault in self.injected_faults:
                 stack.callback(active_fault.heal)
 
     @contextlib.contextmanager
