@@ -1,7 +1,7 @@
 """Execution of an operator's request as one idempotent commit for each cluster or host."""
 
 import asyncio
-import hashlib
+import functools
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -15,6 +15,7 @@ from ackctl.api.types import Change, ChangeResult
 from ackctl.config.validation import ValidationError
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.errors import RequestError
+from ackctl.controller.http.fingerprint import compute_fingerprint, compute_v1_fingerprint
 from ackctl.controller.state.cache import StoreCache, Table
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.schema import (
@@ -55,8 +56,8 @@ class IdempotentRequest:
         self._resources = resources
         self._idempotency_key = request.idempotency_key
         self._actor = actor
-        encoded_request = msgspec.json.encode((path, request), order="sorted")
-        self._fingerprint = hashlib.sha256(encoded_request).hexdigest()[:32]
+        self._fingerprint = compute_fingerprint(path, request)
+        self._get_v1_fingerprint = functools.cache(lambda: compute_v1_fingerprint(path, request))
         self._stored_requests: dict[str, Entry] = {}
 
     async def validate_edits(self, edits: Sequence[Edit]) -> None:
@@ -174,7 +175,7 @@ class IdempotentRequest:
         if (entry := self._stored_requests.get(self._get_request_key(edit))) is None:
             return None
         stored = decode_entry(entry, StoredRequest)
-        if stored.fingerprint != self._fingerprint:
+        if stored.fingerprint != self._fingerprint and stored.fingerprint != self._get_v1_fingerprint():
             message = (
                 f"idempotency_key={self._idempotency_key} was used for a different request; use a new key"
             )
