@@ -4,11 +4,11 @@ from unittest import mock
 
 import pytest
 
-from ackctl.lab.model import campaign, liveness
+from ackctl.lab.model import agent, campaign, liveness
 from ackctl.lab.model.exhaustive_search import OPERATIONS, Bounds
 from ackctl.lab.model.random_search import RandomSchedule
 from ackctl.lab.model.state import ViolationError
-from tests.support.protocol_mutants import MUTANTS, apply_mutant
+from tests.support.protocol_mutants import MUTANTS, apply_guarded_mutant, apply_mutant
 
 MAX_SCHEDULE_COUNT = 30_000
 # The rarely exposed mutants start at a seed that has caught them. If it no longer does, the search goes on.
@@ -39,11 +39,17 @@ def find_broken_promise(mutant_name):
 
 @pytest.mark.parametrize("mutant_name", MUTANTS)
 def test_mutant_breaks_a_promise_in_a_replayable_schedule(mutant_name):
+    """With the guard on, a mutant of the planner is refused first in that schedule."""
     seed, message = find_broken_promise(mutant_name)
     assert campaign.replay_seed(seed)[1]
     with apply_mutant(mutant_name):
         trace, is_passed = campaign.replay_seed(seed)
     assert (trace[-1], is_passed) == (message, False)
+    if MUTANTS[mutant_name].owner is not agent:
+        schedule = RandomSchedule(seed)
+        with apply_guarded_mutant(mutant_name), pytest.raises(ViolationError) as raised:
+            schedule.run_schedule()
+        assert raised.value.property_name == "guard", raised.value
 
 
 def test_exhaustive_search_catches_a_mutant_and_prints_its_schedule():

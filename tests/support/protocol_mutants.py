@@ -35,13 +35,17 @@ def register_mutant(owner, attribute):
     return register
 
 
+def apply_guarded_mutant(name: str) -> contextlib.AbstractContextManager[object]:
+    owner, attribute, replacement = MUTANTS[name]
+    original = getattr(owner, attribute)
+    return mock.patch.object(owner, attribute, lambda *arguments: replacement(original, *arguments))
+
+
 @contextlib.contextmanager
 def apply_mutant(name: str) -> Iterator[None]:
     """Disable the guard and the invariant check too, so that only a broken promise exposes the mutant."""
-    owner, attribute, replacement = MUTANTS[name]
-    original = getattr(owner, attribute)
     with (
-        mock.patch.object(owner, attribute, lambda *arguments: replacement(original, *arguments)),
+        apply_guarded_mutant(name),
         mock.patch.object(guard, "check_step", lambda *_: None),
         mock.patch.object(safety, "check_invariant", lambda *_: None),
     ):

@@ -126,6 +126,15 @@ def _check_ack_count(view: ClusterEvidence, after: ClusterRecord) -> None:
             caught_up_count >= ack_count,
             f"rule 6: caught_up_count={caught_up_count} is below ack_count={ack_count}",
         )
+        pending_names = [
+            replica.name
+            for replica in view.replicas
+            if not (replica.is_caught_up or replica.is_leaving or replica.replacement_cause)
+        ]
+        require(
+            ack_count <= before.established_ack_count or not pending_names,
+            f"rule 6: ack_count rises to {ack_count} before {pending_names} have caught up",
+        )
     require(
         after.established_ack_count <= max(before.established_ack_count, after.durability.min_ack_count),
         f"rule 6: no barrier has confirmed established_ack_count={after.established_ack_count}",
