@@ -17,6 +17,7 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
+FIRST_EPOCH = 1
 UNKNOWN_INCARNATION = "unknown"
 
 
@@ -216,7 +217,7 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     completed_generation: int = 0
     is_paused: bool = False
     cluster_secret: str
-    version: Version = Version(1, 0)
+    version: Version = Version(FIRST_EPOCH, 0)
     """The highest version given to any configuration."""
     last_instance_number: int = 0
     provisioning_failure_count: int = 0

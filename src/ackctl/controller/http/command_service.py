@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from ackctl.api import types as api
+from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.commands import COMMAND_HANDLERS
@@ -35,7 +36,17 @@ class ChangeService:
         await self._cache.catch_up(STORE_TIMEOUT)
         edits = await COMMAND_HANDLERS[route](CommandContext(self._cache, self._agents), request)
         transaction = IdempotentRequest(self._cache, self._resources, request, actor, route.path)
-        await transaction.validate_edits(edits)
+        try:
+            await transaction.validate_edits(edits)
+        except ValidationError as error:
+            # A cluster has no failover until its recovery, so it does not wait for one that is refused.
+            if isinstance(request, api.AdoptRequest) and not request.dry_run:
+                results = await transaction.commit_edits(transaction.valid_edits)
+                if count := sum(result.outcome == "changed" for result in results):
+                    raise RequestError(
+                        "conflict", f"{error}\nother clusters were recovered: {count}"
+                    ) from error
+            raise
         if isinstance(request, api.ApplyRequest | api.ClusterChange) and request.dry_run:
             return await self._preview_edits(transaction, edits)
         # Hosts and limits come first, so that no cluster is placed among a part of the hosts.

@@ -59,6 +59,7 @@ class IdempotentRequest:
         self._fingerprint = compute_fingerprint(path, request)
         self._get_v1_fingerprint = functools.cache(lambda: compute_v1_fingerprint(path, request))
         self._stored_requests: dict[str, Entry] = {}
+        self.valid_edits: list[Edit] = []
 
     async def validate_edits(self, edits: Sequence[Edit]) -> None:
         """Raise an error with the problems of all edits, before any of them is stored."""
@@ -72,6 +73,7 @@ class IdempotentRequest:
         if self._idempotency_key is not None:
             stored = await self._cache.store.read_prefix(f"{REQUEST_PREFIX}{self._idempotency_key}/")
             self._stored_requests = {entry.key: entry for entry in stored.entries}
+        self.valid_edits = [edit for index, edit in enumerate(edits) if index not in errors]
         problems: list[str] = []
         for index, edit in enumerate(edits):
             if self._find_stored_result(edit) is None and index in errors:

@@ -6,8 +6,6 @@ therefore checked once per connection, and again after a recovery or a change of
 
 import asyncio
 import contextlib
-from collections.abc import Collection
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,16 +17,12 @@ from ackctl.controller.state.schema import HOST_PREFIX, NewEvent, create_put
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.guard.recovery import OrphanListing, Suspension
 from ackctl.protocol.messages import Configure
+from ackctl.protocol.record import FIRST_EPOCH
 from ackctl.protocol.recovery.inventory import FoundInstance
 from ackctl.protocol.recovery.orphans import create_orphan_configuration, review_host
 from ackctl.store.interface import StoreError
 
 CHECK_INTERVAL = 1.0
-
-
-class CompletedCheck(NamedTuple):
-    connection_count: int
-    cluster_states: dict[str, object]
 
 
 class OrphanScanner:
@@ -38,50 +32,43 @@ class OrphanScanner:
         self._agents = agents
 
     async def check_hosts_periodically(self) -> None:
-        checks: dict[HostStream, CompletedCheck | None] = {}
+        checked_inputs: dict[HostStream, object] = {}
         while True:
             await asyncio.sleep(CHECK_INTERVAL)
-            checks = {
-                stream: checks.get(stream)
+            records = [cluster.record for cluster in self._context.cache.clusters.values.values()]
+            recovery_epochs = {
+                record.name: record.version.epoch for record in records if record.version.epoch > FIRST_EPOCH
+            }
+            orphans = [(record.name, orphan) for record in records for orphan in record.orphans]
+            checked_inputs = {
+                stream: checked_inputs.get(stream)
                 for host, stream in self._context.streams.items()
                 if stream.is_reachable and self._membership.is_owned(HOST_PREFIX + host)
             }
-            for stream, check in checks.items():
-                if not check or check != (stream.connection_count, self._get_states(check.cluster_states)):
-                    with contextlib.suppress(StoreError):
-                        checks[stream] = await self._check_host(stream)
+            for stream, previous_inputs in checked_inputs.items():
+                host_orphans = [(name, orphan) for name, orphan in orphans if orphan.host == stream.host]
+                inputs = stream.connection_count, recovery_epochs, host_orphans
+                with contextlib.suppress(StoreError):
+                    if inputs != previous_inputs and await self._check_host(
+                        stream, {name for name, _ in host_orphans}
+                    ):
+                        checked_inputs[stream] = inputs
 
-    def _get_states(self, names: Collection[str]) -> dict[str, object]:
-        """Return, for each cluster, the values whose change needs another check."""
-        clusters = self._context.cache.clusters.values
-        records = {name: clusters[name].record if name in clusters else None for name in names}
-        return {
-            name: record and (record.is_managed, record.version.epoch, record.orphans)
-            for name, record in records.items()
-        }
-
-    async def _check_host(self, stream: HostStream) -> CompletedCheck | None:
-        cache, connection_count = self._context.cache, stream.connection_count
+    async def _check_host(self, stream: HostStream, clusters_with_orphans: set[str]) -> bool:
+        """Return whether the host needs no further action."""
+        cache = self._context.cache
         if (host := cache.hosts.values.get(stream.host)) is None:
-            return None
+            return False
         inventory = await self._agents.read_inventory({stream.host: host}, INVENTORY_TIMEOUT)
         if stream.host not in inventory.answering_hosts:
-            return None
+            return False
         # Records are stored before they are sent, so the cache then lists every member in `inventory`.
         await cache.catch_up(INVENTORY_TIMEOUT)
-        names = inventory.cluster_names | {
-            name
-            for name, cluster in cache.clusters.values.items()
-            for orphan in cluster.record.orphans
-            if orphan.host == stream.host
-        }
-        check = CompletedCheck(connection_count, self._get_states(names))
         results = [
             await self._check_cluster(stream, name, inventory.get_inventory(name).list_instances())
-            for name in names & cache.clusters.values.keys()
+            for name in (inventory.cluster_names | clusters_with_orphans) & cache.clusters.values.keys()
         ]
-        results.append(await self._store_agent_id(stream.host, inventory.agent_ids[stream.host]))
-        return check if all(results) else None
+        return await self._store_agent_id(stream.host, inventory.agent_ids[stream.host]) and all(results)
 
     async def _store_agent_id(self, name: str, agent_id: str | None) -> bool:
         hosts, key = self._context.cache.hosts, HOST_PREFIX + name
@@ -91,7 +78,6 @@ class OrphanScanner:
         return await self._context.cache.commit_transaction({key: hosts.get_revision(name)}, [put], None)
 
     async def _check_cluster(self, stream: HostStream, name: str, instances: list[FoundInstance]) -> bool:
-        """Return whether the host needs no further action."""
         context = self._context
         cluster = context.cache.clusters.values[name]
         record = review_host(cluster.record, stream.host, instances)

@@ -5,7 +5,7 @@ from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, Sn
 from ackctl.lab.faults.disk_capacity import LimitDisk
 from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
 from ackctl.lab.faults.process import ClockSkew, FailProvisioning, Kill, Pause, StallApplier, Terminate
-from ackctl.lab.faults.store import BackUpStore, RestoreStore, StoreDown
+from ackctl.lab.faults.store import BackUpStore, LoseStore, RestoreStore, StoreDown
 
 AnyFault = (
     Kill
@@ -31,6 +31,7 @@ AnyFault = (
     | StoreDown
     | BackUpStore
     | RestoreStore
+    | LoseStore
 )
 
 __all__ = [
@@ -49,6 +50,7 @@ __all__ = [
     "Kill",
     "LimitBandwidth",
     "LimitDisk",
+    "LoseStore",
     "Partition",
     "Pause",
     "PowerLoss",

@@ -1,12 +1,14 @@
 """Faults of the controllers' store as a whole. `Kill` and `Pause` reach single etcd members."""
 
 import contextlib
+import shutil
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 from typing import ClassVar
 
 from ackctl.api import types as api
+from ackctl.config.spec import ClusterSpec
 from ackctl.lab.faults.base import Fault, FaultInjector
 from ackctl.lab.faults.targets import NoTargetError, Targets
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, LocalFleet
@@ -56,7 +58,7 @@ class BackUpStore(StoreFault, frozen=True):
 
 
 class RestoreStore(StoreFault, frozen=True):
-    """Kill the controllers, restore the last backup and restart them. Healing adopts every cluster again."""
+    """Kill the controllers, restore the last backup and restart them. Healing recovers every cluster."""
 
     @contextlib.contextmanager
     def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
@@ -68,6 +70,31 @@ class RestoreStore(StoreFault, frozen=True):
             fleet.kill_nodes(controllers.nodes)
             run_store_command(fleet, "restore", "--overwrite")
         yield
+        recover_clusters(fleet, {status.name: status.spec for status in fleet.get_statuses()})
+
+
+class LoseStore(StoreFault, frozen=True):
+    """Kill the controllers and restart them on an empty store. Healing recovers every cluster."""
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        fleet = injector.fleet
         specs = {status.name: status.spec for status in fleet.get_statuses()}
-        fleet.client.call(api.APPLY, api.ApplyRequest(hosts=fleet.layout.get_host_specs(), clusters=specs))
-        fleet.run_command("adopt", "*")
+        nodes = (*targets.nodes, *fleet.layout.get_nodes("controller"))
+        fleet.kill_nodes(nodes)
+        for directory in [*map(fleet.launcher.get_data_directory, targets.nodes)] or [
+            fleet.launcher.sqlite_path.parent
+        ]:
+            shutil.rmtree(directory)
+        fleet.start_process(*(node.name for node in nodes))
+        yield
+        recover_clusters(fleet, specs)
+
+
+def apply_fleet_file(fleet: LocalFleet, specs: dict[str, ClusterSpec]) -> None:
+    fleet.client.call(api.APPLY, api.ApplyRequest(hosts=fleet.layout.get_host_specs(), clusters=specs))
+
+
+def recover_clusters(fleet: LocalFleet, specs: dict[str, ClusterSpec]) -> None:
+    apply_fleet_file(fleet, specs)
+    fleet.run_command("adopt", "*")

@@ -233,6 +233,12 @@ def _get_state(node: Node, configuration: Configuration) -> InstanceState:
     )
 
 
+def _is_lease_granted(world: World) -> bool:
+    """A forced failover can leave the primary its ackers, which renew a lease after the other grants end."""
+    is_forced = world.record.failover is not None and world.record.failover.accepts_data_loss
+    return not is_forced and any(node.has_lease for node in world.nodes.values())
+
+
 def observe_instance(world: World, node: Node) -> Observation | None:
     """Return None if the agent does not know the instance."""
     configuration = node.configuration
@@ -268,7 +274,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         incarnation=node.incarnation,
         peer_address=node.name,
         continued_incarnations=node.log_incarnations[:-1],
-        is_lease_granted=node.role == FENCED_ROLE and any(other.has_lease for other in world.nodes.values()),
+        is_lease_granted=node.role == FENCED_ROLE and _is_lease_granted(world),
         late_replicas=node.gate_phase.late_replicas if isinstance(node.gate_phase, Closed) else frozenset(),
         held_set=convert_to_gtid_set(origins, node.held),
         applied_set=convert_to_gtid_set(origins, node.applied),

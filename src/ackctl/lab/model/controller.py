@@ -114,6 +114,8 @@ def send_configuration(world: World, name: str) -> bool:
         node.configuration and node.configuration.version == instance.configuration.version
     ):
         return False
+    if world.store and not world.store.has_stale_sender:
+        return False
     return CONFIGURATIONS_HELD not in node.conditions and deliver_configurations(world, world.record, (name,))
 
 

@@ -96,8 +96,10 @@ class RandomSchedule:
         if self._random.random() < 0.3:
             run_action(self._choose_split())
             run_action((commands.order_failover, (True,)))
-            for _ in range(12):
-                self.execution.run_actions(list_system_actions(self.world))
+            # Clones from the isolated side fail for ever, so the cluster may never become idle.
+            for _ in range(40):
+                if not self.execution.run_actions(list_system_actions(self.world)):
+                    run_action((controller.wait_for_timer, ()))
         else:
             run_action((faults.partition_host, (name,)))
             liveness.run_until_idle(self.execution)
@@ -251,7 +253,15 @@ class RandomSchedule:
     def _choose_store_loss(self) -> Action:
         generator = self._random
         backup = generator.choice(self._stored_records) if generator.random() < 0.6 else None
-        return restore.restore_store, (backup, generator.choice((None, self._choose_names())))
+        # Exchanging the reachable agents for the unreachable ones hides the most recent steps.
+        unreachable_names = tuple(
+            name for name, node in self.world.nodes.items() if controller.is_reachable(node)
+        )
+        return restore.restore_store, (
+            backup,
+            generator.choice((None, self._choose_names(), unreachable_names)),
+            generator.random() < 0.3,
+        )
 
     def _choose_recovery_command(self) -> Action:
         """The operator works in any order, while the agents return in any order."""

@@ -30,10 +30,15 @@ FOREIGN_HOST = "foreign"
 
 
 def restore_store(
-    world: World, backup: ClusterRecord | None, unreachable_names: tuple[str, ...] | None = None
+    world: World,
+    backup: ClusterRecord | None,
+    unreachable_names: tuple[str, ...] | None = None,
+    has_stale_sender: bool = True,
 ) -> bool:
     """Without `backup` the store is empty. `unreachable_names` replaces the set of unreachable agents."""
-    world.store = UnmanagedStore(backup and replace(backup, mode=Recovering(needs_fleet_file=True)))
+    world.store = UnmanagedStore(
+        backup and replace(backup, mode=Recovering(needs_fleet_file=True)), has_stale_sender
+    )
     world.unregistered_hosts = frozenset(
         name
         for name in world.nodes
@@ -82,7 +87,7 @@ def apply_fleet_file(world: World) -> bool:
     if record.is_managed:
         _resume_management(world, record)
     else:
-        world.store = UnmanagedStore(record)
+        world.store = world.store._replace(record=record)
     return True
 
 

@@ -132,6 +132,8 @@ class UnmanagedStore(NamedTuple):
     """The store between its loss or restore, or the discovery of a conflict, and the recovery."""
 
     record: ClusterRecord | None
+    has_stale_sender: bool = False
+    """A controller of the lost store still sends the configurations of its last record."""
 
 
 class World(Struct):

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from ackctl.protocol.configuration import Lifecycle, PrimaryRole
+from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, PrimaryRole
 from ackctl.protocol.guard.commands import check_new_record
 from ackctl.protocol.guard.errors import require
 from ackctl.protocol.guard.fields import (
@@ -93,7 +93,7 @@ class Rebuild(Struct, frozen=True):
         newest = max(
             manifests, key=lambda manifest: (manifest.cluster_id == after.cluster_id, manifest.version)
         )
-        is_superseded = newest.cluster_id != after.cluster_id or newest.version <= before.version
+        is_superseded = newest.cluster_id != after.cluster_id or newest.version < before.version
         is_complete = len(manifests) == len(found)
         require(
             is_superseded or not is_complete or (after.term, after.primary) == (newest.term, newest.primary),
@@ -133,9 +133,14 @@ class Rebuild(Struct, frozen=True):
 
     def _check_durability(self, after: ClusterRecord) -> None:
         durability = after.durability
-        has_copy = any(instance.has_data and not instance.is_removed for instance in after.instances.values())
+        has_had_primary = after.primary or any(
+            instance.configuration.role != FENCED_ROLE
+            and instance.configuration.cluster_id == after.cluster_id
+            for instance in ([] if self.is_history_chosen else self.inventory.list_instances())
+        )
         require(
-            not has_copy or (after.primary and durability.is_exposed and durability.min_ack_count == 1),
+            not has_had_primary
+            or (after.primary and durability.is_exposed and durability.min_ack_count == 1),
             f"rule 9: without a barrier, a rebuild claims primary={after.primary}, "
             f"is_exposed={durability.is_exposed} and min_ack_count={durability.min_ack_count}",
         )

@@ -238,6 +238,7 @@ class _Election:
 
     def _get_missing_instances(self) -> tuple[str, ...]:
         missing = {member.instance for member in self.view.get_unaccounted_members()}
-        missing |= {replica.name for replica in self.usable_replicas if replica.name not in self.fenced}
+        holders = (*self.usable_replicas, *filter(self.view.may_clone_exceed_donor, self.view.replicas))
+        missing |= {replica.name for replica in holders if replica.name not in self.fenced}
         missing |= {name for name, evidence in self.fenced.items() if evidence.is_log_failed}
         return (self.primary.name, *sorted(missing - {self.primary.name}))

@@ -232,7 +232,8 @@ class _Recovery:
             stopped_at=self.now if member.is_removed else None,
         )
         if (found := self.found_members.get(name)) is None:
-            return instance
+            is_wiped = member.has_data and member.host in self.inventory.entries
+            return replace(instance, detected_cause=ReplacementCause.WIPED if is_wiped else None)
         has_data = member.has_data or found.configuration.incarnation is not None
         order = None if has_data or member.is_removed else found.configuration.provisioning
         errant_set = found.configuration.errant_set - self.manifest.checkpoint

@@ -1,0 +1,40 @@
+"""The configurations that an agent rejects whatever their version, and its own ID."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import Version
+from ackctl.protocol.messages import Configure
+from ackctl.protocol.recovery.identity import create_manifest
+from tests.support.agent_harness import PRIMARY
+from tests.support.controller_records import create_placed_record
+
+MANIFEST = create_manifest(
+    replace(
+        create_placed_record("pay", "a1"), cluster_secret="secret-of-the-test-cluster", term=Version(1, 5)
+    )
+)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"manifest": replace(MANIFEST, cluster_id="other")},
+        {"manifest": None, "cluster_secret": "other"},
+        {"instance_id": "other"},
+        {"manifest": replace(MANIFEST, version=Version(9, 1), earlier_terms=(Version(1, 4),))},
+    ],
+    ids=["cluster_id", "cluster_secret", "instance_id", "term"],
+)
+async def test_configuration_of_another_history_is_rejected_also_after_a_restart(agent, changes):
+    await agent.bootstrap_primary()
+    await agent.confirm_configuration(PRIMARY, instance_id="own", manifest=MANIFEST)
+    agent_id = agent.host.agent_id
+    await agent.restart_agent()
+    assert agent.host.agent_id == agent_id
+
+    await agent.send_message(
+        Configure(replace(agent.configurations[PRIMARY], version=Version(9, 1), **changes))
+    )
+    observation = await agent.confirm_configuration(PRIMARY)
+    assert (observation.accepted_version.epoch, observation.instance_id) == (1, "own")
