@@ -43,7 +43,14 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "No controller reaches the store; clusters keep committing but cannot fail over"
+          summary: "No controller can write the store; clusters keep committing but cannot fail over"
+
+      - alert: AckctlStoreFull
+        expr: max(ackctl_store_full) == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: "The store has no space; clusters keep committing but cannot fail over"
 
       - alert: AckctlCloneStalled
         # A retry starts from zero. The second term compares maximums, so repeated stalls alert too.

@@ -58,7 +58,19 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: No controller reaches the store; clusters keep committing but cannot fail over
+              summary: No controller can write the store; clusters keep committing but cannot fail over
+
+  - name: a full store alerts at once
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_store_full{instance="one"}', values: "0 1" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: AckctlStoreFull }
+      - eval_time: 1m
+        alertname: AckctlStoreFull
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: The store has no space; clusters keep committing but cannot fail over }
 
   - name: only a running clone without progress alerts
     interval: 1m

@@ -5,6 +5,7 @@ import signal
 
 from msgspec.structs import replace
 
+from ackctl.agent.tombstones import RETAINED_TOMBSTONE_COUNT
 from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import Bootstrap, Lifecycle
 from ackctl.protocol.messages import Configure
@@ -138,6 +139,22 @@ async def test_tombstone_rejects_every_later_create(agent):
     assert observation.state is InstanceState.DELETED
     assert [path.name for path in agent.get_directory(PRIMARY).iterdir()] == ["state.json"]
     assert creation.cluster_secret not in (agent.get_directory(PRIMARY) / "state.json").read_text()
+
+
+async def test_tombstones_are_bounded_and_still_reject_a_delayed_create(agent):
+    await agent.bootstrap_primary()
+    creation = agent.configurations[PRIMARY]
+    names = [PRIMARY, *(f"{creation.cluster}-{number}" for number in range(10, 30))]
+    for name in names:
+        await agent.confirm_configuration(name, lifecycle=Lifecycle.DELETED)
+    assert agent.host.instances.keys() == set(names[-RETAINED_TOMBSTONE_COUNT:])
+    await agent.restart_agent()
+
+    await agent.send_message(Configure(creation))
+    await agent.confirm_configuration(names[-1], lifecycle=Lifecycle.DELETED)
+
+    assert agent.host.instances.keys() == set(names[-RETAINED_TOMBSTONE_COUNT:])
+    assert not agent.get_directory(PRIMARY).exists()
 
 
 async def test_exhausted_port_range_is_reported(tmp_path):

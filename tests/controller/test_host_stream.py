@@ -66,6 +66,18 @@ async def agent():
             await task
 
 
+async def test_deleted_instance_is_dropped_once_the_record_has_dropped_it(agent):
+    await agent.answer_subscription()
+    deleted = msgspec.structs.replace(OBSERVATION, instance="pay-2", state=InstanceState.DELETED)
+    await agent.socket.send_bytes(
+        msgspec.msgpack.encode(Report((deleted,), protocol_version=PROTOCOL_VERSION))
+    )
+    await wait_until(lambda: "pay-2" in agent.stream.get_observations("pay"))
+    for recorded_names, expected_names in (({"pay-2"}, ["pay-1", "pay-2"]), (set(), ["pay-1"])):
+        agent.stream.drop_deleted_instances("pay", recorded_names)
+        assert list(agent.stream.get_observations("pay")) == expected_names
+
+
 async def test_silent_host_loses_its_observations_until_it_reports_again(agent):
     stream = agent.stream
     assert stream.is_pending("pay")

@@ -79,4 +79,6 @@ async def test_event_cursor_resumes_inside_a_batch(store):
     second_page = log.read_events(None, first_page[-1].sequence, 10)
     assert [event.message for event in first_page + second_page] == ["1", "2", "3", "4"]
     assert [event.message for event in log.read_events("pay", None, 2)] == ["2", "3"]
-    assert [key.split("/")[1] for key in log.get_excess_keys(1)] == ["pay"]
+    assert [key.split("/")[1] for key in log.get_excess_keys(1, 10_000)] == ["pay"]
+    assert log.get_excess_keys(2, 200) == log.get_excess_keys(1, 10_000)
+    assert log.get_excess_keys(2, 10_000) == []

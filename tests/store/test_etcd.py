@@ -9,6 +9,7 @@ from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from ackctl.store import StoreSettings, open_store
+from ackctl.store.etcd import client
 from ackctl.store.interface import ABSENT, Delete, Put, StoreUnavailableError
 from ackctl.transport.settings import SettingsError
 from tests.support.etcd_cluster import EtcdCluster
@@ -88,3 +89,23 @@ async def test_transaction_with_unknown_outcome_is_not_repeated(exit_stack, conn
 async def test_plaintext_beyond_loopback_is_refused_when_opening():
     with pytest.raises(SettingsError, match="not loopback"):
         await open_store(StoreSettings(kind="etcd", endpoints=("etcd.invalid:2379",)))
+
+
+async def test_history_is_compacted_by_its_size(tmp_path, exit_stack, connect, create_mirror, monkeypatch):
+    monkeypatch.setattr(client, "MIN_RETAINED_BYTES", 1000)
+    monkeypatch.setattr(client, "MIN_RETAINED_SECONDS", 0)
+    cluster = exit_stack.enter_context(EtcdCluster(tmp_path))
+    store = await connect(cluster.settings)
+    mirror = await create_mirror(store, "", {})
+    revisions = []
+    for index in range(10):
+        value = bytes([index]) * 400
+        revisions.append(await store.compare_and_swap({}, [Put("a", value)]))
+        await mirror.wait_for_values({"a": value})
+        await store.compact_history()
+    url = f"http://{cluster.settings.endpoints[0]}/v3/kv/range"
+    async with aiohttp.ClientSession() as session:
+        is_retained = [
+            (await session.post(url, json={"key": "AA==", "revision": revision})).ok for revision in revisions
+        ]
+    assert is_retained == [False] * 5 + [True] * 5

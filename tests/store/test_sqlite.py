@@ -12,7 +12,7 @@ from ackctl.lab.waiting import wait_until
 from ackctl.store import StoreSettings, open_store
 from ackctl.store.interface import Delete, Put, StoreError, StoreUnavailableError
 from ackctl.store.sqlite import client
-from ackctl.store.sqlite.writer import RETAINED_REVISION_COUNT
+from ackctl.store.sqlite.writer import RETAINED_REVISION_COUNT, Transact, Writer
 
 CONTINUOUS_WRITER = """
 import asyncio, itertools, sys
@@ -112,3 +112,10 @@ async def test_foreign_files_are_refused(settings, tmp_path):
     (tmp_path / "store.db").write_text("text\n" * 1000)
     with pytest.raises(StoreError, match="not a database"):
         await open_store(settings)
+
+
+def test_full_database_is_told_from_other_errors(tmp_path):
+    writer = Writer(tmp_path / "store.db", 5)
+    writer._connection.execute("PRAGMA max_page_count = 1")
+    (response,) = writer.commit_batch([Transact({}, [Put("a", bytes(100_000))], [])])
+    assert (response.error, response.is_full) == ("database or disk is full", True)

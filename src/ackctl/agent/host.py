@@ -12,6 +12,7 @@ from typing import Any
 
 import aiohttp
 
+from ackctl.agent import tombstones
 from ackctl.agent.disk.deletion import DeletionPacer
 from ackctl.agent.disk.host_monitor import HostDiskMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, HostServices, Instance
@@ -24,7 +25,7 @@ from ackctl.engines.interface import Engine, InstanceContext
 from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.messages import Watch
-from ackctl.protocol.observation import Observation
+from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.recovery.identity import find_identity_conflict
 from ackctl.transport.client import create_session
 from ackctl.transport.files import write_private_file
@@ -67,6 +68,7 @@ class Host:
         )
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()
+        self._instance_tasks: dict[str, list[asyncio.Task[None]]] = {}
         self.instances = {
             path.parent.name: Instance(StateFile.load(path), self._services)
             for path in self._directory.glob(f"*/{STATE_FILE_NAME}")
@@ -77,7 +79,7 @@ class Host:
         """Return when every instance has an observation, so that no report omits one."""
         for instance in self.instances.values():
             self._supervise_instance(instance)
-        for instance in self.instances.values():
+        for instance in list(self.instances.values()):
             await instance.is_observed.wait()
         await self.disk.update_report()
         self._start_task(self.disk.poll_forever())
@@ -116,6 +118,8 @@ class Host:
         name = configuration.instance
         instance = self.instances.get(name)
         if instance is None:
+            if tombstones.is_delayed_creation(self.instances.values(), configuration):
+                return
             self.add_instance(
                 StateFile(self.get_instance_directory(name), StoredState(configuration=configuration))
             )
@@ -150,13 +154,23 @@ class Host:
         instance.amend_observation(accepted_version=instance.configuration.version)
 
     def _supervise_instance(self, instance: Instance) -> None:
-        self._start_task(Supervisor(instance).run())
-        self._start_task(self.disk.monitor_instance(instance))
+        self._instance_tasks[instance.name] = [
+            self._start_task(Supervisor(instance).run()),
+            self._start_task(self.disk.monitor_instance(instance)),
+        ]
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+    def _drop_excess_tombstones(self, deleted: Instance) -> None:
+        for instance in tombstones.find_excess_tombstones(self.instances.values(), deleted.configuration):
+            del self.instances[instance.name]
+            for task in self._instance_tasks.pop(instance.name):
+                task.cancel()
+            self._start_task(asyncio.to_thread(tombstones.delete_tombstone, instance))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        return task
 
     def _get_assigned_ports(self) -> set[int]:
         return {instance.state_file.current.port for instance in self.instances.values()}
@@ -168,6 +182,10 @@ class Host:
     def _push_observation(self, observation: Observation) -> None:
         for listener in self.listeners:
             listener(observation)
+        if observation.state is InstanceState.DELETED and (
+            deleted := self.instances.get(observation.instance)
+        ):
+            self._drop_excess_tombstones(deleted)
 
 
 def _ensure_agent_id(path: Path) -> str:

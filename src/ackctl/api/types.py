@@ -312,6 +312,8 @@ class FleetResponse(Struct, frozen=True, kw_only=True):
     clone_count: int
     queued_clone_count: int
     is_store_available: bool
+    """The store answers reads and accepts writes."""
+    is_store_full: bool = False
     """If False, the other fields are the last known state."""
 
 

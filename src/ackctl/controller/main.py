@@ -83,9 +83,10 @@ async def serve_controller(
         membership.address = settings.advertised_address or server.address
         tasks.create_task(cache.follow_store())
         tasks.create_task(cache.load_event_history())
+        tasks.create_task(cache.write_probe.probe_periodically())
         await check_upgrade_order(cache, supervisor.streams, membership.address)
         tasks.create_task(membership.keep_lease(supervisor.reaches_most_hosts))
-        tasks.create_task(prune_periodically(cache, membership, settings.max_event_batches))
+        tasks.create_task(prune_periodically(cache, membership, settings))
         tasks.create_task(OrphanScanner(supervisor.context, membership, agents).check_hosts_periodically())
         tasks.create_task(update_modes_periodically(supervisor.context, membership, agents))
         logger.info("controller is listening", name=settings.name, address=server.address)

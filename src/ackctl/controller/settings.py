@@ -28,6 +28,8 @@ class ControllerSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The seconds after which the clusters of a dead controller move."""
     max_event_batches: Annotated[int, Meta(ge=1)] = 50_000
     """The size of the event log. A batch holds the events of one commit for one cluster or host."""
+    max_event_bytes: Annotated[int, Meta(ge=1)] = 32 * 1024**2
+    """Limits the event log too. Every controller keeps a copy of it in memory."""
     log_level: LogLevel = "info"
 
     def __post_init__(self) -> None:

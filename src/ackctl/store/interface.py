@@ -26,6 +26,10 @@ class StoreUnavailableError(StoreError):
     """The store gave no answer in time. A transaction that raises this may still have committed."""
 
 
+class StoreFullError(StoreError):
+    """SQLite's volume is full, or etcd has raised its NOSPACE alarm."""
+
+
 class LeaseExpiredError(StoreError):
     """The lease has expired or was revoked, and its keys are deleted."""
 
@@ -113,6 +117,10 @@ class Store(ABC):
     @abstractmethod
     async def revoke_lease(self, lease_id: int) -> None:
         """End the lease and delete its keys. Do nothing if it has already ended."""
+
+    @abstractmethod
+    async def compact_history(self) -> None:
+        """Discard old revisions if they have grown large. The caller has a watch, and calls periodically."""
 
     @abstractmethod
     async def close(self) -> None: ...

@@ -29,6 +29,8 @@ class ClusterLink:
         for host, stream in list(self._streams.items()):
             if host not in hosts or self._all_streams.get(host) is not stream:
                 self._streams.pop(host).unsubscribe_cluster(self._cluster)
+            elif record:
+                stream.drop_deleted_instances(self._cluster, record.instances.keys())
         for host in hosts - self._streams.keys():
             if host in self._all_streams:
                 self._streams[host] = self._all_streams[host]

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from typing import Protocol
 
 import aiohttp
@@ -20,7 +20,7 @@ from ackctl.protocol.messages import (
     Subscribe,
     Watch,
 )
-from ackctl.protocol.observation import Observation
+from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.transport.settings import SettingsError
 
 MIN_RECONNECT_DELAY = 0.05
@@ -104,6 +104,12 @@ class HostStream:
 
     def get_observations(self, cluster: str) -> Mapping[str, Observation]:
         return self._observations.get(cluster, {}) if cluster in self._reported_clusters else {}
+
+    def drop_deleted_instances(self, cluster: str, recorded_names: Set[str]) -> None:
+        observations = self._observations.get(cluster, {})
+        for name in observations.keys() - recorded_names:
+            if observations[name].state is InstanceState.DELETED:
+                del observations[name]
 
     def send_message(self, instance: str, message: Configure | Watch | LogPolicy) -> None:
         """Queue `message`, replacing an unsent one of its type. A lost connection drops the queue."""

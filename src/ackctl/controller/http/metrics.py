@@ -146,8 +146,13 @@ class SnapshotCollector(Collector):
             yield GaugeMetricFamily(f"ackctl_fleet_{name}", description, value=get_fleet_value(self._fleet))
         yield GaugeMetricFamily(
             "ackctl_store_available",
-            "1 if this controller reaches the store",
+            "1 if this controller can read and write the store",
             value=self._fleet.is_store_available,
+        )
+        yield GaugeMetricFamily(
+            "ackctl_store_full",
+            "1 if the store refuses writes for lack of space",
+            value=self._fleet.is_store_full,
         )
 
 

@@ -25,7 +25,7 @@ from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredController
 from ackctl.protocol.observation import Observation
-from ackctl.store.interface import StoreError, StoreUnavailableError
+from ackctl.store.interface import StoreError, StoreFullError, StoreUnavailableError
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError, TlsSettings
 
@@ -115,7 +115,11 @@ class QueryService:
             for name, instance in cluster.record.instances.items():
                 if not instance.is_removed:
                     instances_by_host[instance.placement.host][name] = cluster_name
-        cluster_counts = Counter(self._membership.get_owner(name).address for name in clusters)
+        membership, write_error = self._membership, self._cache.write_probe.error
+        # A controller that starts on a full store cannot join, and its metrics must still report that.
+        cluster_counts = Counter(
+            membership.get_owner(name).address for name in clusters if membership.has_joined
+        )
         return api.FleetResponse(
             hosts=tuple(
                 api.HostStatus(
@@ -141,7 +145,8 @@ class QueryService:
             limits=resources.limits,
             clone_count=resources.ledger.count_claims(FLEET_CLONE_POOL),
             queued_clone_count=len(resources.queue),
-            is_store_available=revision is not None,
+            is_store_available=revision is not None and write_error is None,
+            is_store_full=isinstance(write_error, StoreFullError),
         )
 
     def get_local_statuses(self) -> list[api.ClusterStatus]:
@@ -214,8 +219,9 @@ class QueryService:
         statuses = {
             status.name: status for response in filter(None, responses) for status in response.clusters
         }
+        write_error = self._cache.write_probe.error
         return tuple(
-            _mark_unverified(status) if revision is None else status
+            _mark_unverified(status, write_error) if revision is None or write_error else status
             for status in (statuses.get(name) or self._create_ownerless_status(name) for name in names)
         )
 
@@ -245,12 +251,14 @@ class QueryService:
             return None
 
 
-def _mark_unverified(status: api.ClusterStatus) -> api.ClusterStatus:
+def _mark_unverified(status: api.ClusterStatus, error: StoreError | None) -> api.ClusterStatus:
     """Without the store, the generation is not known to be current and no step can be stored."""
+    cause = f" ({error})" if error else ""
+    remedy = "free space in the store" if isinstance(error, StoreFullError) else "restore the store"
     return msgspec.structs.replace(
         status,
         state="degraded",
-        reason=f"the store is unavailable; the last known state is {status.state}: {status.reason}",
+        reason=f"the store is unavailable{cause}; the last known state is {status.state}: {status.reason}",
         reason_code="store_unavailable",
-        next_action="restore the store; until then clusters keep their configuration and do not fail over",
+        next_action=f"{remedy}; until then clusters keep their configuration and do not fail over",
     )

@@ -12,6 +12,7 @@ from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import EventBatch, EventLog, get_entry_order
 from ackctl.controller.state.group_commit import GroupCommitter
 from ackctl.controller.state.schema import ValueT
+from ackctl.controller.state.write_probe import WriteProbe
 from ackctl.store.interface import (
     ABSENT,
     Changes,
@@ -77,6 +78,7 @@ class StoreCache:
         self.revision = 0
         """The copy includes every transaction up to this revision."""
         self.updates = Notifier()
+        self.write_probe = WriteProbe(store)
         self.has_snapshot = asyncio.Event()
         self._committer = GroupCommitter(store)
         self._has_new_snapshot = asyncio.Event()

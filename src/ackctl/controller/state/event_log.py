@@ -1,5 +1,6 @@
 """The event log: one store key for each commit's events, ordered by revision and then by key."""
 
+import bisect
 import itertools
 import secrets
 import time
@@ -92,8 +93,13 @@ class EventLog:
         if not self.is_complete:
             self._removed_keys.add(key)
 
-    def get_excess_keys(self, max_batch_count: int) -> list[str]:
-        return list(itertools.islice(self._entries, max(0, len(self._entries) - max_batch_count)))
+    def get_excess_keys(self, max_batch_count: int, max_bytes: int) -> list[str]:
+        """Return the oldest keys beyond either limit. Events hold GTID sets, which promotions enlarge."""
+        total_sizes = list(
+            itertools.accumulate(len(entry.value) for entry in reversed(self._entries.values()))
+        )
+        retained_count = min(max_batch_count, bisect.bisect_right(total_sizes, max_bytes))
+        return list(itertools.islice(self._entries, len(self._entries) - retained_count))
 
     def read_events(self, cluster: str | None, after: int | None, limit: int) -> list[Event]:
         """Return the first `limit` events after the sequence `after`, or the last ones if it is None."""

@@ -1,10 +1,11 @@
-"""Deletion of old events and idempotency keys."""
+"""Deletion of old revisions, events and idempotency keys."""
 
 import asyncio
 import contextlib
 import time
 
 from ackctl.controller.reconcile.sharding import Membership
+from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import EVENT_PREFIX, REQUEST_PREFIX, StoredRequest, decode_entry
 from ackctl.store.interface import Delete, Store, StoreError, write_batches
@@ -14,15 +15,18 @@ PRUNE_INTERVAL = 2.0
 SCAN_PAGE_SIZE = 512
 
 
-async def prune_periodically(cache: StoreCache, membership: Membership, max_event_batches: int) -> None:
+async def prune_periodically(cache: StoreCache, membership: Membership, settings: ControllerSettings) -> None:
     start_key = ""
     while True:
         await asyncio.sleep(PRUNE_INTERVAL)
         if not membership.is_owned(EVENT_PREFIX):
             continue
         with contextlib.suppress(StoreError):
+            await cache.store.compact_history()
             if cache.events.is_complete:
-                excess_keys = cache.events.get_excess_keys(max_event_batches)
+                excess_keys = cache.events.get_excess_keys(
+                    settings.max_event_batches, settings.max_event_bytes
+                )
                 await write_batches(cache.store, [Delete(key) for key in excess_keys])
             start_key = await delete_expired_requests(cache.store, start_key)
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncGenerator, Mapping, Sequence
 
 import structlog
 
 from ackctl.store.etcd.gateway import Body, Gateway, MemberError, ResponseTooLargeError
 from ackctl.store.etcd.messages import (
+    CompactionResponse,
     Event,
     KeepAliveResponse,
     KeyValue,
@@ -37,6 +39,9 @@ TARGET_PAGE_BYTES = 2 * 1024**2
 """For each page etcd 3.4 visits every remaining key of the range, so small pages take quadratic time."""
 WATCH_RETRY_DELAY_SECONDS = 0.2
 WATCH_PROBE_INTERVAL_SECONDS = 1.0
+MIN_RETAINED_BYTES = 16 * 1024**2
+MIN_RETAINED_SECONDS = 30.0
+"""A compaction keeps at least this much history, for paged reads and for watches that lag."""
 
 logger = structlog.get_logger()
 
@@ -45,6 +50,9 @@ class EtcdStore(Store):
     def __init__(self, settings: StoreSettings) -> None:
         self._gateway = Gateway(settings)
         self._namespace = settings.namespace.encode()
+        self._watched_revision = self._marked_revision = 0
+        self._marked_at = time.monotonic()
+        self._bytes_since_mark = 0
 
     async def read_key(self, key: str) -> Entry | None:
         response = await self._gateway.send_request("kv/range", {"key": self._encode_key(key)}, RangeResponse)
@@ -106,6 +114,16 @@ class EtcdStore(Store):
         with contextlib.suppress(LeaseExpiredError):
             await self._gateway.send_request("lease/revoke", {"ID": str(lease_id)}, LeaseResponse)
 
+    async def compact_history(self) -> None:
+        """etcd's own compaction counts revisions or time, and a revision can hold 512 KiB."""
+        now = time.monotonic()
+        if self._bytes_since_mark < MIN_RETAINED_BYTES or now < self._marked_at + MIN_RETAINED_SECONDS:
+            return
+        revision, self._marked_revision = self._marked_revision, self._watched_revision
+        self._marked_at, self._bytes_since_mark = now, 0
+        if revision:
+            await self._gateway.send_request("kv/compaction", {"revision": revision}, CompactionResponse)
+
     async def close(self) -> None:
         await self._gateway.close()
 
@@ -156,9 +174,11 @@ class EtcdStore(Store):
                     if response.result.canceled:
                         return
                     events += response.result.events
+                    self._bytes_since_mark += sum(len(event.kv.value) for event in response.result.events)
                     if events and not response.result.fragment:
                         changes = self._merge_events(events)
                         revision, events = changes.revision, []
+                        self._watched_revision = revision
                         yield changes
 
     async def _receive_responses(

@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 
 from ackctl.store.etcd.messages import ErrorResponse
-from ackctl.store.interface import LeaseExpiredError, StoreError, StoreUnavailableError
+from ackctl.store.interface import LeaseExpiredError, StoreError, StoreFullError, StoreUnavailableError
 from ackctl.store.settings import StoreSettings
 from ackctl.transport.client import create_connector, get_base_url
 
@@ -23,6 +23,7 @@ MAX_CONCURRENT_REQUESTS_PER_ROUTE = 64
 _REFUSAL_CODES = frozenset({3, 7, 8, 16})
 _LEASE_NOT_FOUND = "etcdserver: requested lease not found"
 _RESPONSE_TOO_LARGE = "grpc: received message larger than max"
+_NO_SPACE = "etcdserver: mvcc: database space exceeded"
 _OUT_OF_RANGE_CODE = 11
 _NO_LEADER = "etcdserver: no leader"
 
@@ -131,6 +132,8 @@ def _convert_error(url: str, status: int, body: bytes) -> Exception:
         error = ErrorResponse()
     if error.message == _LEASE_NOT_FOUND:
         return LeaseExpiredError(error.message)
+    if error.message == _NO_SPACE:
+        return StoreFullError(f"{url} has the alarm NOSPACE: {error.message}")
     if error.message.startswith(_RESPONSE_TOO_LARGE):
         return ResponseTooLargeError(f"{url}: {error.message}")
     if error.code == _OUT_OF_RANGE_CODE:

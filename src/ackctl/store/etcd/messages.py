@@ -24,6 +24,10 @@ class TransactionResponse(Struct):
     succeeded: bool = False
 
 
+class CompactionResponse(Struct):
+    header: Header
+
+
 class LeaseResponse(Struct, rename={"lease_id": "ID", "ttl_seconds": "TTL"}):
     lease_id: int = 0
     ttl_seconds: int = 0

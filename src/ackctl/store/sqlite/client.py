@@ -20,6 +20,7 @@ from ackctl.store.interface import (
     Put,
     Snapshot,
     Store,
+    StoreFullError,
     StoreUnavailableError,
     get_key_ranges,
     get_prefix_end,
@@ -108,6 +109,9 @@ class SqliteStore(Store):
     async def revoke_lease(self, lease_id: int) -> None:
         await self._send_request(RevokeLease(lease_id))
 
+    async def compact_history(self) -> None:
+        """Only the last value of a key is stored, and the writer drops old tombstones with each batch."""
+
     async def close(self) -> None:
         if self._is_closed:
             return
@@ -172,6 +176,8 @@ class SqliteStore(Store):
                 response = await (await self._ensure_writer()).send_request(request)
         except TimeoutError as error:
             raise self._create_error(f"no answer in {self._timeout_seconds} s") from error
+        if response.is_full:
+            raise StoreFullError(f"store at path={self._path} has no space: {response.error}")
         if response.error is not None:
             raise self._create_error(response.error)
         if response.expired_lease_id is not None:

@@ -53,6 +53,7 @@ class Response(Struct, omit_defaults=True):
     value: int | None = None
     expired_lease_id: int | None = None
     error: str | None = None
+    is_full: bool = False
 
 
 class Writer:
@@ -75,7 +76,9 @@ class Writer:
                 responses = [self._apply_request(request) for request in requests]
                 self._compact_history()
         except sqlite3.Error as error:
-            return [Response(error=str(error))] * len(requests)
+            return [Response(error=str(error), is_full=error.sqlite_errorcode == sqlite3.SQLITE_FULL)] * len(
+                requests
+            )
         if self._revision != previous_revision:
             notify_subscribers(self._directory)
         return responses
