@@ -116,11 +116,11 @@ async def test_clone_of_format_version_1_continues(agent, stage):
     assert (read_pid(agent, REPLICA) == pid) == (stage == "recovering")
 
 
-async def test_every_state_of_format_version_1_has_a_phase(agent):
+async def test_every_state_of_format_version_1_has_a_phase(agent, tmp_path):
     await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
     await agent.stop_agent()
-    path = agent.get_directory(PRIMARY) / "state.json"
-    document = json.loads(path.read_text())
+    document = json.loads((agent.get_directory(PRIMARY) / "state.json").read_text())
+    path = tmp_path / "state.json"
     for attempt, has_had_data, incarnation, expected in [
         (None, False, None, ("empty", None, None)),
         ({"number": 2, "is_initialized": False, "error": None}, False, None, ("empty", 2, None)),

@@ -114,13 +114,28 @@ def test_estimate_uses_the_timing_of_earlier_clones(commit_rate, measured_rates,
     assert get_kinds(plan)[-2:] == ["raise_ack_count", "complete_resize"]
 
 
-@pytest.mark.parametrize(("apply_rate", "recovery_seconds"), [(0, 100), (5000, 0)])
-def test_recovery_is_added_unless_the_timed_clone_had_one(apply_rate, recovery_seconds):
+@pytest.mark.parametrize(("timed_share", "restart_seconds"), [(0, 150), (1, 50), (0.5, 98)])
+def test_recovery_takes_the_replay_rate_of_the_timed_clone_if_that_had_one(timed_share, restart_seconds):
     fleet = ModeledFleet("pay")
     observations, recovery_size = fleet.observations["pay"], 100 * RECOVERY_RATE
-    timing = CloneTiming(setup_seconds=0, restart_seconds=50, apply_rate=apply_rate)
-    observations["pay-2"] = replace(observations["pay-2"], clone_timing=timing, recovery_size=recovery_size)
-    expected_seconds = CLONE_SECONDS + recovery_size / SPEC.max_clone_rate + 50 + recovery_seconds
+    timing = CloneTiming(setup_seconds=0, restart_seconds=50, recovery_size=int(timed_share * recovery_size))
+    for name, observation in observations.items():
+        observations[name] = replace(
+            observation, clone_timing=timing, recovery_size=recovery_size, data_size=SPEC.sim.data_size
+        )
+    expected_seconds = CLONE_SECONDS + recovery_size / SPEC.max_clone_rate + restart_seconds
+    assert fleet.preview_resize("pay", replicas=3).estimated_seconds == pytest.approx(expected_seconds, abs=2)
+
+
+def test_estimate_includes_the_page_copy_and_the_redo_archived_during_it():
+    fleet = ModeledFleet("pay")
+    observations, rate = fleet.observations["pay"], SPEC.max_clone_rate
+    for name, observation in observations.items():
+        observations[name] = replace(
+            observation, page_write_rate=100 * rate, redo_rate=rate // 10, data_size=SPEC.sim.data_size
+        )
+    # Every page changes during the file copy, and is sent once more.
+    expected_seconds = 2.1 * CLONE_SECONDS + SPEC.sim.data_size / 10 / RECOVERY_RATE
     assert fleet.preview_resize("pay", replicas=3).estimated_seconds == pytest.approx(expected_seconds, abs=2)
 
 

@@ -8,6 +8,7 @@ import pytest
 
 from ackctl.lab.model import campaign
 from ackctl.lab.model.exhaustive_search import OPERATIONS, Bounds
+from ackctl.lab.model.random_search import FIRST_FULL_SIZE_SEED
 
 
 def assert_no_failure(result):
@@ -15,7 +16,7 @@ def assert_no_failure(result):
     assert result.endings["ready"] > 0.9 * result.endings.total()
 
 
-@pytest.mark.parametrize("first_seed", range(0, 2000, 500))
+@pytest.mark.parametrize("first_seed", [*range(0, 2000, 500), FIRST_FULL_SIZE_SEED])
 def test_random_schedules(first_seed):
     assert_no_failure(campaign.run_random_campaign(range(first_seed, first_seed + 500), job_count=1))
 

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.controller.preview import preview_changes
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import CloneProgress, InstanceState
 from ackctl.protocol.provisioning import ProvisioningPhase
@@ -175,3 +176,55 @@ def test_failing_clones_show_their_cause_in_every_pass_and_then_block():
     assert {"disk error" in step.describe() for step in taken if step.kind == "schedule_replacement"} == {
         True
     }
+
+
+@pytest.mark.parametrize("ending", ["failure", "cancellation"])
+def test_abandoned_clone_is_aborted_on_its_donor_before_that_donates_again(ending):
+    cluster, donor = start_clone()
+    other_donors = {"db-1", "db-2", "db-3"} - {donor}
+    cluster.overrides |= {name: {"clone_obstacle": "obstacle"} for name in other_donors}
+    cluster.overrides[donor] = {"confirmed_version": cluster.record.instances[donor].configuration.version}
+    version = cluster.record.version
+    if ending == "failure":
+        cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.FAILED, error="disk error")
+    else:
+        cluster.declare(replicas=2)
+        cluster.list_kinds(1)
+        cluster.declare(replicas=3)
+
+    assert "start_clone" not in cluster.list_kinds(60)
+    assert cluster.record.instances[donor].configuration.clones_abandoned_at >= version
+    del cluster.overrides[donor]
+    assert "start_clone" in cluster.list_kinds(1)
+
+
+def test_resize_is_blocked_with_the_cause_while_no_member_can_be_cloned():
+    cluster = LargeCluster()
+    cluster.overrides = {
+        name: {"clone_obstacle": "a table is encrypted"} for name in cluster.record.instances
+    }
+    cluster.declare(replicas=3)
+
+    observations, resources = {"db": cluster.get_observations()}, cluster.resources.copy_resources()
+    (plan,) = preview_changes([cluster.record], observations, resources, cluster.now).clusters
+    assert "a table is encrypted" in plan.blocked_reason and not plan.steps
+    assert cluster.list_kinds(60) == ""
+    assert cluster.outcome.reason.code == "clone_impossible"
+
+
+def test_new_replica_goes_only_to_a_host_that_can_clone_the_engine_version():
+    cluster = LargeCluster()
+    cluster.overrides = {name: {"engine_version": "8.4.2"} for name in cluster.record.instances}
+    cluster.resources.mysqld_versions = dict.fromkeys(cluster.resources.hosts, "9.6.0")
+    cluster.declare(replicas=3)
+
+    observations, resources = {"db": cluster.get_observations()}, cluster.resources.copy_resources()
+    (plan,) = preview_changes([cluster.record], observations, resources, cluster.now).clusters
+    assert "MySQL 8.4.2" in plan.blocked_reason and "MySQL 9.6.0" in plan.blocked_reason and not plan.steps
+
+    host = min(
+        cluster.resources.hosts.keys() - {item.placement.host for item in cluster.record.instances.values()}
+    )
+    cluster.resources.mysqld_versions[host] = "8.4.6"
+    cluster.list_kinds(10)
+    assert cluster.record.instances[RECIPIENT].placement.host == host

@@ -18,6 +18,7 @@ from ackctl.agent.disk.host_monitor import HostDiskMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.leases import LeaseExchange
 from ackctl.agent.ports import find_free_port
+from ackctl.agent.program_version import MysqldVersion
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile, StoredState
 from ackctl.agent.supervisor import Supervisor
@@ -57,6 +58,7 @@ class Host:
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
         self.leases = LeaseExchange(settings, http_session)
+        self.mysqld_version = MysqldVersion(settings.mysqld_path)
         self._services = HostServices(
             settings=settings,
             http_session=http_session,
@@ -81,6 +83,8 @@ class Host:
             self._supervise_instance(instance)
         for instance in list(self.instances.values()):
             await instance.is_observed.wait()
+        await self.mysqld_version.refresh_value()
+        self._start_task(self.mysqld_version.poll_forever())
         await self.disk.update_report()
         self._start_task(self.disk.poll_forever())
         self._start_task(self._services.deletion_pacer.empty_trash_forever())

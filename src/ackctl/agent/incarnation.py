@@ -10,6 +10,7 @@ from ackctl.agent.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_continuity import continue_log
+from ackctl.agent.provisioning import abort_abandoned_clones
 from ackctl.agent.roles import (
     apply_role,
     close_gate,
@@ -218,6 +219,7 @@ class IncarnationMonitor:
             stores_password=configuration.stores_password
         ):
             status = await self._read_status()
+        await abort_abandoned_clones(self._instance, configuration)
         role = await self._catch_up_pacer.route_role(role)
         if find_differences(self._settings, role, status) or self._is_receiver_missing(role, status):
             await apply_role(self._instance, role, status)
@@ -317,6 +319,8 @@ class IncarnationMonitor:
             purged_set=status.purged_set,
             data_size=status.data_size,
             recovery_size=status.recovery_size,
+            redo_rate=status.redo_rate,
+            page_write_rate=status.page_write_rate,
             error=self._error or self._gate.error or status.replication_error,
             activities=select_reported_activities(self._activities),
             is_log_failed=status.is_log_failed,

@@ -181,6 +181,9 @@ class Instance:
             notices=stored.notices,
             exposure=stored.exposure,
             released_at=stored.released_at,
+            clone_obstacle=self.engine.get_clone_obstacle(settings.translate_address(address))
+            if state is InstanceState.RUNNING
+            else None,
             provisioning_phase=stored.provisioning.phase,
             clone_timing=stored.clone_timing,
             **fields,

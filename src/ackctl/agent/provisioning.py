@@ -18,7 +18,7 @@ from ackctl.protocol.activity import (
     ActivityState,
     classify_activity,
 )
-from ackctl.protocol.configuration import Bootstrap, CloneOrder, Lifecycle
+from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
 from ackctl.protocol.observation import CloneProgress, InstanceState
 from ackctl.protocol.provisioning import (
     AttemptFailed,
@@ -63,6 +63,13 @@ async def provision_instance(instance: Instance) -> None:
         except OPERATION_ERRORS as error:
             instance.log.warning("clone_failed", attempt=order.attempt, error=describe_error(error))
             instance.advance_provisioning(AttemptFailed(describe_error(error)))
+
+
+async def abort_abandoned_clones(donor: Instance, configuration: Configuration) -> None:
+    """Act once for each value of `clones_abandoned_at`: a later clone starts only after the confirmation."""
+    if configuration.clones_abandoned_at > donor.state_file.current.clones_aborted_at:
+        await donor.engine.abort_donor_sessions()
+        await donor.state_file.save(clones_aborted_at=configuration.clones_abandoned_at)
 
 
 def _is_copy_complete(instance: Instance) -> bool:
@@ -207,6 +214,7 @@ class CloneAttempt:
             attempt=self._order.attempt,
             copied_bytes=status.copied_bytes,
             total_bytes=status.total_bytes,
+            recovery_size=status.recovery_size,
             rate=self._rate_meter.rate,
             rate_limit=float(self._rate_limit or 0),
         )

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from ackctl.agent.log_continuity import LogContinuity
 from ackctl.agent.shielding import shield_operation
-from ackctl.protocol.configuration import Configuration, Version
+from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import CloneTiming, Exposure, Notice
 from ackctl.protocol.provisioning import ProvisioningPhase, ProvisioningState
@@ -32,6 +32,7 @@ class StoredState(Struct, frozen=True, kw_only=True):
     configuration: Configuration
     port: int = 0
     provisioning: ProvisioningState = ProvisioningState()
+    clones_aborted_at: Version = INITIAL_VERSION
     clone_timing: CloneTiming | None = None
     incarnation: str | None = None
     """None from the start of a process until its first answer."""

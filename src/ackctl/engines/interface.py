@@ -66,6 +66,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     purged_set: GtidSet
     data_size: int
     recovery_size: int = 0
+    redo_rate: int = 0
+    page_write_rate: int = 0
     activities: dict[ActivityKind, ActivitySample] = {}
     """The activities that have pending work."""
     settings: SettingsReport | None = None
@@ -106,6 +108,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
 class CloneStatus(Struct, frozen=True, kw_only=True):
     copied_bytes: int
     total_bytes: int
+    recovery_size: int = 0
+    """The part of `total_bytes` that the first recovery replays."""
     is_complete: bool = False
     """The data directory holds the whole copy. The process may have exited; the agent then starts it."""
     error: str | None = None
@@ -176,6 +180,14 @@ class Engine(ABC):
     def has_complete_clone(self) -> bool:
         """Return whether the files hold a whole clone. It holds at least until that clone first answers."""
         return False
+
+    def get_clone_obstacle(self, address: str) -> str | None:
+        """Return why no new instance can clone this one at `address`, with the remedy."""
+        return None
+
+    async def abort_donor_sessions(self) -> None:
+        """End what earlier clones of this instance have left on it."""
+        return
 
     def read_last_error(self) -> str:
         """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""

@@ -152,6 +152,8 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     lifecycle: Lifecycle = Lifecycle.RUNNING
     provisioning: Bootstrap | CloneOrder | None = None
     """How to obtain data. Ignored once the instance has had data: nothing overwrites a copy."""
+    clones_abandoned_at: Version = INITIAL_VERSION
+    """When this rises, the agent ends every clone that reads from the instance."""
     incarnation: str | None = None
     """The only incarnation to which `role` applies. None addresses any, and `role` is then fenced."""
     role: Role = FENCED_ROLE

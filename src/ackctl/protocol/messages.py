@@ -49,6 +49,8 @@ class Report(Struct, frozen=True, tag=True):
     subscribed_clusters: tuple[str, ...] = ()
     """The clusters whose initial observations this report completes."""
     protocol_version: int = 1
+    mysqld_version: str = ""
+    """The version that a new MySQL instance on the host would have."""
     disk: HostDisk | None = None
     """None if it is unchanged."""
 

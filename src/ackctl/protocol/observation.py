@@ -29,6 +29,7 @@ class CloneProgress(Struct, frozen=True, kw_only=True):
     attempt: int
     copied_bytes: int = 0
     total_bytes: int = 0
+    recovery_size: int = 0
     rate: float = 0.0
     """Measured bytes per second."""
     rate_limit: float = 0.0
@@ -43,6 +44,8 @@ class CloneTiming(Struct, frozen=True, kw_only=True):
     """From the order to the first copied byte."""
     restart_seconds: float
     """From the end of the copy to the connection to the primary."""
+    recovery_size: int = 0
+    """The bytes of log that the restart replayed."""
     max_rate: int = 0
     copy_rate: float = 0.0
     """Bytes per second under the cap `max_rate`, or 0 if the copy was too short to tell."""
@@ -104,6 +107,11 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     data_size: int = 0
     recovery_size: int = 0
     """Bytes of log since the last checkpoint, which a clone of this instance copies and replays too."""
+    redo_rate: int = 0
+    page_write_rate: int = 0
+    """Bytes per second of recovery log, and of data pages. A clone copies what is written while it runs."""
+    clone_obstacle: str | None = None
+    """Why no clone of this instance can succeed."""
     error: str | None = None
     """Why the last attempt to provision, start or configure the instance failed."""
     activities: dict[ActivityKind, Activity] = {}
@@ -151,6 +159,14 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return kind in self.activities and self.activities[kind].state is ActivityState.STALLED
 
 
-STATISTIC_FIELDS = ("data_size", "recovery_size", "lag_seconds", "apply_rate", "commit_latency")
+STATISTIC_FIELDS = (
+    "data_size",
+    "recovery_size",
+    "redo_rate",
+    "page_write_rate",
+    "lag_seconds",
+    "apply_rate",
+    "commit_latency",
+)
 POSITION_FIELDS = ("held_set", "applied_set", "purged_set")
 """These and STATISTIC_FIELDS are the fields of an `Observation` that change while a cluster only commits."""

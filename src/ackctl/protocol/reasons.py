@@ -93,6 +93,14 @@ class NoDiskSpace(Reason, frozen=True):
     available: str
 
 
+class NoCompatibleHost(Reason, frozen=True):
+    message_template = "no free host can clone MySQL {donor_version}: {host} has MySQL {host_version}"
+    action_template = "install the cluster's major and minor version on {host}, or add a host that has it"
+    host: str
+    host_version: str
+    donor_version: str
+
+
 class HostUnavailable(Reason, frozen=True):
     message_template = "the requested host {host} is unreachable, cordoned or full, or has a member already"
     action_template = "repeat `ackctl replace` with another host, or run `ackctl cancel {cluster}`"
@@ -147,6 +155,13 @@ class CloneBlocked(Reason, frozen=True):
     instance: str
     donor: str
     blocker: str
+
+
+class CloneImpossible(Reason, frozen=True):
+    message_template = "no member can be cloned: on {instance}, {obstacle}"
+    action_template = "correct the cause, or cancel the resize"
+    instance: str
+    obstacle: str
 
 
 class RetryingClone(Reason, frozen=True):

@@ -16,11 +16,13 @@ class DiskShortage(NamedTuple):
 class Resources(Protocol):
     """Answers from a snapshot, without I/O. The store transaction that saves the record makes the claims."""
 
-    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
+    def choose_host(
+        self, record: ClusterRecord, requested_host: str | None, engine_version: str = ""
+    ) -> Placement | None:
         """Return a reachable, uncordoned host with a free slot and room for a clone, or None.
 
         No instance of `record` that holds a slot is on that host. The choice spreads over zones the
-        instances that have no `replacement_cause`.
+        instances that have no `replacement_cause`. The host can clone a donor of `engine_version`.
         """
 
     def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> DiskShortage | None:
@@ -28,6 +30,8 @@ class Resources(Protocol):
 
     def should_evict(self, instance: InstanceRecord) -> bool:
         """Return whether the host needs the space of this stopped copy before `removal_retention` ends."""
+
+    def get_mysqld_version(self, host: str) -> str: ...
 
     def is_draining(self, host: str) -> bool: ...
 

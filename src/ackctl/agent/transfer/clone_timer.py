@@ -16,7 +16,7 @@ class CloneTimer:
         self._started_at = now
         self._first_byte_at: float | None = None
         self._copied_at = now
-        self._copied_bytes = 0
+        self._copied_bytes = self._recovery_size = 0
         self._timing: CloneTiming | None = None
         self._attached_at = now
         self._attached_count = 0
@@ -39,6 +39,7 @@ class CloneTimer:
     def _add_progress(self, progress: CloneProgress, now: float) -> None:
         self._copied_at = now
         self._copied_bytes = max(self._copied_bytes, progress.copied_bytes)
+        self._recovery_size = max(self._recovery_size, progress.recovery_size)
         if self._first_byte_at is None and progress.copied_bytes:
             self._first_byte_at = now
 
@@ -48,6 +49,7 @@ class CloneTimer:
         return CloneTiming(
             setup_seconds=first_byte_at - self._started_at,
             restart_seconds=now - self._copied_at,
+            recovery_size=self._recovery_size,
             max_rate=self._max_rate,
             copy_rate=self._copied_bytes / copy_duration if copy_duration >= MIN_RATE_DURATION else 0.0,
         )

@@ -38,6 +38,7 @@ class FleetResources:
         self.limits = FleetLimits()
         self.unreachable_since: dict[str, float] = {}
         self._recovery_deadlines: dict[str, float] = {}
+        self.mysqld_versions: dict[str, str] = {}
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
         self.queue: list[QueuedClone] = []
@@ -50,6 +51,7 @@ class FleetResources:
         copy = FleetResources()
         copy.hosts, copy.limits = dict(self.hosts), self.limits
         copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
+        copy.mysqld_versions = dict(self.mysqld_versions)
         copy.space = self.space.copy_ledger()
         return copy
 
@@ -145,9 +147,13 @@ class FleetResources:
             pools=pools,
         )
 
-    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
+    def choose_host(
+        self, record: ClusterRecord, requested_host: str | None, engine_version: str = ""
+    ) -> Placement | None:
         required_size = self.space.estimate_clone(record).recipient_size
         for name in self._rank_hosts(record, requested_host):
+            if not _can_clone(engine_version, self.get_mysqld_version(name)):
+                continue
             available_size = self._get_available_size(name, required_size)
             if available_size is None or required_size <= available_size:
                 spec = self.hosts[name].spec
@@ -164,6 +170,9 @@ class FleetResources:
             is_temporary = required_size <= available_size + disk.retained_size + disk.deleting_size
             shortages.append(DiskShortage(is_temporary, max(0, available_size), required_size, name))
         return max(shortages, default=None)
+
+    def get_mysqld_version(self, host: str) -> str:
+        return self.mysqld_versions.get(host, "")
 
     def should_evict(self, instance: InstanceRecord) -> bool:
         return self.space.should_evict(instance)
@@ -265,6 +274,14 @@ class FleetResources:
         return counts
 
 
+def _can_clone(donor_version: str, recipient_version: str) -> bool:
+    """MySQL clones only within one major and minor version. An empty version is unknown."""
+    return (
+        not (donor_version and recipient_version)
+        or donor_version.split(".")[:2] == recipient_version.split(".")[:2]
+    )
+
+
 class RecordingResources:
     """Answers one planning pass from `resources`, and records what the cluster then waits for."""
 
@@ -275,13 +292,16 @@ class RecordingResources:
         self.is_host_registered = resources.is_host_registered
         self.get_rebuild_hold = resources.get_rebuild_hold
         self.find_disk_shortage = resources.find_disk_shortage
+        self.get_mysqld_version = resources.get_mysqld_version
         self.should_evict = resources.should_evict
         self._resources = resources
         self._now = now
         self._refused_clones: dict[str, QueuedClone] = {}
 
-    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
-        placement = self._resources.choose_host(record, requested_host)
+    def choose_host(
+        self, record: ClusterRecord, requested_host: str | None, engine_version: str = ""
+    ) -> Placement | None:
+        placement = self._resources.choose_host(record, requested_host, engine_version)
         self.has_requested_host = True
         self.was_host_refused |= placement is None
         return placement

@@ -8,7 +8,9 @@ from ackctl.controller.preview.durations import CloneDurations
 from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.view import ClusterView
 
 _STATES_BY_LIFECYCLE = {Lifecycle.STOPPED: InstanceState.STOPPED, Lifecycle.DELETED: InstanceState.DELETED}
 
@@ -63,6 +65,7 @@ class ModeledAgents:
             observed
             and instance.has_data
             and observed.state not in (InstanceState.RUNNING, InstanceState.PROVISIONING)
+            and not ClusterView(record, self._observed, now).is_starting(instance)
         ):
             return replace(observation, state=observed.state, error=observed.error)
         incarnation = (
@@ -75,6 +78,8 @@ class ModeledAgents:
             confirmed_version=configuration.version,
             incarnation=incarnation,
             peer_address=instance.peer_address or instance.name,
+            engine_version=observed.engine_version if observed else "",
+            clone_obstacle=observed.clone_obstacle if observed else None,
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,
         )
@@ -93,7 +98,10 @@ class ModeledAgents:
     def _estimate_provisioning(self, name: str, order: CloneOrder | None) -> float:
         if order is None:
             return self._durations.setup_seconds
-        progress = observed.clone if (observed := self._observed.get(name)) else None
+        observed = self._observed.get(name)
+        if observed and observed.provisioning_phase is ProvisioningPhase.RECOVERING:
+            return self._durations.restart_seconds
+        progress = observed.clone if observed else None
         return self._durations.estimate_clone(
             progress if progress and progress.attempt == order.attempt else None
         )

@@ -1,5 +1,6 @@
 """Predicts the phases of a clone from the clones that made the cluster's present instances."""
 
+import math
 import statistics
 from collections.abc import Collection
 
@@ -12,8 +13,10 @@ DEFAULT_TIMINGS: dict[EngineName, CloneTiming] = {
 }
 """For a cluster in which no instance reports a timing: a new or an adopted one."""
 
-RECOVERY_RATE = 20 * 1024**2
+RECOVERY_RATE = 26 * 1024**2
 """Bytes per second at which MySQL replays its redo log. journal/dry-run.md has the measurements."""
+MIN_MEASURED_RECOVERY_SIZE = 64 * 1024**2
+"""The start of the process dominates a restart that replays less."""
 BOTTLENECK_SHARE = 0.9
 """A clone below this part of its cap was limited by the hosts or the throttle, which a higher cap leaves."""
 MIN_APPLY_RATE = 1000.0
@@ -23,6 +26,39 @@ MIN_APPLY_FACTOR = 1.1
 """A measurement below this multiple of the commit rate is taken to be of a different workload."""
 
 
+def _estimate_changes(
+    observations: Collection[Observation], data_size: int, copy_rate: float
+) -> tuple[float, float]:
+    """Return the bytes of the page copy and of the redo copy.
+
+    The page copy repeats each page that was written during the file copy, once. Writes are assumed to be
+    uniform, which is the upper bound. The redo copy has the log from the last checkpoint before the page
+    copy to the end of it.
+    """
+    running = [item for item in observations if item.data_size]
+    if not running:
+        return 0.0, 0.0
+    page_write_rate = statistics.median(item.page_write_rate for item in running)
+    changed_size = -data_size * math.expm1(-page_write_rate / copy_rate)
+    redo_size = statistics.median(
+        item.recovery_size + item.redo_rate * changed_size / copy_rate for item in running
+    )
+    return changed_size, redo_size
+
+
+def _estimate_restart(timings: Collection[CloneTiming], recovery_size: float) -> float:
+    """Prefer the replay rate of an earlier clone to `RECOVERY_RATE`."""
+    if measured := [timing for timing in timings if timing.recovery_size >= MIN_MEASURED_RECOVERY_SIZE]:
+        start_seconds = DEFAULT_TIMINGS["mysql"].restart_seconds
+        return start_seconds + recovery_size * statistics.median(
+            max(0.0, timing.restart_seconds - start_seconds) / timing.recovery_size for timing in measured
+        )
+    return statistics.median(
+        timing.restart_seconds + max(0, recovery_size - timing.recovery_size) / RECOVERY_RATE
+        for timing in timings
+    )
+
+
 class CloneDurations:
     """Every duration is in seconds, and assumes that the commit rate stays as it is."""
 
@@ -30,18 +66,11 @@ class CloneDurations:
         timings = [item.clone_timing for item in observations if item.clone_timing]
         timings = timings or [DEFAULT_TIMINGS[spec.engine]]
         self.setup_seconds = statistics.median(timing.setup_seconds for timing in timings)
-        recovery_size = max((item.recovery_size for item in observations), default=0)
-        # A clone without a catch-up was taken from an idle donor, so its restart included no recovery.
-        self._restart_seconds = statistics.median(
-            timing.restart_seconds + (0 if timing.apply_rate else recovery_size / RECOVERY_RATE)
-            for timing in timings
-        )
         self._data_size = max((item.data_size for item in observations), default=0)
         self._max_rate: float = spec.max_clone_rate
         if isinstance(settings := spec.engine_settings, SimSettings):
             self._data_size = self._data_size or settings.data_size
             self._max_rate = min(self._max_rate, settings.link_bandwidth)
-        self._data_size += recovery_size
         self._copy_rate = statistics.median(
             [
                 self._predict_copy_rate(timing.copy_rate, timing.max_rate)
@@ -50,19 +79,30 @@ class CloneDurations:
             ]
             or [self._max_rate]
         )
+        changed_size, self._recovery_size = _estimate_changes(observations, self._data_size, self._copy_rate)
+        self._clone_size = self._data_size + changed_size + self._recovery_size
+        self.restart_seconds = _estimate_restart(timings, self._recovery_size)
+        if isinstance(settings, SimSettings) and not any(item.clone_timing for item in observations):
+            self.setup_seconds += settings.start_time
+            self.restart_seconds += settings.start_time + settings.recovery_time
         apply_rate = statistics.median(
             [timing.apply_rate for timing in timings if timing.apply_rate > commit_rate * MIN_APPLY_FACTOR]
             or [max(commit_rate * DEFAULT_APPLY_FACTOR, MIN_APPLY_RATE)]
         )
-        # A copy includes the writes up to its end, so the backlog is what commits during the restart.
-        self.catch_up_seconds = self._restart_seconds * commit_rate / (apply_rate - commit_rate)
+        # A copy includes the writes up to the start of its redo copy.
+        backlog_seconds = self._recovery_size / self._copy_rate + self.restart_seconds
+        self.catch_up_seconds = backlog_seconds * commit_rate / (apply_rate - commit_rate)
 
     def estimate_clone(self, progress: CloneProgress | None) -> float:
         """Return the time until the recipient replicates. `progress` is that of a running clone."""
         if progress is None or not progress.total_bytes:
-            return self.setup_seconds + self._data_size / self._copy_rate + self._restart_seconds
+            return self.setup_seconds + self._clone_size / self._copy_rate + self.restart_seconds
         rate = min(self._max_rate, progress.rate) or self._copy_rate
-        return max(0, progress.total_bytes - progress.copied_bytes) / rate + self._restart_seconds
+        # `total_bytes` covers only the stages that have begun, of which the redo copy is the last.
+        total_size = (
+            progress.total_bytes if progress.recovery_size else max(progress.total_bytes, self._clone_size)
+        )
+        return max(0, total_size - progress.copied_bytes) / rate + self.restart_seconds
 
     def _predict_copy_rate(self, measured_rate: float, cap: int) -> float:
         return (

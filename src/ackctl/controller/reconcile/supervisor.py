@@ -76,6 +76,9 @@ class Supervisor:
             self.resources.unreachable_since[host] = time.time()
         self._wake_host_clusters(host)
 
+    def handle_mysqld_version(self, host: str, version: str) -> None:
+        self.resources.mysqld_versions[host] = version
+
     def handle_disk_report(self, host: str, disk: HostDisk) -> None:
         self.resources.space.set_disk(host, disk)
         is_low = bool(disk.get_max_pressure())
@@ -123,6 +126,7 @@ class Supervisor:
             self._stream_tasks.pop(name).cancel()
             del self.streams[name]
             self.resources.space.disks.pop(name, None)
+            self.resources.mysqld_versions.pop(name, None)
             self._pending_hosts.discard(name)
             self.resources.unreachable_since.pop(name, None)
         if host and name not in self.streams:

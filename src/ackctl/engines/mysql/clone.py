@@ -102,6 +102,7 @@ class CloneRecipient:
         return CloneStatus(
             copied_bytes=copied_bytes,
             total_bytes=self._total_bytes,
+            recovery_size=sum(row["estimate"] for row in stages if row["stage"] == "REDO COPY"),
             is_complete=is_complete,
             error=f"error {state['error_no']}: {state['error_message']}" if is_failed else None,
             activity=create_activity_sample(stages),

@@ -21,6 +21,7 @@ from ackctl.engines.interface import (
 from ackctl.engines.mysql import (
     allow_list,
     clone,
+    donor,
     export,
     files,
     logs,
@@ -40,6 +41,7 @@ from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
+from ackctl.transport.addresses import parse_address
 
 INCOMPLETE_MARKER_NAME = ".initializing"
 """`mysqld --initialize` accepts a data directory that contains only dot files."""
@@ -70,6 +72,7 @@ class _Connection:
     marker_writer: MarkerWriter
     maintenance: Maintenance
     clone_recipient: clone.CloneRecipient
+    donor_monitor: donor.DonorMonitor
 
 
 async def _require_no_x_protocol_commit(session: Session) -> None:
@@ -202,6 +205,11 @@ class MysqlEngine(Engine):
                     limiter,
                 ),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
+                donor_monitor=donor.DonorMonitor(
+                    await open_serial_session(),
+                    files.get_default_options(self.context),
+                    self._has_shared_keyring,
+                ),
             )
             if is_managed:
                 await self._connection.maintenance.start_tasks(self._connection.control)
@@ -209,6 +217,10 @@ class MysqlEngine(Engine):
             self._current_connection = None
             connector.close()
             raise
+
+    def _has_shared_keyring(self) -> bool:
+        has_plugin = "early_plugin_load" in files.get_user_options(self.context)
+        return has_plugin or donor.has_global_keyring_manifest(self._process.find_program())
 
     def _prepare_external_restart(self) -> None:
         """The former service of an adopted server can start it too, with the same UUID and error log."""
@@ -220,6 +232,7 @@ class MysqlEngine(Engine):
         if connection:
             connection.clone_recipient.detach()
             connection.maintenance.cancel_tasks()
+            connection.donor_monitor.close()
             connection.connector.close()
 
     async def stop(self) -> None:
@@ -363,6 +376,15 @@ class MysqlEngine(Engine):
         connection = self._connection
         async with connection.control.acquire() as session:
             await connection.clone_recipient.start_clone(session, donor_address, rate_limit)
+
+    def get_clone_obstacle(self, address: str) -> str | None:
+        if ":" in parse_address(address)[0]:
+            return f"the clone plugin cannot use the IPv6 literal in {address}; set advertised_host to a name"
+        return self._current_connection.donor_monitor.obstacle if self._current_connection else None
+
+    async def abort_donor_sessions(self) -> None:
+        async with self._connection.control.acquire() as session:
+            await donor.abort_clones(session)
 
     async def set_clone_rate(self, rate_limit: int) -> None:
         async with self._connection.control.acquire() as session:

@@ -44,8 +44,10 @@ KEY_NAME = "cluster.key"
 DEFAULT_OPTIONS = {
     # Workers commit in order, so their number bounds how many transactions share an fsync.
     "replica_parallel_workers": "64",
-    # Each thread that a clone adds begins with a burst above the rate limit.
-    "clone_max_concurrency": "4",
+    # With several threads, a clone stays above its rate limit.
+    "clone_max_concurrency": "1",
+    # The longest interruption of the network, in minutes, after which MySQL can resume a clone.
+    "clone_donor_timeout_after_network_failure": "30",
     "max_connections": "1000",
     # A replica that connects cannot ack until the primary has scanned one log file from its start.
     "max_binlog_size": "128M",
@@ -61,7 +63,12 @@ DEFAULT_OPTIONS = {
 }
 """The user's options override these."""
 
+DEFAULT_REDO_CAPACITY = str(2 * 1024**3)
+"""A donor stalls and aborts its clone when the redo archiver falls this far behind. MySQL's is 100 MiB."""
+_REDO_SIZING_OPTIONS = {"innodb_redo_log_capacity", "innodb_log_file_size", "innodb_dedicated_server"}
+
 _EMPTY_RECIPIENT_OPTIONS = {
+    "max_allowed_packet": "64M",
     "innodb_buffer_pool_size": "64M",
     "innodb_log_buffer_size": "8M",
     "innodb_redo_log_capacity": "32M",
@@ -129,6 +136,15 @@ def get_user_options(context: InstanceContext) -> dict[str, str]:
     return adopted_server.add_own_options(options) if adopted_server else options
 
 
+def get_default_options(context: InstanceContext) -> dict[str, str]:
+    """A default redo capacity would override the other options that size the redo log."""
+    assert isinstance(context.settings, MysqlSettings)
+    names = {normalize_option_name(name).removeprefix("loose_") for name in context.settings.options}
+    return DEFAULT_OPTIONS | (
+        {} if names & _REDO_SIZING_OPTIONS else {"innodb_redo_log_capacity": DEFAULT_REDO_CAPACITY}
+    )
+
+
 def get_authority_path(context: InstanceContext) -> str:
     """Return the certificate against which replicas and clone recipients verify their peer."""
     default_path = context.runtime_directory.absolute() / CERTIFICATE_NAME
@@ -147,7 +163,7 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
         "socket": directory / SOCKET_NAME,
     }
     write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
-    tuning_options = DEFAULT_OPTIONS | get_user_options(context)
+    tuning_options = get_default_options(context) | get_user_options(context)
     if "plugin_load" not in fixed_options:
         # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
         tuning_options = {
@@ -212,9 +228,14 @@ def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
         for match in _OPTION_LINE_PATTERN.finditer((directory / OPTION_FILE_NAME).read_text())
     }
     adopted_server = load_adopted_server(directory)
-    fixed_names = {*_RUNTIME_OPTIONS, *(adopted_server.options if adopted_server else ())}
+    # Only the empty recipient of a clone reads clone_max_concurrency.
+    fixed_names = {
+        "clone_max_concurrency",
+        *_RUNTIME_OPTIONS,
+        *(adopted_server.options if adopted_server else ()),
+    }
     options = get_user_options(context)
-    defaults = DEFAULT_OPTIONS | {
+    defaults = get_default_options(context) | {
         "ssl_cert": str(directory / CERTIFICATE_NAME),
         "ssl_key": str(directory / KEY_NAME),
     }

@@ -15,6 +15,7 @@ from ackctl.engines.mysql.credentials import get_replica_instance
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.sessions import Row, Session
+from ackctl.engines.mysql.write_volume import WriteVolume
 from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.addresses import format_address
 
@@ -110,7 +111,8 @@ class StatusReader:
 
     def __init__(self, context: InstanceContext) -> None:
         self._context = context
-        self._data_size = self._recovery_size = 0
+        self._data_size = 0
+        self._write_volume = WriteVolume()
         self._data_size_expiry = 0.0
         self._last_no_times = 0
         self._commit_sampler = CommitSampler()
@@ -121,8 +123,7 @@ class StatusReader:
     async def read_status(self, session: Session) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
             self._data_size = await asyncio.to_thread(_measure_tablespaces, self._context.data_directory)
-            rows = await session.execute("SHOW GLOBAL STATUS LIKE 'Innodb_redo_log_logical_size'")
-            self._recovery_size = int(rows[0]["Value"])
+            await self._write_volume.read_counters(session)
             self._data_size_expiry = time.monotonic() + DATA_SIZE_INTERVAL
         counter_rows, accounts, threads, channels, (owned,), (variables,) = await session.execute_batch(
             _STATUS_QUERIES
@@ -155,8 +156,10 @@ class StatusReader:
             applied_set=applied_set,
             purged_set=GtidSet.parse(variables["gtid_purged"]),
             data_size=self._data_size,
-            recovery_size=self._recovery_size,
             activities=self._commit_sampler.create_samples(commit_counters),
+            recovery_size=self._write_volume.recovery_size,
+            redo_rate=self._write_volume.redo_rate,
+            page_write_rate=self._write_volume.page_write_rate,
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
             is_log_failed=self._is_disk_full() or log_number_error is not None,

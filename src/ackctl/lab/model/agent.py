@@ -11,7 +11,7 @@ from ackctl.agent.gate_policy import (
     ReleaseCommits,
     WriteMarker,
 )
-from ackctl.lab.model import database, safety
+from ackctl.lab.model import database, durations, safety
 from ackctl.lab.model.gate import decide_node_gate
 from ackctl.lab.model.state import (
     ACKS_FAIL,
@@ -25,6 +25,7 @@ from ackctl.lab.model.state import (
     convert_to_gtid_set,
     create_transaction,
 )
+from ackctl.protocol.activity import Activity, ActivityKind
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Bootstrap,
@@ -36,6 +37,7 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
+from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.recovery import identity
 
 
@@ -72,6 +74,9 @@ def supervise_instance(world: World, name: str) -> bool:
     if node.incarnation is None:
         if not node.held or START_FAILS in node.conditions:
             return False
+        has_begun = durations.begin_work(world, node, ActivityKind.START, node.start_count)
+        if durations.is_working(world, node):
+            return has_begun
         node.start_count += 1
         node.incarnation = create_incarnation_id(node)
         node.log_incarnations += (node.incarnation,)
@@ -117,6 +122,10 @@ def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
     donor = world.nodes[order.donor.instance]
     if START_FAILS in node.conditions or not database.can_reach(node, donor):
         node.clone = CloneProgress(attempt=order.attempt, error="the clone copied no byte")
+    elif durations.begin_work(world, node, ActivityKind.CLONE, order.attempt):
+        return True
+    elif durations.is_working(world, node):
+        return False
     elif node.clone_snapshot:
         _install_data(node, node.clone_snapshot)
     elif isinstance(donor.role, PrimaryRole) and donor.held != donor.applied:
@@ -239,6 +248,20 @@ def _is_lease_granted(world: World) -> bool:
     return not is_forced and any(node.has_lease for node in world.nodes.values())
 
 
+def _get_phase(node: Node) -> ProvisioningPhase:
+    if not node.has_had_data:
+        return ProvisioningPhase.COPYING if node.clone else ProvisioningPhase.EMPTY
+    return ProvisioningPhase.READY if node.start_count else ProvisioningPhase.RECOVERING
+
+
+def _get_provisioning_activities(
+    world: World, node: Node, state: InstanceState, clone: CloneProgress | None
+) -> dict[ActivityKind, Activity]:
+    if state is InstanceState.DOWN:
+        return durations.get_activities(world, node, ActivityKind.START)
+    return durations.get_activities(world, node, ActivityKind.CLONE) if clone and not clone.error else {}
+
+
 def observe_instance(world: World, node: Node) -> Observation | None:
     """Return None if the agent does not know the instance."""
     configuration = node.configuration
@@ -259,6 +282,8 @@ def observe_instance(world: World, node: Node) -> Observation | None:
             held_set=convert_to_gtid_set(world.origins, node.held if has_sets else 0),
             exposure=node.exposure,
             clone=clone,
+            provisioning_phase=_get_phase(node),
+            activities=_get_provisioning_activities(world, node, state, clone),
             error="the process cannot start" if has_start_failed else clone.error if clone else None,
         )
     is_primary = isinstance(node.role, PrimaryRole)
@@ -276,6 +301,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         continued_incarnations=node.log_incarnations[:-1],
         is_lease_granted=node.role == FENCED_ROLE and _is_lease_granted(world),
         late_replicas=node.gate_phase.late_replicas if isinstance(node.gate_phase, Closed) else frozenset(),
+        data_size=durations.DATA_SIZE * world.is_full_size,
         held_set=convert_to_gtid_set(origins, node.held),
         applied_set=convert_to_gtid_set(origins, node.applied),
         purged_set=convert_to_gtid_set(origins, node.purged),

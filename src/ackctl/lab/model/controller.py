@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from ackctl.lab.model import agent, safety
+from ackctl.lab.model import agent, durations, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
     CONFIGURATIONS_HELD,
@@ -26,7 +26,9 @@ class ModelResources:
     def __init__(self, world: World) -> None:
         self._world = world
 
-    def choose_host(self, record: ClusterRecord, requested_host: str | None) -> Placement | None:
+    def choose_host(
+        self, record: ClusterRecord, requested_host: str | None, engine_version: str = ""
+    ) -> Placement | None:
         if not self._world.has_capacity or (
             self._world.has_single_spare_host and self._is_spare_host_used(record)
         ):
@@ -55,6 +57,9 @@ class ModelResources:
 
     def should_evict(self, instance: InstanceRecord) -> bool:
         return False
+
+    def get_mysqld_version(self, host: str) -> str:
+        return ""
 
     def is_draining(self, host: str) -> bool:
         return host in self._world.nodes and self._world.nodes[host].is_draining
@@ -97,6 +102,8 @@ def run_planner(world: World, controller_index: int) -> planner.Progress | None:
     if progress.outcome.until is not None and progress.outcome.until <= now:
         raise ViolationError("liveness", f"the planner waits until {progress.outcome.until}, at now={now}")
     safety.record_reported_exposure(world, controller.observations)
+    for step in progress.steps if world.is_full_size else ():
+        durations.check_step_keeps_work(step, controller.observations)
     if progress.steps:
         store_record(world, progress.record)
     controller.outcome = progress.outcome
@@ -149,6 +156,16 @@ def deliver_report(world: World, name: str, controller_index: int, observation: 
     else:
         controller.observations[name] = observation
     controller.outcome = None
+    return True
+
+
+def wait_for_work(world: World) -> bool:
+    """Advance the clock to the end of a clone, recovery or statement, unless a deadline is earlier."""
+    controller, ends_at = world.controllers[0], durations.find_next_completion(world)
+    deadline = controller.outcome.until if controller.outcome and not world.store else None
+    if ends_at is None or (deadline is not None and deadline - controller.clock_offset < ends_at):
+        return False
+    world.now = ends_at
     return True
 
 

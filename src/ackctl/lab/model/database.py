@@ -1,7 +1,7 @@
 """The modelled engine: semi-synchronous commit, replication and apply."""
 
 from ackctl.agent.gate_policy import Open
-from ackctl.lab.model import safety
+from ackctl.lab.model import durations, safety
 from ackctl.lab.model.state import (
     APPLIER_STALLED,
     ISOLATED,
@@ -12,6 +12,7 @@ from ackctl.lab.model.state import (
     Write,
     create_transaction,
 )
+from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 
 
@@ -151,6 +152,10 @@ def apply_transactions(world: World, name: str) -> bool:
         return False
     if not can_log(node) or APPLIER_STALLED in node.conditions:
         return False
+    if node.held & ~node.applied & world.long_transaction:
+        has_begun = durations.begin_work(world, node, ActivityKind.APPLY, node.start_count)
+        if durations.is_working(world, node):
+            return has_begun
     mark_applied(node, node.held)
     if node.role.source and node.applied >> node.attached_at:
         world.caught_up_incarnations |= {str(node.incarnation)}

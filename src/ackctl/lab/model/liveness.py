@@ -51,6 +51,7 @@ def run_until_idle(execution: Execution) -> None:
     for _ in range(MAX_ROUND_COUNT):
         if not (
             execution.run_actions(list_system_actions(execution.world))
+            or execution.run_action((controller.wait_for_work, ()))
             or execution.run_action((controller.wait_for_timer, ()))
         ):
             return

@@ -13,6 +13,8 @@ from ackctl.protocol.record import ClusterRecord
 REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 """For 1 to 8 replicas. A few faults reach the limits of a small cluster's quorum more often."""
 RESTORE_REPLICA_COUNT_WEIGHTS = (50, 40, 10, 0, 0, 0, 0, 0)
+FIRST_FULL_SIZE_SEED = 10**9
+"""Schedules from this seed on have the durations in `model.durations`."""
 ROUND_DURATION = 0.002
 PERMANENT_CONDITIONS = (
     state.PAUSED,
@@ -49,6 +51,9 @@ class RandomSchedule:
         self._write_probability = generator.choice((0.2, 0.5, 1.0))
         self._delay_probability = generator.choice((0.0, 0.1, 0.3, 0.5))
         self._second_controller_probability = generator.choice((0.0, 0.0, 0.1, 0.5))
+        if seed >= FIRST_FULL_SIZE_SEED:
+            self.world.is_full_size = True
+            self.world.long_transaction = 1 << (self.world.transaction_count + generator.randrange(8))
         self._stored_records: list[ClusterRecord] = []
         self._sent_observations: list[Observation] = []
 

@@ -13,6 +13,7 @@ from typing import Any, Final, NamedTuple
 from msgspec import Struct
 
 from ackctl.agent.gate_policy import Closed, Open
+from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Role, Version
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import CloneProgress, Exposure, Observation
@@ -68,6 +69,13 @@ class Write(NamedTuple):
     """The lowest K during its commit."""
 
 
+class Work(NamedTuple):
+    kind: ActivityKind
+    sequence: int
+    """Distinguishes successive works of one kind."""
+    ends_at: float
+
+
 class Node(Struct):
     """One instance with its agent, disk and process. Each instance has a host of its own."""
 
@@ -94,6 +102,7 @@ class Node(Struct):
     purged: int = 0
 
     # The process
+    work: Work | None = None
     incarnation: str | None = None
     role: Role = FENCED_ROLE
     confirmed_version: Version | None = None
@@ -146,6 +155,8 @@ class World(Struct):
     foreign_entry: InventoryEntry | None = None
     """An instance of another cluster with the same name."""
     now: float = START_TIME
+    is_full_size: bool = False
+    long_transaction: int = 0
     has_capacity: bool = True
     has_single_spare_host: bool = False
     origins: tuple[tuple[str, int], ...] = ()

@@ -98,6 +98,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "cluster_secret": IMMUTABLE,
         "lifecycle": STEP,  # Rule 10
         "provisioning": STEP,  # Rule 10
+        "clones_abandoned_at": STEP,  # Policy
         "incarnation": STEP,  # Rule 3
         "role": STEP,  # Rule 9
         "errant_set": STEP,  # Rule 9

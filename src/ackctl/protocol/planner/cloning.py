@@ -1,11 +1,13 @@
 """Choose donors and supervise clones. Each finished clone is a donor at once, so copies double per wave."""
 
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
-from ackctl.protocol.configuration import CloneOrder
+from ackctl.protocol.configuration import INITIAL_VERSION, CloneOrder
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import (
+    Blocked,
     CloneBlocked,
+    CloneImpossible,
     CloneQueued,
     CloneStalled,
     Cloning,
@@ -38,6 +40,16 @@ def plan_clones(
         if is_idle and not recipient.replacement_cause and not view.record.is_paused:
             decision = _plan_clone_start(view, primary, observation, recipient, resources)
             yield _explain_failures(recipient, decision)
+
+
+def find_clone_obstacle(view: ClusterView) -> CloneImpossible | None:
+    """Return the primary's obstacle if every running member reports one."""
+    primary = view.primary_observation
+    if primary is None or primary.clone_obstacle is None:
+        return None
+    replicas = filter(None, map(view.get_live_observation, view.get_attachable_replicas()))
+    is_impossible = all(replica.clone_obstacle for replica in replicas)
+    return CloneImpossible(primary.instance, primary.clone_obstacle) if is_impossible else None
 
 
 def _explain_failures(recipient: InstanceRecord, decision: Decision) -> Decision:
@@ -111,6 +123,8 @@ def _plan_clone_start(
     recipient: InstanceRecord,
     resources: Resources,
 ) -> Decision:
+    if obstacle := find_clone_obstacle(view):
+        return Blocked(obstacle)
     if recipient.failed_donors:
         retry_at = recipient.clone_failed_at + 2 ** (len(recipient.failed_donors) - 1) - 1
         if view.now < retry_at:
@@ -138,6 +152,11 @@ def _is_needed_for_writes(view: ClusterView, recipient: InstanceRecord) -> bool:
     return is_short and view.record.established_ack_count > 0 and view.is_ack_eligible(recipient)
 
 
+def _is_abort_pending(view: ClusterView, donor: InstanceRecord) -> bool:
+    """The abort of an abandoned clone would end a new one too."""
+    return donor.configuration.clones_abandoned_at > INITIAL_VERSION and view.get_evidence(donor) is None
+
+
 def _rank_donors(
     view: ClusterView, primary: InstanceRecord, primary_observation: Observation, recipient: InstanceRecord
 ) -> list[InstanceRecord]:
@@ -146,19 +165,21 @@ def _rank_donors(
         replica
         for replica in view.get_attachable_replicas()
         if (observation := view.get_live_observation(replica))
+        and observation.clone_obstacle is None
         and primary_observation.purged_set <= observation.applied_set
         and not view.is_past_grace_period(replica)
     ]
     # Every commit crosses the primary's link, so waiting for a busy replica is better unless no write runs.
     uses_primary = not replicas or recipient.failed_donors or not view.record.established_ack_count
-    donors = [*replicas, primary] if uses_primary else replicas
-    min_failure_count = min(recipient.failed_donors.count(donor.name) for donor in donors)
+    donors = [*replicas, primary] if uses_primary and not primary_observation.clone_obstacle else replicas
+    min_failure_count = min((recipient.failed_donors.count(donor.name) for donor in donors), default=0)
     busy_donors = view.get_donor_names()
     return sorted(
         (
             donor
             for donor in donors
             if donor.name not in busy_donors
+            and not _is_abort_pending(view, donor)
             and recipient.failed_donors.count(donor.name) == min_failure_count
         ),
         key=lambda donor: (

@@ -1,11 +1,13 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.config.units import format_size
+from ackctl.protocol.planner.cloning import find_clone_obstacle
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import (
     Blocked,
     HostUnavailable,
     NoCapacity,
+    NoCompatibleHost,
     NoDiskSpace,
     ProvisioningFailed,
     Reason,
@@ -113,7 +115,10 @@ def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:
 
 def _plan_addition(view: ClusterView, resources: Resources, host: str | None, obstacle: Reason) -> Decisions:
     record = view.record
-    if placement := resources.choose_host(record, host):
+    engine_version = view.primary_observation.engine_version if view.primary_observation else ""
+    if clone_obstacle := find_clone_obstacle(view):
+        yield Blocked(clone_obstacle)
+    elif placement := resources.choose_host(record, host, engine_version):
         causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}
         yield AddInstance(
             f"{record.name}-{record.last_instance_number + 1}", placement, not causes <= VOLUNTARY_CAUSES
@@ -124,6 +129,8 @@ def _plan_addition(view: ClusterView, resources: Resources, host: str | None, ob
         sizes = format_size(shortage.required_size), format_size(shortage.available_size)
         yield outcome(NoDiskSpace(shortage.host, *sizes))
     elif not _is_slot_pending(view):
+        if other := resources.choose_host(record, host):
+            obstacle = NoCompatibleHost(other.host, resources.get_mysqld_version(other.host), engine_version)
         yield Blocked(obstacle)
 
 

@@ -83,12 +83,23 @@ class UpdateCloneStall(Step, frozen=True):
         return f"{'start' if self.is_stalled else 'stop'} the stall timer of the clone of {self.instance}"
 
 
+def _release_donor(record: ClusterRecord, recipient: str, now: float) -> ClusterRecord:
+    order = record.instances[recipient].clone_order
+    donor = record.instances.get(order.donor.instance) if order else None
+    if donor is None or donor.is_removed:
+        return record
+    record = record_updates.configure_instance(record, donor.name, clones_abandoned_at=record.version)
+    is_primary = record.primary is not None and record.primary.instance == donor.name
+    return record_updates.configure_primary(record, now) if is_primary else record
+
+
 class FailClone(Step, frozen=True):
     instance: str
     donor: str
     error: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = _release_donor(record, self.instance, now)
         failed_donors = (*record.instances[self.instance].failed_donors, self.donor)
         record = record_updates.update_instance(
             record,
@@ -207,6 +218,7 @@ class DiscardInstance(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = _release_donor(record, self.instance, now)
         return record_updates.configure_instance(
             record, self.instance, lifecycle=Lifecycle.DELETED, provisioning=None
         )

@@ -1,0 +1,171 @@
+"""What prevents or blocks a clone on a MySQL donor."""
+
+import asyncio
+import dataclasses
+import json
+import os
+import shutil
+import signal
+
+import pytest
+
+from ackctl.agent.program_version import MysqldVersion
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.mysql import files
+from tests.support.engine_cluster import get_result, wait_until
+
+pytestmark = pytest.mark.mysql
+
+LOW_RATE = 1024**2
+
+
+async def wait_for_thread(instance, condition, *, exists=True):
+    query = f"SELECT COUNT(*) FROM information_schema.processlist WHERE {condition}"
+    await wait_until(lambda: instance.execute_as_root(query), lambda count: bool(count) == exists)
+
+
+async def wait_for_obstacle(instance, text):
+    async def get_obstacle():
+        return str(instance.engine.get_clone_obstacle(instance.address))
+
+    await wait_until(get_obstacle, lambda obstacle: text in obstacle)
+
+
+async def test_deadlock_of_a_clone_with_the_applier_ends_and_an_abandoned_clone_leaves(mysql_cluster):
+    (primary, donor), recipient = await asyncio.gather(
+        mysql_cluster.start_members(1, ack_count=None), mysql_cluster.start_recipient()
+    )
+    await donor.attach_to(primary, acking=False)
+    await primary.execute_as_root(
+        "CREATE TABLE app.rebuilt (id INT PRIMARY KEY); INSERT INTO app.rebuilt VALUES (1)"
+    )
+    await donor.wait_until_applied(primary)
+    await recipient.engine.start_clone(donor.address, LOW_RATE)
+    await recipient.wait_for_clone(lambda status: status.copied_bytes)
+    # These pages make the page copy last long enough for the rebuild to meet it.
+    await primary.execute_as_root("INSERT INTO app.items VALUES ('large', REPEAT('x', 40000000))")
+    await donor.wait_until_applied(primary)
+    await donor.detach()
+    assert await primary.write_row("first after the reconnection, which runs alone")
+
+    # An applier runs a transaction beside a DDL statement only if they overlapped on the primary.
+    async with primary.open_app_session() as session:
+        await session.execute("BEGIN; INSERT INTO items VALUES ('prepared', 'value')")
+        await primary.execute_as_root("ALTER TABLE app.rebuilt ENGINE = InnoDB")
+        await session.execute("COMMIT")
+    await recipient.engine.set_clone_rate(10 * LOW_RATE)
+    await recipient.wait_for_clone(lambda status: status.activity.detail == "page copy")
+    recipient.send_signal(signal.SIGSTOP)
+    await donor.attach_to(primary, acking=False)
+    await wait_for_thread(donor, "state = 'Waiting for clone PAGE_COPY state'")
+    await wait_for_thread(donor, "state = 'Waiting for preceding transaction to commit'")
+    recipient.send_signal(signal.SIGCONT)
+
+    abandoned = await mysql_cluster.start_recipient()
+    await get_result(recipient.engine.wait_for_exit())
+    assert recipient.engine.has_complete_clone()
+    await donor.wait_for_status(lambda status: not status.is_applier_running)
+    await recipient.start_process()
+    for replica in (donor, recipient):
+        await replica.attach_to(primary, acking=False)
+        await replica.wait_until_applied(primary)
+        await replica.engine.set_gate(is_open=True)
+        assert await replica.read_row("prepared") == "value"
+
+    await abandoned.engine.start_clone(donor.address, LOW_RATE)
+    await abandoned.wait_for_clone(lambda status: status.copied_bytes)
+    await abandoned.engine.stop()
+    await donor.engine.abort_donor_sessions()
+    await wait_for_thread(donor, "user = 'ackctl_clone'", exists=False)
+
+
+async def test_donor_names_what_no_clone_can_copy(mysql_cluster, tmp_path, monkeypatch):
+    # Only an imported server can have this option.
+    external_directory = tmp_path / "external"
+    external_directory.mkdir()
+    monkeypatch.setitem(files.DEFAULT_OPTIONS, "innodb_directories", str(external_directory))
+    (donor,) = await mysql_cluster.start_members(0, ack_count=None)
+    assert "IPv6" in donor.engine.get_clone_obstacle("[::1]:3306")
+
+    await donor.execute_as_root("SET GLOBAL max_allowed_packet = 1048576")
+    await wait_for_obstacle(donor, "max_allowed_packet=1048576")
+    await donor.execute_as_root("SET GLOBAL max_allowed_packet = 2097152")
+    await donor.execute_as_root(
+        f"CREATE TABLE app.external (id INT PRIMARY KEY) DATA DIRECTORY = '{external_directory}'"
+    )
+    await wait_for_obstacle(donor, "app/external is outside the data directory")
+    await donor.execute_as_root("DROP TABLE app.external")
+    await wait_for_obstacle(donor, "None")
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, ['innodb_redo_log_capacity="2147483648"']),
+        ({"innodb-log-file-size": "4G"}, []),
+        ({"innodb_dedicated_server": "ON"}, []),
+    ],
+)
+async def test_default_redo_capacity_yields_to_the_options_that_size_it(mysql_cluster, options, expected):
+    context = mysql_cluster.create_instance(settings=MysqlSettings(options)).context
+    files.write_option_files(context)
+    lines = (context.runtime_directory / files.OPTION_FILE_NAME).read_text().splitlines()
+    assert [line for line in lines if "redo_log_capacity" in line] == expected
+
+
+def install_mysqld_with_local_keyring(mysqld_path, directory, data_directory):
+    """Return a mysqld that loads a keyring only for `data_directory`."""
+    prefix = mysqld_path.resolve().parent.parent
+    shutil.copytree(prefix / "lib", directory / "lib", copy_function=os.symlink)
+    (directory / "share").symlink_to(prefix / "share")
+    (directory / "bin").mkdir()
+    (directory / "bin" / "mysqld.my").write_text(json.dumps({"read_local_manifest": True}))
+    (data_directory / "mysqld.my").write_text(json.dumps({"components": "file://component_keyring_file"}))
+    keyring_settings = json.dumps({"path": str(directory / "keyring"), "read_only": False})
+    (directory / "lib" / "plugin" / "component_keyring_file.cnf").write_text(keyring_settings)
+    return shutil.copy(mysqld_path, directory / "bin")
+
+
+async def test_encrypted_tablespace_is_an_obstacle_without_a_keyring_for_new_instances(
+    mysql_cluster, mysqld_path, tmp_path
+):
+    (donor,) = await mysql_cluster.start_copies(1)
+    await donor.engine.stop()
+    program = install_mysqld_with_local_keyring(mysqld_path, tmp_path / "mysql", donor.context.data_directory)
+    donor.engine = donor.engine_class(dataclasses.replace(donor.context, mysqld_path=program))
+    await donor.start_process()
+    await donor.promote(ack_count=None)
+
+    await donor.execute_as_root("ALTER TABLE app.items ENCRYPTION = 'Y'")
+    await wait_for_obstacle(donor, "app/items is encrypted")
+    shutil.copy(donor.context.data_directory / "mysqld.my", tmp_path / "mysql" / "bin")
+    await wait_for_obstacle(donor, "None")
+    os.unlink(program)
+
+
+async def test_server_started_without_the_donor_defaults_gets_them_while_it_runs(mysql_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "get_default_options", lambda context: {})
+        (donor,) = await mysql_cluster.start_copies(1)
+        await donor.engine.stop()
+        donor.engine = donor.engine_class(dataclasses.replace(donor.context, settings=MysqlSettings()))
+        await donor.engine.start()
+    await donor.start_process()
+
+    query = (
+        "SELECT @@innodb_redo_log_capacity = 2147483648 AND @@clone_donor_timeout_after_network_failure = 30"
+    )
+    await wait_until(lambda: donor.execute_as_root(query))
+
+
+async def test_clone_outlasts_the_idle_timeout_of_its_donor(mysql_cluster):
+    (donor,), recipient = await asyncio.gather(mysql_cluster.start_copies(1), mysql_cluster.start_recipient())
+    await donor.execute_as_root("SET GLOBAL wait_timeout = 1")
+    await recipient.engine.start_clone(donor.address, 15 * LOW_RATE)
+    assert (await recipient.finish_clone()).is_complete
+
+
+async def test_agent_reads_the_version_that_a_server_reports(mysql_cluster, mysqld_path):
+    (server,), version = await mysql_cluster.start_copies(1), MysqldVersion(str(mysqld_path))
+    await version.refresh_value()
+    assert version.value == (await server.engine.read_status()).engine_version
