@@ -117,19 +117,7 @@ def test_last_report_of_a_paused_primary_does_not_lower_ack_count(start_scenario
         assert all(event.sequence > promotion.sequence for event in scenario.get_events("degrade_ack_count"))
 
 
-def test_failover_counts_ackers_that_restarted_with_their_logs(start_scenario):
-    with start_scenario() as scenario:
-        # Acknowledged writes are then only in the relay logs, which the restart must keep.
-        stall = scenario.inject(faults.StallApplier(scenario.replicas))
-        scenario.wait_for_writes(100)
-        with scenario.inject(faults.Kill(tuple(f"host:{name}" for name in scenario.replicas))):
-            stall.heal()
-            scenario.inject(faults.Destroy(scenario.primary))
-        scenario.wait_for_events("promote")
-        scenario.wait_for_writes()
-
-
-def test_blocked_failover_names_the_ackers_that_lost_power(start_scenario):
+def test_failover_counts_restarted_ackers_unless_they_lost_power(start_scenario):
     with start_scenario() as scenario:
         with scenario.inject(faults.Pause(f"host:{scenario.primary}")):
             scenario.inject(faults.PowerLoss(scenario.replicas))
@@ -138,3 +126,12 @@ def test_blocked_failover_names_the_ackers_that_lost_power(start_scenario):
                 lambda status: status.state == "blocked" and explanation in status.reason
             )
         assert scenario.wait_until_ready().primary == scenario.primary
+
+        # Acknowledged writes are then only in the relay logs, which the restart must keep.
+        stall = scenario.inject(faults.StallApplier(scenario.replicas))
+        scenario.wait_for_writes(100)
+        with scenario.inject(faults.Kill(tuple(f"host:{name}" for name in scenario.replicas))):
+            stall.heal()
+            scenario.inject(faults.Destroy(scenario.primary))
+        scenario.wait_for_events("promote")
+        scenario.wait_for_writes()

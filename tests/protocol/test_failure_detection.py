@@ -1,0 +1,52 @@
+"""Which reports start a failover or lower K, and which must not."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.controller.capacity.resources import RecordingResources
+from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.planner import advance_record
+from tests.support.planned_cluster import PlannedCluster
+
+LOST_AGENT = {"is_source_agent_lost": True}
+STALLED_RECEIVER = {"activities": {ActivityKind.RECEIVE: Activity(ActivityState.STALLED)}}
+STALLED_LOG = {"is_log_failed": True, "activities": {ActivityKind.LOG_WRITE: Activity(ActivityState.STALLED)}}
+FAILOVER, DEGRADATION = {"start_failover"}, {"degrade_ack_count"}
+
+
+def report_late(*names):
+    return {"is_gate_open": False, "late_replicas": frozenset(names)}
+
+
+# The changes to the observations of db-1 (the primary), db-2 and db-3. None makes the instance unreachable.
+CASES = {
+    "only the controller has lost the primary": (1, 60, (None, {}, {}), set()),
+    "the agent restarts": (1, 8, (None, LOST_AGENT, LOST_AGENT), set()),
+    "the agent stays down": (1, 9, (None, LOST_AGENT, LOST_AGENT), FAILOVER),
+    "one replica reaches the agent": (1, 60, (None, LOST_AGENT, {}), set()),
+    "the floor needs the primary without an agent": (2, 60, (None, LOST_AGENT, LOST_AGENT), set()),
+    "the host stops answering": (1, 0, (None, *[LOST_AGENT | STALLED_RECEIVER] * 2), FAILOVER),
+    "the receivers stall while the agent answers": (1, 60, (None, STALLED_RECEIVER, STALLED_RECEIVER), set()),
+    "the log stalls": (1, 0, (STALLED_LOG, {}, {}), FAILOVER),
+    "the floor needs the stalled primary": (2, 299, (STALLED_LOG, {}, {}), set()),
+    "the needed primary stays stalled": (2, 301, (STALLED_LOG, {}, {}), FAILOVER),
+    "one acker is late": (1, 0, (report_late("db-2"), {}, {}), DEGRADATION),
+    "every acker is late": (1, 60, (report_late("db-2", "db-3"), {}, {}), set()),
+    "an acker exits and the primary reports nothing": (1, 2, ({}, {"state": InstanceState.DOWN}, {}), set()),
+}
+
+
+@pytest.mark.parametrize(("ack_floor", "duration", "changes", "expected_kinds"), CASES.values(), ids=CASES)
+def test_reports_lead_to_the_expected_steps(ack_floor, duration, changes, expected_kinds):
+    cluster = PlannedCluster(ack_count=2, ack_floor=ack_floor)
+    observations = {
+        name: replace(observation, **change)
+        for (name, observation), change in zip(cluster.get_observations().items(), changes, strict=True)
+        if change is not None
+    }
+    record, kinds = cluster.record, set()
+    for now in (100, 100 + duration):
+        progress = advance_record(record, observations, now, RecordingResources(cluster.resources, now))
+        record, kinds = progress.record, kinds | {step.kind for step in progress.steps}
+    assert kinds & (FAILOVER | DEGRADATION) == expected_kinds
