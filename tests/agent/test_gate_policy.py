@@ -168,7 +168,5 @@ def test_late_acker_is_named_until_a_later_commit_opens_the_gate():
 
 def test_replica_with_a_long_round_trip_is_late_while_it_does_not_ack():
     primary = Primary()
-    primary.replicas["c"] = ReplicaProgress(
-        granted_at=-math.inf, held_set=create_set(10), round_trip_time=1.4
-    )
+    primary.replicas["c"] = ReplicaProgress(granted_at=-math.inf, held_set=create_set(10), answer_delay=1.4)
     assert (primary.decide(), primary.late_replicas) == ([], {"c"})

@@ -101,8 +101,10 @@ def test_ack_count_falls_for_an_acker_that_hangs_is_slow_or_flaps(start_scenario
         ):
             with inject_fault():
                 scenario.wait_for_status(lambda status: status.ack_count == 1)
-                scenario.wait_for_writes(400)
+                restoration_count = len(scenario.get_events("restore_ack_count"))
+                scenario.wait_for_writes(1200)
                 scenario.wait_for_status(lambda status: status.ack_count == 1 and status.state == "degraded")
+                assert len(scenario.get_events("restore_ack_count")) == restoration_count
             assert scenario.wait_until_ready().ack_count == 2
         assert not scenario.get_events("start_clone") and not scenario.get_events("start_failover")
 

@@ -44,7 +44,8 @@ class ReplicaProgress(Struct, frozen=True, kw_only=True):
     held_set: GtidSet
     received_position: int = 0
     unsynced_size: int = 0
-    round_trip_time: float = 0.0
+    answer_delay: float = 0.0
+    """Seconds by which recent reports were overdue, as the primary's agent measures it."""
 
 
 class GateStatus(Struct, frozen=True, kw_only=True):
@@ -189,8 +190,10 @@ def decide_gate(
 def get_late_replicas(state: GateState, role: PrimaryRole, status: GateStatus) -> frozenset[str]:
     """Return the replicas that have closed the gate, and those whose round trip would close it."""
     timeout = min(role.commit_timeout, LEASE_RENEWAL_TIMEOUT)
-    names = frozenset(name for name, replica in status.replicas.items() if replica.round_trip_time >= timeout)
-    return names | state.phase.late_replicas if isinstance(state.phase, Closed) else names
+    names = frozenset(name for name, replica in status.replicas.items() if replica.answer_delay >= timeout)
+    if isinstance(state.phase, Open):
+        return names
+    return state.phase.late_replicas | (names if state.phase.cause else frozenset())
 
 
 def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> GateState:

@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ackctl.agent.gate_policy import LEASE_DURATION, ReplicaProgress
 from ackctl.agent.settings import AgentSettings
@@ -30,6 +31,7 @@ EXCHANGE_TIMEOUT = 5.0
 GRANT_DURATION = LEASE_DURATION + 0.25
 """The margin covers different clock rates, and the time that the primary's agent needs to close the gate."""
 AGENT_LOSS_TIMEOUT = 1.5
+REPORT_RETENTION = 10.0
 
 log = structlog.get_logger()
 
@@ -56,6 +58,13 @@ class LeaseReply(Struct, frozen=True):
     timestamp: Timestamp
     waiting_sources: frozenset[str]
     """The primaries whose commits wait, and which therefore need current positions."""
+
+
+class RoundTrip(Struct, frozen=True):
+    """The last completed exchange with another agent."""
+
+    timestamp: Timestamp = Timestamp("", -math.inf)
+    ended_at: float = -math.inf
 
 
 class LeaseGrantor:
@@ -86,20 +95,23 @@ class LeaseGrantor:
     def is_source_agent_lost(self, now: float) -> bool:
         return self.source is not None and now - self.answered_at >= AGENT_LOSS_TIMEOUT
 
-    def grant_lease(self, source_time: float, received_at: float, round_trip_time: float) -> ReplicaReport:
-        """`received_at` is the local time at which `source_time` arrived."""
+    def grant_lease(self, round_trip: RoundTrip) -> ReplicaReport:
         assert self.source is not None and self._status is not None
         if self._is_acking:
-            self.grant_expires_at = max(self.grant_expires_at, received_at + GRANT_DURATION)
+            self.grant_expires_at = max(self.grant_expires_at, round_trip.ended_at + GRANT_DURATION)
         sample = self._status.activities.get(ActivityKind.RECEIVE)
         progress = ReplicaProgress(
-            granted_at=source_time if self._is_acking else -math.inf,
+            granted_at=round_trip.timestamp.time if self._is_acking else -math.inf,
             held_set=self._status.held_set,
             received_position=self._status.received_position,
             unsynced_size=sample.unsynced_size if sample else 0,
-            round_trip_time=round_trip_time,
         )
         return ReplicaReport(self.name, self.source.instance, progress)
+
+
+def _get_answer_delay(arrived_at: float, progress: ReplicaProgress, now: float) -> float:
+    """An earlier delay decays with each report, so that a flapping link stays late between its outages."""
+    return max(0.0, max(now - arrived_at, progress.answer_delay) - EXCHANGE_INTERVAL)
 
 
 class LeaseExchange:
@@ -123,8 +135,11 @@ class LeaseExchange:
 
     def remove_instance(self, grantor: LeaseGrantor) -> None:
         self._grantors.discard(grantor)
-        self._progress.pop(grantor.name, None)
-        self._waiting_sources.discard(grantor.name)
+        self.remove_source(grantor.name)
+
+    def remove_source(self, source: str) -> None:
+        self._progress.pop(source, None)
+        self._waiting_sources.discard(source)
 
     async def close(self) -> None:
         tasks = list(self._tasks.values())
@@ -134,10 +149,15 @@ class LeaseExchange:
 
     def get_replica_progress(self, source: str) -> dict[str, ReplicaProgress]:
         """Return the reports of the replicas whose agents are still in the exchange."""
-        reports, oldest_time = self._progress.setdefault(source, {}), time.monotonic() - EXCHANGE_TIMEOUT
-        for name in [name for name, (arrived_at, _) in reports.items() if arrived_at < oldest_time]:
+        reports, now = self._progress.setdefault(source, {}), time.monotonic()
+        for name in [
+            name for name, (arrived_at, _) in reports.items() if now - arrived_at > REPORT_RETENTION
+        ]:
             del reports[name]
-        return {name: progress for name, (_, progress) in reports.items()}
+        return {
+            name: replace(progress, answer_delay=_get_answer_delay(arrived_at, progress, now))
+            for name, (arrived_at, progress) in reports.items()
+        }
 
     def set_waiting(self, source: str, is_waiting: bool) -> None:
         (self._waiting_sources.add if is_waiting else self._waiting_sources.discard)(source)
@@ -146,35 +166,28 @@ class LeaseExchange:
         now = time.monotonic()
         for report in request.reports:
             if request.agent_run == self._agent_run and report.source in self._progress:
-                self._progress[report.source][report.replica] = (now, report.progress)
+                reports = self._progress[report.source]
+                delay = _get_answer_delay(*reports[report.replica], now) if report.replica in reports else 0.0
+                reports[report.replica] = (now, replace(report.progress, answer_delay=delay))
         return LeaseReply(Timestamp(self._agent_run, now), frozenset(self._waiting_sources))
 
     def _list_grantors(self, address: str) -> list[LeaseGrantor]:
         return [item for item in self._grantors if item.source and item.source.agent_address == address]
 
     async def _exchange_with_agent(self, address: str) -> None:
-        timestamp, received_at = Timestamp("", -math.inf), -math.inf
-        # The lower of two round trips excludes one that a pause or a healed partition has prolonged.
-        round_trip_times = (0.0, 0.0)
-        last_error = None
+        round_trip, last_error = RoundTrip(), None
         try:
             while grantors := self._list_grantors(address):
-                reports = [
-                    grantor.grant_lease(timestamp.time, received_at, min(round_trip_times))
-                    for grantor in grantors
-                ]
-                sent_at = time.monotonic()
+                reports = [grantor.grant_lease(round_trip) for grantor in grantors]
+                request = LeaseRequest(round_trip.timestamp.agent_run, reports)
                 try:
-                    reply = await self._send_request(
-                        address, LeaseRequest(timestamp.agent_run, reports), grantors
-                    )
+                    reply = await self._send_request(address, request, grantors)
                 except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError) as error:
                     if (description := f"{type(error).__name__}: {error}") != last_error:
                         log.warning("lease_not_granted", agent_address=address, error=description)
                     last_error = description
                 else:
-                    timestamp, received_at, last_error = reply.timestamp, time.monotonic(), None
-                    round_trip_times = (round_trip_times[1], received_at - sent_at)
+                    round_trip, last_error = RoundTrip(reply.timestamp, time.monotonic()), None
                     for grantor in grantors:
                         if grantor.source and grantor.source.instance in reply.waiting_sources:
                             grantor.request_poll()

@@ -50,6 +50,7 @@ class WriteGate:
         self.late_replicas: frozenset[str] = frozenset()
         self.error: str | None = None
         self._state = GateState()
+        instance.host.leases.remove_source(instance.name)
         self._markers: set[asyncio.Task[None]] = set()
         self._current_markers: set[asyncio.Task[None]] = set()
         """Those that began after the last confirmation. Only they can be a barrier."""

@@ -9,6 +9,7 @@ from asyncmy.errors import MySQLError
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.credentials import derive_password
 from ackctl.engines.mysql.files import get_authority_path
+from ackctl.engines.mysql.options import UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.sessions import Session, StatementError
 from ackctl.transport.addresses import parse_address
 
@@ -22,7 +23,8 @@ async def ensure_fence_account(session: Session, context: InstanceContext) -> No
     ):
         return
     await session.execute(
-        f"CREATE USER IF NOT EXISTS {FENCE_USER} IDENTIFIED BY %s REQUIRE SSL PASSWORD EXPIRE NEVER; "
+        f"CREATE USER IF NOT EXISTS {FENCE_USER} IDENTIFIED BY %s REQUIRE SSL {UNLIMITED_CONNECTIONS} "
+        "PASSWORD EXPIRE NEVER; "
         f"GRANT SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN ON *.* TO {FENCE_USER}",
         derive_password(context, FENCE_USER),
     )

@@ -64,7 +64,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
         # Clock skew can prolong the period for rejoining, so it exempts no failed acker from its delay.
         if is_urgent and not (replica.ack_failure_count and view.has_ack_quorum()):
             yield StartAcking(replica.member)
-        elif view.primary_observation and replica.name in view.primary_observation.late_replicas:
+        elif _is_late(view, replica):
             yield Wait(AckerTooSlow(replica.name, replica.placement.host))
         elif is_current:
             yield _delay_ack_retry(view, replica) or StartAcking(replica.member)
@@ -84,6 +84,10 @@ def plan_ackers(view: ClusterView) -> Decisions:
         elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
             # Each removal needs every acker to apply a barrier, also the one that frees a host for this one.
             yield StopAcking(replica.name, "its applier makes no progress")
+
+
+def _is_late(view: ClusterView, replica: InstanceRecord) -> bool:
+    return view.primary_observation is not None and replica.name in view.primary_observation.late_replicas
 
 
 def _delay_ack_retry(view: ClusterView, replica: InstanceRecord) -> Wait | None:
@@ -125,6 +129,10 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if spec.ack_count < record.ack_count and not record.is_paused:
         yield LowerAckCount(spec.ack_count)
     ready_ackers = view.get_ready_ackers()
+    late_ackers = [replica for replica in ready_ackers if _is_late(view, replica)]
+    if late_ackers and max(record.ack_count, len(ready_ackers) - len(late_ackers)) < spec.ack_count:
+        yield Wait(AckerTooSlow(late_ackers[0].name, late_ackers[0].placement.host))
+        return
     restored_count = min(record.established_ack_count, spec.ack_count, len(ready_ackers))
     if restored_count > record.ack_count:
         yield check_lag(view, ready_ackers, restored_count, spec.max_replica_lag) or RestoreAckCount(
