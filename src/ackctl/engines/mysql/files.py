@@ -192,10 +192,10 @@ def renew_server_uuid(context: InstanceContext) -> None:
     write_private_file(context.data_directory / "auto.cnf", text, is_durable=True)
 
 
-def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = False) -> None:
-    """Prepare a fenced start."""
+def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
+    """These override the user's options."""
     adopted_server = load_adopted_server(context.runtime_directory)
-    options = {
+    return {
         "bind_address": context.bind_host,
         "port": context.port,
         "pid_file": context.runtime_directory.absolute() / "server.pid",
@@ -203,21 +203,19 @@ def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = F
         "replica_net_timeout": round(REPLICATION_TIMEOUT),
         "relay_log_purge": "ON",
         "clone_ssl_ca": get_authority_path(context),
+        **PLUGIN_OPTIONS,
+        **DURABILITY_OPTIONS,
+        **REPLICATION_OPTIONS,
+        **FENCING_OPTIONS,
+        **_RUNTIME_OPTIONS,
+        **(adopted_server.options if adopted_server else {}),
     }
-    _write_server_files(
-        context,
-        _FENCING_SCRIPT,
-        {
-            **options,
-            **(_EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}),
-            **PLUGIN_OPTIONS,
-            **DURABILITY_OPTIONS,
-            **REPLICATION_OPTIONS,
-            **FENCING_OPTIONS,
-            **_RUNTIME_OPTIONS,
-            **(adopted_server.options if adopted_server else {}),
-        },
-    )
+
+
+def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = False) -> None:
+    """Prepare a fenced start."""
+    recipient_options = _EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}
+    _write_server_files(context, _FENCING_SCRIPT, {**recipient_options, **_get_fixed_options(context)})
 
 
 def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
@@ -227,13 +225,8 @@ def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
         match[1]: "ON" if match[2] is None else re.sub(r"\\(.)", r"\1", match[2])
         for match in _OPTION_LINE_PATTERN.finditer((directory / OPTION_FILE_NAME).read_text())
     }
-    adopted_server = load_adopted_server(directory)
     # Only the empty recipient of a clone reads clone_max_concurrency.
-    fixed_names = {
-        "clone_max_concurrency",
-        *_RUNTIME_OPTIONS,
-        *(adopted_server.options if adopted_server else ()),
-    }
+    fixed_names = {"clone_max_concurrency", *_get_fixed_options(context)}
     options = get_user_options(context)
     defaults = get_default_options(context) | {
         "ssl_cert": str(directory / CERTIFICATE_NAME),
