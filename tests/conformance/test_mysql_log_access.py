@@ -77,6 +77,13 @@ async def test_copy_that_has_the_stored_password_is_refused_after_the_switch(mys
     assert await is_blocked(await primary.start_waiting_write("third"))
 
 
+async def test_receiver_that_a_dba_restarts_gets_its_password_again(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await replica.execute_as_root("STOP REPLICA; START REPLICA")
+    assert await get_result(primary.write_row("key"))
+
+
 async def test_reader_is_left_alone_and_foreign_acker_is_refused(mysql_cluster, mysqld_path):
     primary, replica, foreign = await mysql_cluster.start_members(2, ack_count=1)
     await replica.attach_to(primary)

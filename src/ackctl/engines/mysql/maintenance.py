@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import EngineWarning, InstanceContext
-from ackctl.engines.mysql import allow_list, files
+from ackctl.engines.mysql import allow_list, files, replication
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import get_replica_instance
 from ackctl.engines.mysql.effective_settings import SettingsReader
@@ -51,6 +51,7 @@ class Maintenance:
             for kind, run_once in (
                 ("connection_limit", lambda: self._limiter.enforce_limits(self._session, control)),
                 ("scheduled_event", self.events.reconcile_events),
+                ("receiver", lambda: self._repair_receiver(control)),
                 ("unmanaged_copy", self._find_copies),
             )
         }
@@ -77,6 +78,16 @@ class Maintenance:
 
     def get_warnings(self) -> tuple[EngineWarning, ...]:
         return tuple(warning for task in self._tasks.values() for warning in task.warnings)
+
+    async def _repair_receiver(self, control: SerialSession) -> list[str]:
+        async with self._session.acquire() as session:
+            if not await replication.is_receiver_without_password(session):
+                return []
+        async with control.acquire() as session:
+            if await replication.is_receiver_without_password(session):
+                await session.execute("STOP REPLICA IO_THREAD")
+                await replication.start_receiver(session, self._context, stores_password=False)
+        return []
 
     async def _find_copies(self) -> list[str]:
         async with self._session.acquire() as session:

@@ -100,6 +100,16 @@ async def start_receiver(session: Session, context: InstanceContext, *, stores_p
     await session.execute("START REPLICA IO_THREAD USER = %s PASSWORD = %s", user, password)
 
 
+async def is_receiver_without_password(session: Session) -> bool:
+    """A START REPLICA by a DBA or a backup tool starts such a receiver, and it retries without end."""
+    return bool(
+        await session.read_value(
+            "SELECT service_state != 'OFF' AND INSTR(last_error_message, '(using password: NO)') "
+            "FROM performance_schema.replication_connection_status"
+        )
+    )
+
+
 async def prepare_channel(session: Session, context: InstanceContext) -> None:
     """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
     if await read_channel(session) is None:
