@@ -23,7 +23,7 @@ def test_agent_exits_before_its_instances_stop_and_never_signals_them():
     assert agent["Service"]["OOMPolicy"] == "continue"
 
 
-def test_former_service_of_an_adopted_server_stops_last_and_sends_no_sigterm():
+def test_former_service_of_an_imported_server_stops_last_and_sends_no_sigterm():
     drop_in = read_unit("adoption/former-service.conf")
     assert "ackctl-instances.service" in drop_in["Unit"]["Before"].split()
     assert drop_in["Service"]["KillSignal"] == "SIGKILL"

@@ -16,7 +16,7 @@ import psutil
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.adopted import find_server_process
+from ackctl.engines.mysql.imported import find_server_process
 from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.sessions import Row, Session
 from ackctl.lab.local.processes import kill_processes

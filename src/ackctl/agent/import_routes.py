@@ -1,4 +1,4 @@
-"""The agent's HTTP routes for adoption. They are POST routes, so they require the operator role."""
+"""The agent's HTTP routes for import. They are POST routes, so they require the operator role."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -19,7 +19,7 @@ from ackctl.engines.mysql.takeover.messages import STEP_TIMEOUT, InspectionReque
 RequestT = TypeVar("RequestT")
 
 
-class AdoptionRoutes:
+class ImportRoutes:
     """The MySQL modules are imported on use, like the driver."""
 
     def __init__(self, host: Host) -> None:
@@ -69,7 +69,7 @@ class AdoptionRoutes:
         return facts
 
     async def _run_step(self, request: StepRequest) -> None:
-        from ackctl.agent.import_steps import ServerAdoption
+        from ackctl.agent.import_steps import ServerTakeover
         from ackctl.engines.mysql.takeover.login import open_login_session
 
         if instance := self._host.instances.get(request.server.instance):
@@ -80,5 +80,5 @@ class AdoptionRoutes:
         log = structlog.get_logger().bind(instance=request.server.instance, step=str(request.kind))
         log.info("adoption_step_started")
         async with open_login_session(request.login_file) as session:
-            await ServerAdoption(self._host, request, session).run_step()
+            await ServerTakeover(self._host, request, session).run_step()
         log.info("adoption_step_finished")

@@ -1,4 +1,4 @@
-"""The steps of an adoption on one server. Each is idempotent, and none restarts it or refuses a client."""
+"""The steps of an import on one server. Each is idempotent, and none restarts it or refuses a client."""
 
 import asyncio
 import contextlib
@@ -14,10 +14,10 @@ from ackctl.agent.roles import find_differences
 from ackctl.agent.state_file import StateFile, StoredState
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError
 from ackctl.engines.mysql import allow_list, files, replication
-from ackctl.engines.mysql.adopted import AdoptedServer, load_adopted_server
 from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.engine import MysqlEngine
+from ackctl.engines.mysql.imported import ImportedServer, load_imported_server
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.read_only import suspend_super_read_only
 from ackctl.engines.mysql.sessions import Session, StatementError
@@ -33,7 +33,7 @@ POLL_INTERVAL = 0.02
 MARKER_INTERVAL = 0.2
 
 
-class ServerAdoption:
+class ServerTakeover:
     def __init__(self, host: Host, request: StepRequest, session: Session) -> None:
         self._host, self._request, self._session = host, request, session
         self._plan, self._role = request.server, request.configuration.role
@@ -63,8 +63,8 @@ class ServerAdoption:
     def _allowed_replicas(self) -> frozenset[str]:
         return self._role.allowed_replicas if isinstance(self._role, PrimaryRole) else frozenset()
 
-    def _load_server(self) -> AdoptedServer:
-        if server := load_adopted_server(self._context.runtime_directory):
+    def _load_server(self) -> ImportedServer:
+        if server := load_imported_server(self._context.runtime_directory):
             return server
         raise EngineError(f"instance={self._plan.instance} is not prepared")
 
@@ -194,7 +194,7 @@ class ServerAdoption:
             status = await engine.read_status()
         # The supervisor would close the gate to correct a difference.
         if differences := find_differences(self._host.settings, self._role, status):
-            raise EngineError(f"the server changed during the adoption: {', '.join(differences)}")
+            raise EngineError(f"the server changed during the import: {', '.join(differences)}")
         await asyncio.to_thread(takeover.fence_option_files, self._context, self._load_server())
         await self._state_file.flush()
         await self._host.add_instance(self._state_file).is_observed.wait()

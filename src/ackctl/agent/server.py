@@ -10,7 +10,7 @@ from aiohttp import web
 
 from ackctl.agent.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.host import Host
-from ackctl.agent.import_routes import AdoptionRoutes
+from ackctl.agent.import_routes import ImportRoutes
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.leases import LEASE_PATH, LeaseRequest
 from ackctl.agent.option_routes import check_options
@@ -94,7 +94,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_post(LEASE_PATH, routes.accept_leases)
     application.router.add_get(ACK_WAITS_PATH, routes.read_ack_waits)
-    AdoptionRoutes(host).add_routes(application)
+    ImportRoutes(host).add_routes(application)
     await host.start_supervisors()
     server = await start_server(application, host.settings.listen_address, security)
     try:

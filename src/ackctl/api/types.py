@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import ClusterSpec, HostSpec
-from ackctl.engines.mysql.takeover.report import AdoptionReport
+from ackctl.engines.mysql.takeover.report import ImportReport
 
 MAX_REQUEST_SIZE = 8 * 1024**2
 MAX_POLL_TIMEOUT = 60.0
@@ -377,7 +377,7 @@ class ChangeResponse(Struct, frozen=True, kw_only=True):
 
 
 class AdoptServersResponse(Struct, frozen=True, kw_only=True):
-    report: AdoptionReport
+    report: ImportReport
     result: ChangeResult | None = None
     """None for `dry_run`, and if the report has a blocker."""
 

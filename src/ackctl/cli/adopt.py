@@ -13,7 +13,7 @@ from ackctl.cli.changes import change_options, submit_change
 from ackctl.cli.errors import CommandFailedError
 from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
 from ackctl.config.validation import ValidationError
-from ackctl.engines.mysql.takeover.report import AdoptionReport
+from ackctl.engines.mysql.takeover.report import ImportReport
 
 _SEVERITY_TITLES = {
     "blocker": "Unsafe, and must be corrected first",
@@ -131,7 +131,7 @@ def _adopt_servers(
         click.echo(format_completion(ready, generations), err=as_json)
 
 
-def format_report(report: AdoptionReport) -> str:
+def format_report(report: ImportReport) -> str:
     members = ", ".join(f"{instance} on {host}" for host, instance in report.instances.items())
     lines = [f"{report.cluster}: {members}"]
     for severity, title in _SEVERITY_TITLES.items():

@@ -22,8 +22,8 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster
 from ackctl.engines.mysql.takeover import messages
 from ackctl.engines.mysql.takeover.messages import InspectionRequest, ServerFacts, StepRequest
-from ackctl.engines.mysql.takeover.plan import AdoptionPlan, find_primary_host
-from ackctl.engines.mysql.takeover.report import AdoptionReport
+from ackctl.engines.mysql.takeover.plan import ImportPlan, find_primary_host
+from ackctl.engines.mysql.takeover.report import ImportReport
 from ackctl.protocol import commands
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import Configuration, Peer, PrimaryRole, ReplicaRole, Role
@@ -68,7 +68,7 @@ class ServerImport:
             )
         if record and _get_import_hosts(record)[0] in managed_hosts:
             instances = self._name_instances(_get_import_hosts(record))
-            report = AdoptionReport(cluster=self._name, spec=record.spec, instances=instances)
+            report = ImportReport(cluster=self._name, spec=record.spec, instances=instances)
             if self._request.dry_run:
                 return api.AdoptServersResponse(report=report)
         else:
@@ -95,7 +95,7 @@ class ServerImport:
                 f"{self._name}: this cluster exists already; adopt the servers under another name"
             )
         return api.AdoptServersResponse(
-            report=AdoptionReport(cluster=self._name, spec=record.spec, instances=instances),
+            report=ImportReport(cluster=self._name, spec=record.spec, instances=instances),
             result=api.ChangeResult(
                 kind="cluster", name=self._name, outcome="unchanged", generation=record.generation
             ),
@@ -110,7 +110,7 @@ class ServerImport:
 
     async def _create_plan(
         self, record: ClusterRecord | None, managed_hosts: set[str]
-    ) -> tuple[tuple[str, ...], AdoptionPlan]:
+    ) -> tuple[tuple[str, ...], ImportPlan]:
         foreign_hosts = [host for host in self._request.servers if host not in managed_hosts]
         answers = await asyncio.gather(*map(self._inspect_server, foreign_hosts))
         servers = dict(zip(foreign_hosts, answers, strict=True))
@@ -124,7 +124,7 @@ class ServerImport:
         # Only a primary that is read after its replicas holds all that they have received from it.
         servers[primary_host] = await self._inspect_server(primary_host)
         hosts = tuple(dict.fromkeys((*hosts, *self._request.servers)))
-        return hosts, AdoptionPlan(
+        return hosts, ImportPlan(
             self._name, self._name_instances(hosts), servers, self._request.admin_accounts
         )
 
@@ -157,7 +157,7 @@ class ServerImport:
         )
         return result
 
-    async def _reserve_cluster(self, hosts: tuple[str, ...], report: AdoptionReport) -> ClusterRecord:
+    async def _reserve_cluster(self, hosts: tuple[str, ...], report: ImportReport) -> ClusterRecord:
         def create_record() -> ClusterRecord:
             previous = self._get_record()
             if previous and (
@@ -180,7 +180,7 @@ class ServerImport:
         assert record is not None
         return record
 
-    async def _run_steps(self, record: ClusterRecord, plan: AdoptionPlan) -> None:
+    async def _run_steps(self, record: ClusterRecord, plan: ImportPlan) -> None:
         roles = self._create_roles(plan)
         for step in plan.report.steps:
             server = plan.servers[step.host]
@@ -202,7 +202,7 @@ class ServerImport:
             )
             await self._call_agent(step.host, step.kind, messages.STEP_PATH, request, type(None))
 
-    def _create_roles(self, plan: AdoptionPlan) -> Mapping[str, Role]:
+    def _create_roles(self, plan: ImportPlan) -> Mapping[str, Role]:
         spec, instances = plan.report.spec, plan.report.instances
         primary_host, *replica_hosts = instances
         agent_address = self._cache.hosts.values[primary_host].spec.address

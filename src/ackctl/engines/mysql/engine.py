@@ -30,9 +30,9 @@ from ackctl.engines.mysql import (
     remote_gate,
     replication,
 )
-from ackctl.engines.mysql.adopted import load_adopted_server, remove_server_uuid
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
+from ackctl.engines.mysql.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.maintenance import Maintenance
 from ackctl.engines.mysql.markers import MarkerWriter
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
@@ -76,7 +76,7 @@ class _Connection:
 
 
 async def _require_no_x_protocol_commit(session: Session) -> None:
-    """Neither offline_mode nor KILL closes an X Protocol socket. Only an adopted server can have one."""
+    """Neither offline_mode nor KILL closes an X Protocol socket. Only an imported server can have one."""
     # information_schema.processlist omits an X Protocol session that has been killed.
     if session_count := await session.read_value(
         "SELECT COUNT(*) FROM performance_schema.threads "
@@ -94,8 +94,8 @@ class MysqlEngine(Engine):
 
     def __init__(self, context: InstanceContext) -> None:
         super().__init__(context)
-        self._adopted_server = load_adopted_server(context.runtime_directory)
-        self._process = ServerProcess(context, self._adopted_server)
+        self._imported_server = load_imported_server(context.runtime_directory)
+        self._process = ServerProcess(context, self._imported_server)
         self._current_connection: _Connection | None = None
         self._stores_password = context.stores_password
         self._declared_settings = context.settings
@@ -181,9 +181,9 @@ class MysqlEngine(Engine):
                 await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
             )
             await replication.discard_cloned_channel(session, self.context)
-            if self._adopted_server and self._adopted_server.is_managed:
+            if self._imported_server and self._imported_server.is_managed:
                 self._prepare_external_restart()
-            is_managed = self._adopted_server is None or self._adopted_server.is_managed
+            is_managed = self._imported_server is None or self._imported_server.is_managed
             limiter = ConnectionLimiter(self.context.runtime_directory, connector.server_uuid)
             if is_managed:
                 await limiter.add_reserve(session)
@@ -223,7 +223,7 @@ class MysqlEngine(Engine):
         return has_plugin or donor.has_global_keyring_manifest(self._process.find_program())
 
     def _prepare_external_restart(self) -> None:
-        """The former service of an adopted server can start it too, with the same UUID and error log."""
+        """The former service of an imported server can start it too, with the same UUID and error log."""
         self._process.ignore_earlier_runs()
         remove_server_uuid(self.context.data_directory)
 
@@ -399,7 +399,7 @@ class MysqlEngine(Engine):
 
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
         program = export.find_mysqlbinlog(self._process.find_program())
-        options = self._adopted_server.options if self._adopted_server else REPLICATION_OPTIONS
+        options = self._imported_server.options if self._imported_server else REPLICATION_OPTIONS
         binary_log_base, relay_log_base = (
             self.context.data_directory / options[name] for name in ("log_bin", "relay_log")
         )

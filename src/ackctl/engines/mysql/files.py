@@ -8,7 +8,6 @@ from pathlib import Path
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
-from ackctl.engines.mysql.adopted import load_adopted_server
 from ackctl.engines.mysql.credentials import (
     ADMIN_USER,
     CLONE_USER,
@@ -18,6 +17,7 @@ from ackctl.engines.mysql.credentials import (
     derive_password,
     get_instance_number,
 )
+from ackctl.engines.mysql.imported import load_imported_server
 from ackctl.engines.mysql.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
@@ -132,8 +132,8 @@ def get_user_options(context: InstanceContext) -> dict[str, str]:
     except ValueError as error:
         raise EngineError(str(error)) from None
     options = {normalize_option_name(name): value for name, value in context.settings.options.items()}
-    adopted_server = load_adopted_server(context.runtime_directory)
-    return adopted_server.add_own_options(options) if adopted_server else options
+    imported_server = load_imported_server(context.runtime_directory)
+    return imported_server.add_own_options(options) if imported_server else options
 
 
 def get_default_options(context: InstanceContext) -> dict[str, str]:
@@ -194,7 +194,7 @@ def renew_server_uuid(context: InstanceContext) -> None:
 
 def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
     """These override the user's options."""
-    adopted_server = load_adopted_server(context.runtime_directory)
+    imported_server = load_imported_server(context.runtime_directory)
     return {
         "bind_address": context.bind_host,
         "port": context.port,
@@ -208,7 +208,7 @@ def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
         **REPLICATION_OPTIONS,
         **FENCING_OPTIONS,
         **_RUNTIME_OPTIONS,
-        **(adopted_server.options if adopted_server else {}),
+        **(imported_server.options if imported_server else {}),
     }
 
 

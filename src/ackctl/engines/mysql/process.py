@@ -14,8 +14,8 @@ from pathlib import Path
 import psutil
 
 from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
-from ackctl.engines.mysql.adopted import AdoptedServer, find_server_process
 from ackctl.engines.mysql.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.imported import ImportedServer, find_server_process
 from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.protocol.activity import ActivitySample
 
@@ -35,22 +35,24 @@ def resolve_program(mysqld_path: str) -> str:
 
 
 class ServerProcess:
-    def __init__(self, context: InstanceContext, adopted_server: AdoptedServer | None) -> None:
+    def __init__(self, context: InstanceContext, imported_server: ImportedServer | None) -> None:
         self._context = context
-        self._adopted_server = adopted_server
+        self._imported_server = imported_server
         self._directory = context.runtime_directory.resolve()
         self._option_file_argument = f"--defaults-file={self._directory / OPTION_FILE_NAME}"
         self._error_log_path = self._directory / ERROR_LOG_NAME
-        has_original_log = adopted_server and self._error_log_path.is_symlink()
-        self._error_log_offset = adopted_server.error_log_offset if adopted_server and has_original_log else 0
+        has_original_log = imported_server and self._error_log_path.is_symlink()
+        self._error_log_offset = (
+            imported_server.error_log_offset if imported_server and has_original_log else 0
+        )
         self._has_begun_shutdown = False
         self._is_ready = False
         self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
 
     def find_program(self) -> str:
-        if self._adopted_server and shutil.which(self._adopted_server.program):
-            return self._adopted_server.program
+        if self._imported_server and shutil.which(self._imported_server.program):
+            return self._imported_server.program
         return resolve_program(self._context.mysqld_path)
 
     def spawn(self, *arguments: str) -> "subprocess.Popen[bytes]":
@@ -151,7 +153,7 @@ class ServerProcess:
                 and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
             ):
                 return process
-        self._process = find_server_process(self._context.data_directory) if self._adopted_server else None
+        self._process = find_server_process(self._context.data_directory) if self._imported_server else None
         return self._process
 
     def _read_shutdown_flag(self) -> bool:

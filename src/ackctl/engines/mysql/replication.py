@@ -142,7 +142,7 @@ def _get_login_values(context: InstanceContext) -> tuple[object, ...]:
 
 
 async def change_account(session: Session, context: InstanceContext) -> None:
-    """Give the stopped receiver of an adopted server the instance's own account. The relay log stays.
+    """Give the stopped receiver of an imported server the instance's own account. The relay log stays.
 
     Its earlier TLS and bind options are reset, because the test of the new login does not use them.
     """

@@ -1,4 +1,4 @@
-"""What is unsafe about a foreign cluster, and whether adoption can correct it without a restart."""
+"""What is unsafe about a foreign cluster, and whether the import can correct it without a restart."""
 
 from collections.abc import Collection, Iterator, Mapping
 

@@ -8,10 +8,10 @@ import msgspec
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql import files
-from ackctl.engines.mysql.adopted import (
-    ADOPTED_FILE_NAME,
-    AdoptedServer,
-    load_adopted_server,
+from ackctl.engines.mysql.imported import (
+    IMPORT_FILE_NAME,
+    ImportedServer,
+    load_imported_server,
     remove_server_uuid,
 )
 from ackctl.engines.mysql.takeover.inspection import find_process
@@ -19,8 +19,8 @@ from ackctl.engines.mysql.takeover.messages import ServerPlan
 from ackctl.transport.files import sync_directory, write_private_file
 
 
-def _store_server(context: InstanceContext, server: AdoptedServer) -> None:
-    path = context.runtime_directory / ADOPTED_FILE_NAME
+def _store_server(context: InstanceContext, server: ImportedServer) -> None:
+    path = context.runtime_directory / IMPORT_FILE_NAME
     write_private_file(path, msgspec.json.encode(server), is_durable=True)
 
 
@@ -41,8 +41,8 @@ def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Map
             raise EngineError(
                 f"{link} exists and does not refer to {target}; adopt under another cluster name"
             )
-    previous = load_adopted_server(directory)
-    server = AdoptedServer(
+    previous = load_imported_server(directory)
+    server = ImportedServer(
         program=find_process(variables).exe(),
         options=plan.local_options,
         own_options=plan.own_options,
@@ -56,7 +56,7 @@ def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Map
         sync_directory(parent)
 
 
-def fence_option_files(context: InstanceContext, server: AdoptedServer) -> None:
+def fence_option_files(context: InstanceContext, server: ImportedServer) -> None:
     """The last value of an option wins, so the original text stays, with its [client] groups."""
     header = (
         f"# ackctl manages this server as {context.instance}. The options below keep every start fenced.\n"

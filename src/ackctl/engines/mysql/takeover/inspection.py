@@ -12,10 +12,10 @@ import psutil
 from cryptography import x509
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.adopted import find_server_process
 from ackctl.engines.mysql.dump_threads import read_dump_threads
 from ackctl.engines.mysql.effective_settings import NATIVE_PASSWORD_QUERY
 from ackctl.engines.mysql.files import PLUGIN_LIBRARIES
+from ackctl.engines.mysql.imported import find_server_process
 from ackctl.engines.mysql.option_check import find_option_error, read_extension_variables
 from ackctl.engines.mysql.options import normalize_option_name
 from ackctl.engines.mysql.replication import get_unapplied_set

@@ -1,4 +1,4 @@
-"""What a controller and an agent exchange while they adopt a server. None holds the operator's login."""
+"""What a controller and an agent exchange while they import a server. None holds the operator's login."""
 
 from msgspec import Struct
 

@@ -8,7 +8,7 @@ from ackctl.engines.mysql.takeover.messages import ServerFacts
 
 GENERATED_CERTIFICATE_NAME = "server-cert.pem"
 _GENERATED_CERTIFICATE_PATTERN = re.compile(rf"|{re.escape(GENERATED_CERTIFICATE_NAME)}|/.*/run/cluster\.pem")
-"""None, the one that MySQL generates, or the cluster's after an interrupted adoption."""
+"""None, the one that MySQL generates, or the cluster's after an interrupted import."""
 _LOCAL_PATTERN = re.compile(
     r"basedir|bind_address|report_.*|admin_(address|port)|mysqlx_(port|socket|bind_address)|.*_log_file"
     r"|innodb_(data_home_dir|directories|log_group_home_dir|undo_directory|doublewrite_dir)"

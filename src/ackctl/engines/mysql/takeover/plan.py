@@ -1,4 +1,4 @@
-"""Derives the spec, the report and the ordered steps of an adoption from what the agents observe."""
+"""Derives the spec, the report and the ordered steps of an import from what the agents observe."""
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
@@ -8,7 +8,7 @@ from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICA_USER_PREFIX
 from ackctl.engines.mysql.takeover import checks, options
 from ackctl.engines.mysql.takeover.checks import REPLICATION_PRIVILEGE
 from ackctl.engines.mysql.takeover.messages import OwnOption, ServerFacts, ServerPlan
-from ackctl.engines.mysql.takeover.report import AdoptionReport, AdoptionStep, Finding, StepKind
+from ackctl.engines.mysql.takeover.report import Finding, ImportReport, ImportStep, StepKind
 from ackctl.protocol.commands import CommandError
 
 _RESERVED_SERVER_IDS = range(SERVER_ID_OFFSET, SERVER_ID_OFFSET + 10**6)
@@ -30,7 +30,7 @@ def find_primary_host(cluster: str, servers: Mapping[str, ServerFacts]) -> str:
     return hosts[0]
 
 
-class AdoptionPlan:
+class ImportPlan:
     """`instances` names every member by host, the primary first. `servers` omits those already taken over."""
 
     def __init__(
@@ -58,7 +58,7 @@ class AdoptionPlan:
             ack_floor=ack_count,
             mysql=MysqlSettings(options.get_cluster_options(self._primary)),
         )
-        self.report = AdoptionReport(
+        self.report = ImportReport(
             cluster=cluster,
             spec=spec,
             instances=dict(instances),
@@ -136,29 +136,27 @@ class AdoptionPlan:
         member_users = {f"{REPLICA_USER_PREFIX}{self._get_number(host)}" for host in self._instances}
         yield from checks.check_replication_accounts(self._facts, member_users, self._shared_users)
 
-    def _iterate_steps(self, ack_count: int) -> Iterator[AdoptionStep]:
+    def _iterate_steps(self, ack_count: int) -> Iterator[ImportStep]:
         primary, replicas = self._primary_host, self._replica_hosts
         barriers = [
-            AdoptionStep(StepKind.PASS_BARRIER, primary, (f"commit a marker with ack_count={ack_count}",))
+            ImportStep(StepKind.PASS_BARRIER, primary, (f"commit a marker with ack_count={ack_count}",))
         ]
         if self._instances.keys() - self.servers.keys():
-            # A replica that was taken over and has restarted stays fenced until the adoption is complete.
+            # A replica that was taken over and has restarted stays fenced until the import is complete.
             barriers = []
         # Replicas go first, because they must have the marker table before the primary writes to it.
         for host in (*replicas, primary):
-            yield AdoptionStep(StepKind.PREPARE, host, tuple(self._describe_preparation(host)))
+            yield ImportStep(StepKind.PREPARE, host, tuple(self._describe_preparation(host)))
         for host in self._sort_by_acking(replicas):
-            yield AdoptionStep(StepKind.MOVE_REPLICA, host, tuple(self._describe_move(host)))
+            yield ImportStep(StepKind.MOVE_REPLICA, host, tuple(self._describe_move(host)))
             yield from barriers
         for host in (primary, *replicas):
             changes = [f"lock {account}" for account in sorted(self.servers[host].locked_accounts)]
-            yield AdoptionStep(StepKind.LOCK_ACCOUNTS, host, (*changes, "disconnect unlisted replicas"))
+            yield ImportStep(StepKind.LOCK_ACCOUNTS, host, (*changes, "disconnect unlisted replicas"))
         yield from barriers
         for host in (*replicas, primary):
             changes = [f"append the fenced options to {path}" for path in self.servers[host].option_files]
-            yield AdoptionStep(
-                StepKind.TAKE_OVER, host, (*changes, f"supervise it as {self._instances[host]}")
-            )
+            yield ImportStep(StepKind.TAKE_OVER, host, (*changes, f"supervise it as {self._instances[host]}"))
 
     def _sort_by_acking(self, hosts: Sequence[str]) -> list[str]:
         """A replica that does not ack yet goes first, and then stands in for the next one."""

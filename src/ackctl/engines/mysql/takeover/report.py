@@ -1,4 +1,4 @@
-"""What an adoption tells the operator before it changes anything."""
+"""What an import tells the operator before it changes anything."""
 
 from enum import StrEnum
 from typing import Literal
@@ -25,19 +25,19 @@ class Finding(Struct, frozen=True):
     message: str
 
 
-class AdoptionStep(Struct, frozen=True):
+class ImportStep(Struct, frozen=True):
     kind: StepKind
     host: str
     changes: tuple[str, ...]
 
 
-class AdoptionReport(Struct, frozen=True, kw_only=True):
+class ImportReport(Struct, frozen=True, kw_only=True):
     cluster: str
     spec: ClusterSpec
     instances: dict[str, str]
     """By host. The first is the primary."""
     findings: tuple[Finding, ...] = ()
-    steps: tuple[AdoptionStep, ...] = ()
+    steps: tuple[ImportStep, ...] = ()
 
     @property
     def blockers(self) -> list[Finding]:

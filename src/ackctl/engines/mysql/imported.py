@@ -1,4 +1,4 @@
-"""What an adopted server keeps from its previous setup. A server that the agent created has no such file."""
+"""What an imported server keeps from its previous setup. A server that the agent created has no such file."""
 
 import contextlib
 import os
@@ -13,10 +13,10 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.takeover.messages import Account, OwnOption
 from ackctl.transport.files import sync_directory
 
-ADOPTED_FILE_NAME = "adopted.json"
+IMPORT_FILE_NAME = "adopted.json"
 
 
-class AdoptedServer(Struct, frozen=True, kw_only=True):
+class ImportedServer(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     program: str
     """The server's own mysqld. Another release would upgrade the data directory."""
@@ -38,10 +38,10 @@ class AdoptedServer(Struct, frozen=True, kw_only=True):
         }
 
 
-def load_adopted_server(runtime_directory: Path) -> AdoptedServer | None:
-    path = runtime_directory / ADOPTED_FILE_NAME
+def load_imported_server(runtime_directory: Path) -> ImportedServer | None:
+    path = runtime_directory / IMPORT_FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=AdoptedServer)
+        return msgspec.json.decode(path.read_bytes(), type=ImportedServer)
     except FileNotFoundError:
         return None
     except (OSError, msgspec.DecodeError) as error:
