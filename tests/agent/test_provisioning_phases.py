@@ -3,12 +3,14 @@
 import itertools
 import json
 import signal
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from ackctl.agent.activities import STALL_TIMEOUTS
 from ackctl.agent.state_file import StateFile
+from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import Bootstrap
 from ackctl.protocol.observation import InstanceState
@@ -131,3 +133,28 @@ async def test_every_state_of_format_version_1_has_a_phase(agent, tmp_path):
         path.write_text(json.dumps(document | {"incarnation": incarnation}))
         rewrite_as_format_version_1(path, attempt, has_had_data)
         assert StateFile.load(path).current.provisioning == ProvisioningState(*expected)
+
+
+async def test_slow_shutdown_is_reported_as_progress(agent):
+    await agent.bootstrap_primary()
+    agent.signal_process(PRIMARY, signal.SIGSTOP)
+    (agent.get_directory(PRIMARY) / "run" / "sim.shutdown").touch()
+
+    seen = await agent.wait_for_activity(PRIMARY, ActivityKind.START, ActivityState.PROGRESSING)
+
+    assert (seen.state, seen.activities[ActivityKind.START].detail) == (
+        InstanceState.UNRESPONSIVE,
+        "shutdown",
+    )
+
+
+async def test_donor_aborts_its_clones_once_for_each_abandonment(agent, monkeypatch):
+    monkeypatch.setattr(SimEngine, "abort_donor_sessions", abort := AsyncMock())
+    version = (await agent.bootstrap_primary()).confirmed_version
+    assert abort.await_count == 0
+
+    await agent.confirm_configuration(PRIMARY, clones_abandoned_at=version)
+    await agent.restart_agent()
+    await agent.confirm_configuration(PRIMARY)
+
+    assert abort.await_count == 1

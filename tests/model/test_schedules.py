@@ -8,7 +8,9 @@ import pytest
 
 from ackctl.lab.model import campaign
 from ackctl.lab.model.exhaustive_search import OPERATIONS, Bounds
-from ackctl.lab.model.random_search import FIRST_FULL_SIZE_SEED
+from ackctl.lab.model.random_search import FIRST_FULL_SIZE_SEED, RandomSchedule
+from ackctl.lab.model.state import ViolationError
+from ackctl.protocol.view import ClusterView
 
 
 def assert_no_failure(result):
@@ -48,3 +50,10 @@ def test_seed_replays_identically_in_other_processes():
         )
         assert "step: " in process.stdout
         assert process.stdout.splitlines() == campaign.replay_seed(7)[0]
+
+
+def test_full_size_schedules_catch_a_timeout_that_ignores_progress(monkeypatch):
+    monkeypatch.setattr(ClusterView, "is_starting", lambda view, instance: False)
+    with pytest.raises(ViolationError, match="although it makes progress"):
+        for seed in range(FIRST_FULL_SIZE_SEED, FIRST_FULL_SIZE_SEED + 500):
+            RandomSchedule(seed).run_schedule()

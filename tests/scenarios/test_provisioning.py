@@ -40,3 +40,12 @@ def test_copy_survives_a_network_pause_a_slow_recovery_and_an_agent_restart(star
         scenario.wait_until_ready()
         assert scenario.fleet.find_process(recipient) == process
         assert len(scenario.get_events("start_clone")) == 1
+
+
+def test_status_gives_the_cause_of_a_failed_clone(start_scenario):
+    with start_scenario(replicas=1) as scenario, scenario.inject(faults.FailProvisioning()):
+        scenario.declare_slow_clones(2, replicas=2)
+        status = scenario.wait_for_status(lambda status: status.reason_code == "retrying_clone")
+        assert any(
+            event.details["error"] in status.reason for event in scenario.wait_for_events("fail_clone", 2)
+        )

@@ -112,6 +112,7 @@ class StatusReader:
     def __init__(self, context: InstanceContext) -> None:
         self._context = context
         self._data_size = 0
+        self._data_size_scan: asyncio.Task[None] | None = None
         self._write_volume = WriteVolume()
         self._data_size_expiry = 0.0
         self._last_no_times = 0
@@ -122,7 +123,7 @@ class StatusReader:
 
     async def read_status(self, session: Session) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
-            self._data_size = await asyncio.to_thread(_measure_tablespaces, self._context.data_directory)
+            await self._refresh_data_size()
             await self._write_volume.read_counters(session)
             self._data_size_expiry = time.monotonic() + DATA_SIZE_INTERVAL
         counter_rows, accounts, threads, channels, (owned,), (variables,) = await session.execute_batch(
@@ -205,6 +206,17 @@ class StatusReader:
         return frozenset(
             get_replica_instance(self._context, thread.user) for thread in threads.members.values()
         ) | {f"{thread.user}@{thread.client_address}" for thread in threads.foreign_ackers.values()}
+
+    async def _refresh_data_size(self) -> None:
+        """Await only the first scan. With many tables or a busy disk, one exceeds the agent's timeouts."""
+
+        async def scan_directory() -> None:
+            self._data_size = await asyncio.to_thread(_measure_tablespaces, self._context.data_directory)
+
+        if (previous := self._data_size_scan) is None or previous.done():
+            self._data_size_scan = asyncio.create_task(scan_directory())
+            if previous is None:
+                await asyncio.shield(self._data_size_scan)
 
     def _get_instances(self, rows: list[Row]) -> frozenset[str]:
         return frozenset(get_replica_instance(self._context, row["user"]) for row in rows)
