@@ -142,11 +142,13 @@ class Scenario:
         async def run_statement():
             connection = await connect_as_root(self.fleet.get_instance(instance).runtime_directory)
             try:
-                await connection.query(statement)
+                async with connection.cursor() as cursor:
+                    await cursor.execute(statement)
+                    return await cursor.fetchall()
             finally:
                 connection.close()
 
-        asyncio.run(run_statement())
+        return asyncio.run(run_statement())
 
     def disable_semi_sync(self, instance):
         """Change the setting without the agent. The engine reports success for every waiting commit."""

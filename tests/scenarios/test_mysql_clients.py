@@ -1,0 +1,45 @@
+"""Log readers and scheduled events on a managed MySQL cluster."""
+
+import subprocess
+
+import pytest
+
+from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
+from ackctl.lab.waiting import wait_until
+from ackctl.transport.addresses import parse_address
+from tests.support.scenario import CLUSTER, TIMEOUT
+
+READER_QUERY = f"SELECT id FROM information_schema.processlist WHERE user = 'reader' AND {IS_DUMP_THREAD}"
+
+
+@pytest.mark.mysql
+@pytest.mark.parametrize("engine", ["mysql"])
+def test_reader_stays_connected_and_an_event_follows_the_primary(start_scenario, mysqld_path):
+    with start_scenario(replicas=2, ack_floor=1, host_count=3) as scenario:
+        primary, (target, removed) = scenario.primary, scenario.replicas
+        for statement in (
+            "CREATE USER reader",
+            "GRANT REPLICATION SLAVE ON *.* TO reader",
+            "CREATE EVENT app.tick ON SCHEDULE EVERY 1 SECOND "
+            "DO REPLACE INTO app.single_write VALUES (@@server_id)",
+        ):
+            scenario.run_as_root(primary, statement)
+        host, port = parse_address(scenario.addresses[primary])
+        command = [mysqld_path.with_name("mysqlbinlog"), "--no-defaults", "-R", "--stop-never", "-ureader"]
+        command += [f"-h{host}", f"-P{port}", scenario.run_as_root(primary, "SHOW BINARY LOG STATUS")[0][0]]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as reader:
+            try:
+                threads = wait_until(
+                    lambda: scenario.run_as_root(primary, READER_QUERY), "the reader", TIMEOUT
+                )
+                scenario.resize(remove=(removed,))
+                scenario.wait_for_events("stop_instance")
+                assert scenario.run_as_root(primary, READER_QUERY) == threads
+            finally:
+                reader.kill()
+
+        scenario.fleet.run_command("switchover", CLUSTER, "--to", target, "--wait")
+        query = "SELECT 1 FROM app.single_write WHERE id = CAST(@@server_id AS CHAR)"
+        wait_until(lambda: scenario.run_as_root(target, query), "the event on the new primary", TIMEOUT)
+        assert scenario.run_as_root(primary, "SELECT @@event_scheduler")[0][0] == "OFF"
+        assert scenario.get_events("mark_exposed") == scenario.get_events("mark_errant") == []
