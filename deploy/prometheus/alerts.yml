@@ -29,6 +29,16 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} is degraded; run: ackctl status {{ $labels.cluster }}"
 
+      - alert: AckctlReplicaLagging
+        expr: >-
+          max by (cluster, replica) (ackctl_replica_lag_seconds)
+          > on (cluster) group_left max by (cluster) (ackctl_cluster_max_replica_lag_seconds)
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.replica }} exceeds max_replica_lag; run: ackctl status {{ $labels.cluster }}"
+
       - alert: AckctlNoController
         expr: absent(max(ackctl_fleet_controllers) > 0)
         for: 1m

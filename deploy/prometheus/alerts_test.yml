@@ -18,6 +18,20 @@ tests:
           - exp_labels: { severity: critical, cluster: closed }
             exp_annotations: { summary: "closed refuses writes; run: ackctl status closed" }
 
+  - name: lag alerts above the cluster's own limit
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_replica_lag_seconds{cluster="a",replica="a-2"}', values: "21x3" }
+      - { series: 'ackctl_replica_lag_seconds{cluster="b",replica="b-2"}', values: "21x3" }
+      - { series: 'ackctl_cluster_max_replica_lag_seconds{cluster="a"}', values: "2x3" }
+      - { series: 'ackctl_cluster_max_replica_lag_seconds{cluster="b"}', values: "30x3" }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: AckctlReplicaLagging
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: a, replica: a-2 }
+            exp_annotations: { summary: "a-2 exceeds max_replica_lag; run: ackctl status a" }
+
   - name: states alert across a change of controller
     interval: 1m
     input_series:

@@ -22,8 +22,10 @@ PREVIOUS = Observation(
         (PRIMARY, {"held_set": GtidSet.parse("a:1-5,b:1,c:1")}, FOREIGN_TRANSACTION_DELAY),
         (PRIMARY, {"state": InstanceState.DOWN}, 0),
         (PRIMARY, {"is_applier_failed": True}, 0),
+        (PRIMARY, {"lag_seconds": 2.0}, None),
+        (PRIMARY, {"lag_seconds": 2.1}, 0),
         (None, {"held_set": GtidSet.parse("a:1-9,b:1")}, 0),
     ],
 )
 def test_pass_delay(ready_primary, changes, expected_delay):
-    assert get_pass_delay(ready_primary, PREVIOUS, replace(PREVIOUS, **changes)) == expected_delay
+    assert get_pass_delay(ready_primary, PREVIOUS, replace(PREVIOUS, **changes), 2.0) == expected_delay

@@ -83,6 +83,13 @@ RECORD_REFUSALS = [
         [set_record(failover=Failover(started_at=0, cause="", accepts_data_loss=True))],
     ),
     Refusal("rule R1: the term", [set_record(term=FUTURE_VERSION)]),
+    Refusal(
+        "other:1 changes no data",
+        [steps.AcceptNoOps("db-2", ERRANT_SET)],
+        [],
+        {"db-2": {"no_op_set": ERRANT_SET}},
+    ),
+    Refusal("reported that other:1 changes no data", [configure_primary(no_op_set=ERRANT_SET)]),
     Refusal("completed_generation=7", [steps.CompleteResize(7)]),
     Refusal("only a command gives db-2", [set_instance("db-2", request=RequestedRemoval())]),
 ]

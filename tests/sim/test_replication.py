@@ -13,7 +13,8 @@ async def test_replica_catches_up_across_segments_while_writes_continue(cluster)
     client = await primary.open_client()
     await client.write_rows(2000, b"old" * 100)
     await asyncio.gather(client.write_rows(1000, b"new"), replica.set_source(primary.address, acking=True))
-    assert (await replica.wait_until_applied(primary)).lag_seconds == 0
+    await replica.wait_until_applied(primary)
+    await replica.wait_for_status(lambda status: status.lag_seconds == 0)
     reader = await replica.open_client()
     assert await reader.run_command("GET", "key999") == b"new"
     assert await reader.run_command("GET", "key1000") == b"old" * 100

@@ -10,7 +10,9 @@ from ackctl.agent.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_continuity import continue_log
+from ackctl.agent.no_op_writer import NoOpWriter
 from ackctl.agent.provisioning import abort_abandoned_clones
+from ackctl.agent.replica_monitor import ReplicaMonitor
 from ackctl.agent.roles import (
     apply_role,
     close_gate,
@@ -37,7 +39,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState
 
 UNRESPONSIVE_TIMEOUT = 2.0
-APPLIER_STALL_TIMEOUT = 5.0
+MAX_REPAIR_DELAY = 5.0
 BUSY_APPLY_RATE = 2.0
 """Above this many transactions per second, the instance has more than heartbeats to process."""
 BUSY_PRIMARY_POLL_INTERVAL = 0.1
@@ -61,7 +63,7 @@ class IncarnationMonitor:
         self._error: str | None = None
         self._unresponsive_timer: asyncio.TimerHandle | None = None
         self._has_paused_receiver = False
-        self._replication_backoff = Backoff(0.5, 5.0)
+        self._replication_backoff = Backoff(0.5, MAX_REPAIR_DELAY)
         self._activity_tracker = ActivityTracker()
         self._activities: dict[ActivityKind, Activity] = {}
         self._read_at = time.monotonic()
@@ -70,7 +72,8 @@ class IncarnationMonitor:
         """A clock that omits pauses of this host, during which no activity could progress."""
         self._apply_meter = RateMeter()
         self._warning_filter = WarningFilter()
-        self._applier_progress_at = time.monotonic()
+        self._replica_monitor = ReplicaMonitor(instance)
+        self._no_op_writer = NoOpWriter(instance)
         self._safe_applied_set: GtidSet | None = None
 
     async def run(self) -> None:
@@ -105,6 +108,7 @@ class IncarnationMonitor:
             self._gate.cancel_markers()
             instance.host.leases.remove_instance(self._grantor)
             self._catch_up_pacer.close_proxy()
+            self._no_op_writer.cancel_commits()
 
     async def _connect(self) -> None:
         self._gate.cancel_markers()
@@ -184,8 +188,10 @@ class IncarnationMonitor:
             status = await self._apply_configuration(configuration, status)
         if isinstance(self._role, PrimaryRole):
             status = await self._enforce_gate_policy(self._role, status)
+            self._no_op_writer.start_missing_commits(self._role, status)
         else:
             status = await self._repair_replication(self._role, status)
+            await self._replica_monitor.enforce_policy(self._role, status)
         self._error = None
         self._publish_status(status)
         return status
@@ -249,7 +255,7 @@ class IncarnationMonitor:
                 source_address = get_source_address(self._settings, role)
                 await self._instance.engine.set_source(source_address, acking=role.acking)
                 return await self._read_status()
-        elif now > self._replication_backoff.retry_at + APPLIER_STALL_TIMEOUT:
+        elif now > self._replication_backoff.retry_at + MAX_REPAIR_DELAY:
             self._replication_backoff.reset()
         return status
 
@@ -265,14 +271,8 @@ class IncarnationMonitor:
 
     def _publish_status(self, status: EngineStatus) -> None:
         instance, now = self._instance, time.monotonic()
-        previous, self._status = self._status, status
+        self._status = status
         has_backlog = status.held_set != status.applied_set
-        if (
-            previous is None
-            or previous.applied_set != status.applied_set
-            or previous.held_set == previous.applied_set
-        ):
-            self._applier_progress_at = now
         self._apply_meter.add_sample(now, len(status.applied_set))
         self._grantor.add_status(self._role, status, now)
         instance.host.leases.add_grantor(self._grantor)
@@ -290,19 +290,22 @@ class IncarnationMonitor:
                 "commit_latency": instance.ack_waits.get_recent_latency(),
             }
         else:
-            is_applier_stalled = has_backlog and now - self._applier_progress_at >= APPLIER_STALL_TIMEOUT
+            activity = self._activities.get(ActivityKind.APPLY)
+            is_applier_stalled = activity is not None and activity.state is ActivityState.STALLED
             is_applier_stopped = not status.is_applier_running and (has_backlog or bool(self._role.source))
             role_fields = {
                 "is_source_connected": status.is_source_connected,
                 "is_applier_failed": is_applier_stalled or is_applier_stopped,
-                "lag_seconds": status.lag_seconds,
+                "lag_seconds": self._replica_monitor.get_lag(status),
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.
             is_urgent |= self._role.source is None and not has_backlog
         for warning in self._warning_filter.select_new_warnings(status.warnings, now):
             instance.add_notice(warning.kind, warning.message)
         instance.last_held_set = status.held_set
-        instance.is_serving_reads = isinstance(self._role, ReplicaRole) and self._role.serving
+        instance.is_serving_reads = (
+            isinstance(self._role, ReplicaRole) and self._role.serving and not self._role.draining
+        )
         instance.publish_observation(
             InstanceState.RUNNING,
             is_urgent=is_urgent,
@@ -317,6 +320,7 @@ class IncarnationMonitor:
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,
+            no_op_set=status.no_op_set,
             data_size=status.data_size,
             recovery_size=status.recovery_size,
             redo_rate=status.redo_rate,

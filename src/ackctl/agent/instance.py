@@ -40,6 +40,7 @@ OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
 MAX_NOTICE_COUNT = 8
 PROGRESS_REPORT_INTERVAL = 1.0
 STATISTICS_REPORT_INTERVAL = 5.0
+MIN_URGENT_LAG_CHANGE = 0.5
 
 
 def describe_error(error: BaseException) -> str:
@@ -238,6 +239,8 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
 
 
 def _get_report_interval(previous: Observation, current: Observation) -> float:
+    if abs((current.lag_seconds or 0.0) - (previous.lag_seconds or 0.0)) >= MIN_URGENT_LAG_CHANGE:
+        return 0.0
     current = replace(current, **{field: getattr(previous, field) for field in STATISTIC_FIELDS})
     if current == previous:
         return STATISTICS_REPORT_INTERVAL

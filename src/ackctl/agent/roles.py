@@ -5,6 +5,7 @@ import contextlib
 import time
 
 from ackctl.agent.instance import OPERATION_ERRORS, Instance
+from ackctl.agent.replica_monitor import end_blocking_sessions
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import MIN_POLL_INTERVAL
@@ -38,6 +39,7 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
     if isinstance(role, PrimaryRole):
         is_read_only = role.write_mode is WriteMode.READ_ONLY
         values["read_only"] = (status.is_read_only, is_read_only)
+        values["draining"] = (bool(status.is_draining), False)
         allowed_replicas = role.allowed_replicas
         if role.write_mode is not WriteMode.WRITABLE:
             values["gate_open"] = (status.is_gate_open, False)
@@ -119,6 +121,10 @@ def _end_guarantee(instance: Instance, status: EngineStatus) -> None:
 async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: EngineStatus) -> None:
     engine = instance.engine
     is_promotion = status.is_read_only or status.ack_count is None
+    if status.is_read_only and status.ack_count is None:
+        await end_blocking_sessions(instance, "the promotion")
+    if status.is_draining:
+        await engine.set_draining(is_draining=False)
     if status.is_gate_open and (is_promotion or role.write_mode is not WriteMode.WRITABLE):
         status = await close_gate(instance)
     if status.source_address is not None:

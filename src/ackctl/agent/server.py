@@ -14,9 +14,11 @@ from ackctl.agent.import_routes import ImportRoutes
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.leases import LEASE_PATH, LeaseRequest
 from ackctl.agent.option_routes import check_options
+from ackctl.agent.replica_monitor import CLOCK_PATH
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
 from ackctl.agent.transfer.throttle import ACK_WAITS_PATH
+from ackctl.engines.interface import get_wall_time
 from ackctl.engines.mysql.options import OPTION_CHECK_PATH
 from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.headers import AGENT_ID_HEADER
@@ -66,6 +68,9 @@ class AgentRoutes:
             return web.json_response({"error": f"invalid lease request: {error}"}, status=400)
         return web.Response(body=msgspec.msgpack.encode(self._host.leases.handle_request(lease_request)))
 
+    async def read_clock(self, request: web.Request) -> web.Response:
+        return web.json_response(get_wall_time())
+
     async def check_agent(self, request: web.Request) -> web.Response:
         return web.Response(text="ok\n", headers=self._id_headers)
 
@@ -93,6 +98,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_get("/v1/instances", routes.list_instances)
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_post(LEASE_PATH, routes.accept_leases)
+    application.router.add_get(CLOCK_PATH, routes.read_clock)
     application.router.add_get(ACK_WAITS_PATH, routes.read_ack_waits)
     ImportRoutes(host).add_routes(application)
     await host.start_supervisors()

@@ -218,6 +218,10 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     """The settings that applications see and that differ from the primary's, each with both values."""
     warnings: tuple[str, ...] = ()
     lag_seconds: float | None = None
+    is_draining: bool = False
+    """The replica refuses readers, because it lags while a fresher one serves."""
+    busy_with: str | None = None
+    """The long statement or the lock that holds the applier."""
     apply_rate: float = 0.0
     data_size: int = 0
     disk: InstanceDiskStatus | None = None

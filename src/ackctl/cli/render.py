@@ -150,6 +150,8 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
     details = (
         format_clone(instance.clone) if instance.clone else None,
         f"being replaced ({instance.replacement_cause})" if instance.replacement_cause else None,
+        "refuses readers" if instance.is_draining else None,
+        instance.busy_with,
         instance.error,
         f"low disk space ({format_size(disk.free_size)} free)" if disk and disk.is_low else None,
         f"MySQL {instance.engine_version}" if instance.engine_version else None,

@@ -81,7 +81,11 @@ def _poll_clusters(
 
 
 def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
-    return cluster.state == "ready" and cluster.generation >= target.generations.get(cluster.name, 0)
+    """Lag does not prolong the wait for a change: the planner reports it only when nothing else is left."""
+    is_done = cluster.state == "ready" or (
+        bool(target.generations) and cluster.reason_code == "replica_lagging"
+    )
+    return is_done and cluster.generation >= target.generations.get(cluster.name, 0)
 
 
 def _get_progress_key(pending: Sequence[ClusterStatus]) -> object:

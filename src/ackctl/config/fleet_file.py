@@ -18,6 +18,7 @@ FLEET_UNITS = {
     "max_replica_lag": DURATION,
     "clone_stall_timeout": DURATION,
     "mass_failure_grace": DURATION,
+    "long_transaction_duration": DURATION,
     "max_clone_rate": RATE,
     "link_bandwidth": RATE,
     "data_size": SIZE,

@@ -17,6 +17,10 @@ class SimSettings(Struct, frozen=True, tag="sim", tag_field="engine", forbid_unk
     log_retention: int = 256 * 1024**2
     sync_before_ack: bool = True
     """False gives MySQL's behavior: a replica acks a transaction that it has not fsynced."""
+    apply_rate: int = 0
+    """The transactions that a replica applies in a second. 0 is unlimited."""
+    long_transaction_duration: float = 0.0
+    """The time that a replica needs to apply a write to a key that starts with `long:`."""
     start_time: float = 0.1
     recovery_time: float = 0.2
     """Added to `start_time` when the instance has data, as after a clone or a crash."""
@@ -41,7 +45,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     replace_after: float = 600.0
     """A replica that is unhealthy for this duration is replaced."""
     max_replica_lag: float = 2.0
-    """A replica is caught up when it applies a barrier within this duration of the request."""
+    """The lag at which a replica is caught up, and above which it is drained if a fresher one serves."""
     clone_stall_timeout: float = 60.0
     """A clone without progress for this duration is stalled. See `planner.cloning` for its retry."""
     cross_zone_acks: bool = False

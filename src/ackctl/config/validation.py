@@ -115,6 +115,10 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
     yield from _check_range("sim.link_bandwidth", spec.sim.link_bandwidth, 1000, _MAX_BYTES, "B/s")
     for key in ("start_time", "recovery_time"):
         yield from _check_range(f"sim.{key}", getattr(spec.sim, key), 0, _YEAR, "s")
+    yield from _check_range("sim.apply_rate", spec.sim.apply_rate, 0, 10**9)
+    yield from _check_range(
+        "sim.long_transaction_duration", spec.sim.long_transaction_duration, 0, _YEAR, "s"
+    )
     yield from _check_range("sim.log_retention", spec.sim.log_retention, 0, _MAX_BYTES, "B")
     try:
         validate_mysql_options(spec.mysql.options)

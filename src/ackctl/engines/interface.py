@@ -1,5 +1,6 @@
 """The agent's interface to one database instance. It offers only what MySQL can do."""
 
+import time
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from enum import StrEnum
@@ -9,11 +10,16 @@ from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
 from ackctl.protocol.activity import ActivityKind, ActivitySample
-from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import SettingsReport
 
 REPLICATION_TIMEOUT = 3.0
 """A receiver that hears nothing for this many seconds treats the source as lost and reconnects."""
+
+
+def get_wall_time() -> float:
+    """Read the kernel's clock, from which an engine takes its commit times."""
+    return time.clock_gettime(time.CLOCK_REALTIME)
 
 
 class EngineError(Exception):
@@ -64,6 +70,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     held_set: GtidSet
     applied_set: GtidSet
     purged_set: GtidSet
+    no_op_set: GtidSet = EMPTY_GTID_SET
+    """The transactions that this run has logged as a replica and that change no data."""
     data_size: int
     recovery_size: int = 0
     redo_rate: int = 0
@@ -103,6 +111,12 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     is_applier_running: bool
     replication_error: str | None
     lag_seconds: float | None
+    """This host's wall time minus the source's commit time of the oldest transaction that is not applied.
+
+    None without a connection to the source. Exactly 0 if no transaction is known to be pending.
+    """
+    is_draining: bool | None = None
+    """None if the process cannot drain its readers."""
 
 
 class CloneStatus(Struct, frozen=True, kw_only=True):
@@ -221,6 +235,17 @@ class Engine(ABC):
     async def set_gate(self, *, is_open: bool) -> None:
         """Closing refuses clients, and returns only when no waiting commit can report success any more."""
 
+    async def set_draining(self, *, is_draining: bool) -> None:
+        """Refuse readers, also on open connections. Running statements and backups continue.
+
+        Repeat the call to disconnect those that have finished. It needs `EngineStatus.is_draining`.
+        """
+        raise EngineError(f"{type(self).__name__} cannot drain its readers")
+
+    async def end_blocking_sessions(self) -> int:
+        """End the sessions whose locks block the applier or would block writes, and return their number."""
+        return 0
+
     @abstractmethod
     async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
         """Close the gate of another instance of the cluster, if it is `incarnation` and is writable."""
@@ -269,6 +294,10 @@ class Engine(ABC):
 
         Return a set that includes the marker and every transaction logged before it. Calls may overlap.
         """
+
+    async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
+        """Commit one under each GTID. Only an engine that reports a `no_op_set` needs this."""
+        raise EngineError(f"{type(self).__name__} cannot commit under a given GTID")
 
     @abstractmethod
     async def start_clone(self, donor_address: str, rate_limit: int) -> None:

@@ -82,6 +82,8 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """After a local release of waiting commits, the gate stays closed until this exceeds `released_at`."""
     predecessor: Predecessor | None = None
     """The agent closes its gate over the network before it makes this instance writable."""
+    no_op_set: GtidSet = EMPTY_GTID_SET
+    """The agent commits an empty transaction for each of these GTIDs that the primary lacks."""
 
 
 class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -94,6 +96,8 @@ class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     acking: bool = False
     serving: bool = False
     """Clients may read."""
+    draining: bool = False
+    """Readers are refused although the replica is `serving`. Running statements and backups continue."""
 
 
 FENCED_ROLE = ReplicaRole()

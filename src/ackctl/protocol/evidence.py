@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
@@ -14,10 +16,22 @@ from ackctl.protocol.record import (
 )
 
 
+def _omit_no_ops(observation: Observation, no_op_set: GtidSet) -> Observation:
+    return replace(
+        observation,
+        held_set=observation.held_set - no_op_set,
+        applied_set=observation.applied_set - no_op_set,
+        purged_set=observation.purged_set - no_op_set,
+        barrier_set=observation.barrier_set and observation.barrier_set - no_op_set,
+    )
+
+
 class ClusterEvidence:
     def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation]) -> None:
         self.record = record
         self.observations = observations
+        if no_op_set := record.no_op_set - record.durability.checkpoint:
+            self.observations = {name: _omit_no_ops(item, no_op_set) for name, item in observations.items()}
         self.primary = record.primary_instance
         self.active_members = record.durability.active_members
         self.instances = [instance for instance in record.instances.values() if not instance.is_removed]
@@ -108,6 +122,12 @@ class ClusterEvidence:
     def has_barrier_passed(self) -> bool:
         primary = self.primary
         return primary is not None and self.record.durability.passed_barrier == primary.configuration.version
+
+    def get_proved_no_ops(self, observation: Observation) -> GtidSet:
+        """A primary's transactions are history, whatever they change."""
+        if self.record.primary is None or observation.incarnation == self.record.primary.incarnation:
+            return EMPTY_GTID_SET
+        return observation.no_op_set - observation.no_op_set.exclude_uuid(observation.incarnation or "")
 
     def get_errant_set(self, observation: Observation) -> GtidSet:
         """Return what the instance holds outside the primary's history.

@@ -104,6 +104,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     applied_set: GtidSet = EMPTY_GTID_SET
     purged_set: GtidSet = EMPTY_GTID_SET
     """Applied, but not available from this instance's log."""
+    no_op_set: GtidSet = EMPTY_GTID_SET
+    """The transactions of this incarnation whose log entries show that they change no data."""
     data_size: int = 0
     recovery_size: int = 0
     """Bytes of log since the last checkpoint, which a clone of this instance copies and replays too."""
@@ -139,6 +141,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_applier_failed: bool = False
     """The applier has stopped with an error, or has work and has made no progress for several seconds."""
     lag_seconds: float | None = None
+    """The age of the oldest commit that is not applied. None without a connection to the source."""
     apply_rate: float = 0.0
     """Transactions per second. On a primary it is the commit rate."""
 
@@ -154,6 +157,11 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The confirmed version at which the agent last released waiting commits locally."""
     commit_latency: float | None = None
     """Recent mean duration of the wait for acks, in seconds."""
+
+    def get_apply_detail(self) -> str | None:
+        """Return the long statement or the lock with which the applier is busy."""
+        activity = self.activities.get(ActivityKind.APPLY)
+        return activity.detail if activity and not self.is_applier_failed else None
 
     def is_stalled(self, kind: ActivityKind) -> bool:
         return kind in self.activities and self.activities[kind].state is ActivityState.STALLED

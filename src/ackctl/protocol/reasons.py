@@ -205,6 +205,15 @@ class CatchUpDiverging(Reason, frozen=True):
     commit_rate: float
 
 
+class ReplicaLagging(Reason, frozen=True):
+    message_template = "{instance} lags by {lag:.1f}s, with max_replica_lag={max_lag:g}s: {cause}"
+    action_template = "wait for the statement or the backup to end, or reduce the write load"
+    instance: str
+    lag: float
+    max_lag: float
+    cause: str
+
+
 class AwaitingConfirmation(Reason, frozen=True):
     message_template = "waiting for {instances} to confirm the recorded configuration"
     instances: tuple[str, ...]

@@ -61,6 +61,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     configuration: Configuration
     is_repair: bool = False
     """The instance replaces a failed one, so its clone precedes planned clones."""
+    added_generation: int = 0
     has_data: bool = False
     peer_address: str = ""
     failed_donors: tuple[str, ...] = ()
@@ -234,6 +235,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     established_ack_count: int
     """The K to restore after a fall, without waiting for a resize. 0 until the first barrier passes."""
     durability: Durability
+    no_op_set: GtidSet = EMPTY_GTID_SET
+    """Transactions that replicas have logged and that change no data. No copy needs to hold them."""
     barrier_requested_at: float = 0.0
     """When the primary's configuration last changed."""
     barrier_generation: int = 0

@@ -6,7 +6,8 @@ from enum import StrEnum
 from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.reasons import Blocked, Converged, Wait
+from ackctl.protocol.planner.lag import is_draining
+from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait
 from ackctl.protocol.record import ClusterRecord, ReplacementCause
 from ackctl.protocol.view import ClusterView
 
@@ -27,6 +28,8 @@ def get_cluster_state(
         return ClusterState.BLOCKED
     if isinstance(outcome.reason, Converged):
         return ClusterState.READY
+    if isinstance(outcome.reason, ReplicaLagging):
+        return ClusterState.DEGRADED
     if record.established_ack_count and _is_degraded(ClusterView(record, observations, now=0.0)):
         return ClusterState.DEGRADED
     return ClusterState.PAUSED if record.is_paused else ClusterState.RESIZING
@@ -81,4 +84,9 @@ def get_instance_state(
         return "stalled"
     if not observation.is_source_connected:
         return "disconnected"
-    return "serving" if instance.is_caught_up else "catching_up"
+    if observation.get_apply_detail():
+        return "busy"
+    if not instance.is_caught_up:
+        return "catching_up"
+    is_lagging = (observation.lag_seconds or 0.0) > record.spec.max_replica_lag
+    return "lagging" if is_lagging or is_draining(instance) else "serving"

@@ -78,6 +78,14 @@ class ClusterView(ClusterEvidence):
             return f"its applier makes no progress{detail}"
         return None if observation.is_source_connected else f"it is not connected to the primary{detail}"
 
+    def get_lag(self, replica: InstanceRecord) -> float:
+        """Return 0 if the lag is unknown, which `get_problem` reports."""
+        observation = self.get_live_observation(replica)
+        return (observation.lag_seconds or 0.0) if observation else 0.0
+
+    def is_lagging(self, replica: InstanceRecord) -> bool:
+        return self.get_lag(replica) > self.record.spec.max_replica_lag
+
     def is_past_grace_period(self, instance: InstanceRecord) -> bool:
         since = instance.unhealthy_since
         return since is not None and self.now >= since + FAILURE_GRACE_PERIOD

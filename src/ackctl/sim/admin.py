@@ -65,6 +65,9 @@ class Admin:
             "is_applier_running": True,
             "replication_error": receiver.error,
             "lag_seconds": receiver.get_lag(),
+            "is_draining": database.is_draining,
+            "has_read_lock": database.faults.hold_read_lock,
+            "activities": receiver.applier.sample_activity(),
         }
 
     def set_gate(self, is_open: bool) -> None:
@@ -76,6 +79,9 @@ class Admin:
             )
             database.committer.abandon_writers(encode_error(message))
         self._evidence.write_event("gate_open", is_open)
+
+    def set_draining(self, is_draining: bool) -> None:
+        self._database.is_draining = is_draining
 
     async def set_read_only(self, is_read_only: bool) -> None:
         await self._database.set_read_only(is_read_only)

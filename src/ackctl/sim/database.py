@@ -21,6 +21,7 @@ class Database:
         self.incarnation = str(uuid.uuid4())
         self.is_gate_open = False
         self.is_read_only = True
+        self.is_draining = False
         self._read_only_request: object | None = None
         self.faults = Faults()
         self.link = Link(options.link_bandwidth)
@@ -66,6 +67,8 @@ class Database:
         return None
 
     def get_read_refusal(self) -> str | None:
+        if self.is_draining:
+            return f"LOADING {self.options.instance} lags behind the primary; read from another instance"
         if self.is_gate_open:
             return None
         if self.is_read_only:

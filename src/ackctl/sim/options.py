@@ -32,6 +32,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     sync_before_ack: bool = True
     start_time: float = 0.1
     recovery_time: float = 0.2
+    apply_rate: int = 0
+    long_transaction_duration: float = 0.0
     ack_timeout: float | None = 10.0
     """Semi-sync falls back to async when a commit has waited this long. None never falls back."""
     replication_timeout: float = 3.0

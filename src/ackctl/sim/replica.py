@@ -6,65 +6,22 @@ import re
 import time
 from collections.abc import Callable
 
-from ackctl.sim import files
+from ackctl.sim.applier import Applier
 from ackctl.sim.commit import Committer
 from ackctl.sim.link import Link
 from ackctl.sim.options import Options
 from ackctl.sim.peer import FRAME_HEADER, FrameKind, OutgoingConnection, encode_frame, split_address
-from ackctl.sim.records import RECORD_HEADER, Batch, FormatError, decode_batch, encode_record, split_records
+from ackctl.sim.records import Batch, FormatError, decode_batch, encode_record, split_records
 from ackctl.sim.resp import ProtocolError, encode_array
 from ackctl.sim.storage import Storage
 from ackctl.sim.switches import Faults
 
 MIN_RECONNECT_DELAY = 0.02
 MAX_RECONNECT_DELAY = 0.5
-APPLY_CHUNK_SIZE = 64 * 1024
 
 _UUID_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
 logger = logging.getLogger(__name__)
-
-
-class Applier:
-    """Applies batches as they arrive. After a stall it reads them from the log, so lag costs no memory."""
-
-    def __init__(self, storage: Storage, faults: Faults) -> None:
-        self.is_behind = False
-        self.last_commit_time: float | None = None
-        self._storage = storage
-        self._faults = faults
-        self._task: asyncio.Task[None] | None = None
-
-    def handle_batches(self, batches: list[Batch]) -> None:
-        """Take the batches that were just appended to the log."""
-        if not (self.is_behind or self._faults.stall_applier):
-            self._apply_batches(batches, self._storage.log.end_position)
-        elif not self.is_behind:
-            self.is_behind, self.last_commit_time = True, batches[0].committed_at
-
-    def _apply_batches(self, batches: list[Batch], end_position: int) -> None:
-        for batch in batches:
-            self._storage.table.apply_batch(batch)
-            self.last_commit_time = batch.committed_at
-        self._storage.applied_position = end_position
-
-    def resume_applying(self) -> None:
-        if self.is_behind and self._task is None:
-            self._task = asyncio.create_task(self._apply_from_log())
-
-    async def _apply_from_log(self) -> None:
-        storage = self._storage
-        try:
-            while self.is_behind and not self._faults.stall_applier:
-                records, position = storage.log.read_records(storage.applied_position, APPLY_CHUNK_SIZE)
-                batches = [decode_batch(record[RECORD_HEADER.size :], 0.0) for record in records]
-                self._apply_batches(batches, position)
-                self.is_behind = position < storage.log.end_position
-                if self.is_behind:
-                    await asyncio.sleep(0)
-        except (OSError, FormatError) as error:
-            files.abort_process(f"cannot read the log at position {storage.applied_position}: {error}")
-        self._task = None
 
 
 class Receiver:
@@ -81,7 +38,7 @@ class Receiver:
         self.storage = storage
         self.link = link
         self.faults = faults
-        self.applier = Applier(storage, faults)
+        self.applier = Applier(options, storage, faults)
         self.source_address: str | None = None
         self.is_acking = False
         self.received_size = self.heartbeat_count = 0
@@ -100,11 +57,9 @@ class Receiver:
     def get_lag(self) -> float | None:
         if self._connection is None or not self.is_connected:
             return None
-        if self.applier.last_commit_time is None or not (
-            self.applier.is_behind or self._connection.is_behind
-        ):
-            return 0.0
-        return max(0.0, time.time() - self.applier.last_commit_time)
+        if self.applier.last_commit_time and (self.applier.is_behind or self._connection.is_behind):
+            return time.time() - self.applier.last_commit_time
+        return self._connection.delay
 
     def resume_logging(self) -> None:
         if self._connection is not None and not self._connection.is_closed:
@@ -161,6 +116,9 @@ class SourceConnection(OutgoingConnection):
         super().__init__(receiver.link, login_request)
         self.is_admitted = False
         self.is_behind = False
+        self.delay = 0.0
+        """From the commit of the last batch to its receipt. 0 after a heartbeat interval without one."""
+        self._is_idle = True
         self.is_fatal = False
         self.has_logged = False
         self._receiver = receiver
@@ -208,6 +166,7 @@ class SourceConnection(OutgoingConnection):
             self.is_admitted, self._receiver.error = True, None
             self._receiver.heartbeat_count += 1
             self._receiver.received_size -= FRAME_HEADER.size
+            self.delay, self._is_idle = 0.0 if self._is_idle else self.delay, True
         elif kind == FrameKind.REFUSAL or kind == FrameKind.FATAL_ERROR:
             self.is_fatal = kind == FrameKind.FATAL_ERROR
             self.close_connection(body.decode(errors="replace"))
@@ -234,7 +193,8 @@ class SourceConnection(OutgoingConnection):
                 batches.append(batch)
         if batches:
             receiver.log_records(b"".join(records), batches)
-            self.has_logged = True
+            self.has_logged, self._is_idle = True, False
+            self.delay = time.time() - batches[-1].committed_at
         if receiver.is_acking and not receiver.faults.lose_acks:
             self.send_frame(encode_frame(FrameKind.ACK, self._position))
         if batches:

@@ -10,6 +10,8 @@ class Faults(msgspec.Struct):
     """Writes to the log hang. The process still answers, sends heartbeats and keeps its connections."""
     stall_applier: bool = False
     """The replica receives and acks, but applies nothing."""
+    hold_read_lock: bool = False
+    """A backup holds a lock that blocks the applier, until the agent ends its session."""
     stall_receiver: bool = False
     """The replica hears nothing from its source and cannot reconnect."""
     lose_acks: bool = False

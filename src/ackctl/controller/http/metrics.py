@@ -34,6 +34,7 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         "Replicas that are connected and caught up",
         lambda cluster: sum(i.role == "replica" and i.state == "serving" for i in cluster.instances),
     ),
+    "max_replica_lag_seconds": ("The declared limit", lambda cluster: cluster.spec.max_replica_lag),
     "generation": ("The generation of the spec", lambda cluster: cluster.generation),
     "completed_generation": ("The last generation reached", lambda cluster: cluster.completed_generation),
     "commit_latency_seconds": ("The recent mean wait for acks", lambda cluster: cluster.commit_latency),
@@ -113,6 +114,12 @@ class SnapshotCollector(Collector):
             "The replica's lag behind the primary",
             ("cluster", "replica"),
             ((labels, instance.lag_seconds) for labels, instance in instances),
+        )
+        yield _create_gauge(
+            "replica_draining",
+            "1 if the replica refuses readers because of its lag",
+            ("cluster", "replica"),
+            ((labels, instance.is_draining) for labels, instance in instances if instance.role == "replica"),
         )
         for name, (description, get_clone_value) in _CLONE_GAUGES.items():
             yield _create_gauge(

@@ -130,6 +130,8 @@ def _create_instance_status(
         ),
         warnings=observation.warnings,
         lag_seconds=observation.lag_seconds,
+        is_draining=isinstance(role, ReplicaRole) and role.draining,
+        busy_with=observation.get_apply_detail(),
         apply_rate=observation.apply_rate,
         data_size=observation.data_size,
         clone=_create_clone_status(instance, observation, queued_clone),

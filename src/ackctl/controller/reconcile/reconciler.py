@@ -72,6 +72,7 @@ class Reconciler:
         self._verified_version = INITIAL_VERSION
         self.ready_primary: Member | None = None
         """The primary, if the last pass found nothing to do."""
+        self.max_replica_lag = 0.0
 
     def schedule_pass(self, delay: float = 0.0) -> None:
         """Run a pass after at most `delay` seconds."""
@@ -199,7 +200,7 @@ class Reconciler:
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
         self.awaits_host = resources.was_host_refused
-        self.ready_primary = None
+        self.ready_primary, self.max_replica_lag = None, record.spec.max_replica_lag
         if resources.has_requested_host and context.has_pending_host():
             # A host of unknown reachability would either get an instance or distort the zone spread.
             return self.schedule_pass(RETRY_INTERVAL)

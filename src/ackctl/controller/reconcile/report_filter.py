@@ -12,7 +12,7 @@ _get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__
 
 
 def get_pass_delay(
-    ready_primary: Member | None, previous: Observation | None, observation: Observation
+    ready_primary: Member | None, previous: Observation | None, observation: Observation, max_lag: float
 ) -> float | None:
     """Return the seconds within which a pass must run, or None if the periodic pass suffices.
 
@@ -22,6 +22,7 @@ def get_pass_delay(
     if (
         ready_primary is None
         or previous is None
+        or (observation.lag_seconds or 0.0) > max_lag
         or _get_significant_fields(previous) != _get_significant_fields(observation)
     ):
         return 0.0

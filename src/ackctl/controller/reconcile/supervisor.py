@@ -60,7 +60,9 @@ class Supervisor:
 
     def handle_observation(self, previous: Observation | None, observation: Observation) -> None:
         if reconciler := self.reconcilers.get(observation.cluster):
-            delay = get_pass_delay(reconciler.ready_primary, previous, observation)
+            delay = get_pass_delay(
+                reconciler.ready_primary, previous, observation, reconciler.max_replica_lag
+            )
             if delay is not None:
                 reconciler.schedule_pass(delay)
 

@@ -24,7 +24,9 @@ from ackctl.engines.mysql import (
     donor,
     export,
     files,
+    locks,
     logs,
+    no_ops,
     option_check,
     password_upgrade,
     remote_gate,
@@ -37,6 +39,7 @@ from ackctl.engines.mysql.maintenance import Maintenance
 from ackctl.engines.mysql.markers import MarkerWriter
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
 from ackctl.engines.mysql.process import ServerProcess
+from ackctl.engines.mysql.readers import ReaderDrain
 from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.activity import ActivitySample
@@ -71,6 +74,7 @@ class _Connection:
     status_reader: StatusReader
     marker_writer: MarkerWriter
     maintenance: Maintenance
+    reader_drain: ReaderDrain
     clone_recipient: clone.CloneRecipient
     donor_monitor: donor.DonorMonitor
 
@@ -204,6 +208,7 @@ class MysqlEngine(Engine):
                     await open_serial_session(),
                     limiter,
                 ),
+                reader_drain=ReaderDrain(),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
                 donor_monitor=donor.DonorMonitor(
                     await open_serial_session(),
@@ -289,6 +294,15 @@ class MysqlEngine(Engine):
     async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
         await remote_gate.close_remote_gate(self.context, address, incarnation)
 
+    async def set_draining(self, *, is_draining: bool) -> None:
+        connection = self._connection
+        async with connection.control.acquire() as session:
+            await connection.reader_drain.set_draining(session, is_enabled=is_draining)
+
+    async def end_blocking_sessions(self) -> int:
+        async with self._connection.gate.acquire() as session:
+            return await locks.end_blocking_sessions(session)
+
     async def set_read_only(self, *, is_read_only: bool) -> None:
         if is_read_only:
             await self._connection.maintenance.events.prepare_demotion()
@@ -371,6 +385,12 @@ class MysqlEngine(Engine):
 
     async def write_marker(self) -> GtidSet:
         return await self._connection.marker_writer.write_marker()
+
+    async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
+        connection = self._connection
+        async with connection.control.acquire() as session:
+            await session.execute(no_ops.GRANT_STATEMENT)
+        await no_ops.commit_empty_transactions(connection.connector, gtid_set)
 
     async def start_clone(self, donor_address: str, rate_limit: int) -> None:
         connection = self._connection

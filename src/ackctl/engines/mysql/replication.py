@@ -1,6 +1,8 @@
 """The receiver and the applier of the default replication channel."""
 
 import asyncio
+import re
+import time
 
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
 from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
@@ -15,6 +17,8 @@ _LOGIN_OPTIONS = (
     "SOURCE_USER = %s, SOURCE_PASSWORD = '', SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
     "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s"
 )
+_CONVERSION_TIMEOUT = 0.2
+"""Seconds for which a stopped receiver waits for the backlog, or else the conversion is left for later."""
 _IDLE_APPLIER_STATE = "has read all relay log"
 """The subject is `Replica` or `Slave`, depending on terminology_use_previous."""
 _COORDINATOR_QUERY = (
@@ -54,6 +58,8 @@ async def set_source(
         await _create_channel(session, context)
     elif channel["Replica_IO_Running"] != "No":
         await session.execute("STOP REPLICA IO_THREAD")
+    if channel and address is not None and await _permit_statement_events(session, context, channel):
+        channel = await read_channel(session)
     # The receiver reads this variable only when it starts.
     await session.execute(
         "SET GLOBAL rpl_semi_sync_replica_enabled = %s", int(acking and address is not None)
@@ -129,7 +135,7 @@ async def _create_channel(session: Session, context: InstanceContext) -> None:
     """The applier starts only on a channel that has a source. This placeholder is never contacted."""
     await session.execute(
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_AUTO_POSITION = 1, "
-        f"GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1, {_LOGIN_OPTIONS}",
+        f"{_LOGIN_OPTIONS}",
         context.bind_host,
         context.port,
         *_get_login_values(context),
@@ -194,3 +200,51 @@ async def discard_partial_transaction(session: Session) -> None:
         if coordinator["processing_transaction"]:
             await session.end_threads([coordinator["processlist_id"]])
             await session.execute("STOP REPLICA; RESET REPLICA ALL")
+
+
+async def _permit_statement_events(session: Session, context: InstanceContext, channel: Row) -> bool:
+    """Replace a channel of ackctl 0.2, which requires row events. Return whether the channel has changed.
+
+    The receiver must be stopped. The replacement deletes the relay log, so the applier must finish it first.
+    """
+    if channel["Auto_Position"] and not await session.read_value(
+        "SELECT gtid_only AND privilege_checks_username IS NULL "
+        "FROM mysql.slave_master_info JOIN mysql.slave_relay_log_info"
+    ):
+        return False
+    if channel["Auto_Position"] and not await _has_refused_statement(session, channel):
+        deadline = time.monotonic() + _CONVERSION_TIMEOUT
+        while get_unapplied_set(await read_channel(session)):
+            if time.monotonic() >= deadline:
+                return False
+            await asyncio.sleep(POLL_INTERVAL)
+    else:
+        await _apply_refused_statements(session, channel)
+    await discard_partial_transaction(session)
+    await session.execute("STOP REPLICA; RESET REPLICA ALL")
+    await _create_channel(session, context)
+    return True
+
+
+async def _has_refused_statement(session: Session, channel: Row) -> bool:
+    workers = await session.execute(
+        "SELECT last_error_message AS error FROM performance_schema.replication_applier_status_by_worker"
+    )
+    errors = " ".join([channel["Last_SQL_Error"], *(worker["error"] for worker in workers)])
+    return re.search("row.format", errors, re.IGNORECASE) is not None
+
+
+async def _apply_refused_statements(session: Session, channel: Row) -> None:
+    """Only an explicit relay log position keeps the relay log, and that excludes SOURCE_AUTO_POSITION."""
+    if channel["Auto_Position"]:
+        await session.execute(
+            "STOP REPLICA; CHANGE REPLICATION SOURCE TO GTID_ONLY = 0, REQUIRE_ROW_FORMAT = 0, "
+            "SOURCE_AUTO_POSITION = 0, RELAY_LOG_FILE = %s, RELAY_LOG_POS = %s",
+            channel["Relay_Log_File"],
+            channel["Relay_Log_Pos"],
+        )
+    await session.execute("START REPLICA SQL_THREAD")
+    while (current := await read_channel(session)) and (unapplied_set := get_unapplied_set(current)):
+        if current["Replica_SQL_Running"] == "No":
+            raise EngineError(f"cannot apply {unapplied_set}: {current['Last_SQL_Error']}")
+        await asyncio.sleep(POLL_INTERVAL)

@@ -11,11 +11,15 @@ from pathlib import Path
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import EngineStatus, InstanceContext
 from ackctl.engines.mysql.allow_list import UNLOCKED_USERS_QUERY
+from ackctl.engines.mysql.applier import ApplierReader
 from ackctl.engines.mysql.credentials import get_replica_instance
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
+from ackctl.engines.mysql.no_ops import NoOpReader
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.readers import is_draining
 from ackctl.engines.mysql.sessions import Row, Session
 from ackctl.engines.mysql.write_volume import WriteVolume
+from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.addresses import format_address
 
@@ -37,6 +41,7 @@ _VARIABLE_NAMES = (
     "log_bin_basename",
     "log_bin_index",
     "offline_mode",
+    "init_connect",
     "read_only",
     "super_read_only",
     "binlog_expire_logs_auto_purge",
@@ -89,6 +94,12 @@ def find_log_number_error(index_path: str) -> str | None:
     return None
 
 
+def _parse_owned_set(gtid_owned: str, server_uuid: str) -> GtidSet:
+    """The server prints no separator between the entries of two UUIDs."""
+    match = re.search(f"{server_uuid}(:[0-9]+#[0-9]+)+", gtid_owned)
+    return GtidSet.parse(_OWNER_PATTERN.sub("", match[0]) if match else "")
+
+
 def _get_replication_error(channel: Row) -> str | None:
     receiver_error: str = channel.get("Last_IO_Error", "")
     # The receiver retries a failed connection, so only STOP REPLICA can have ended it after such an error.
@@ -120,6 +131,8 @@ class StatusReader:
         self._log_number = self._log_size = self._log_position = 0
         self._fallback_count = 0
         self._thread_cache = ReplicaThreadCache()
+        self._applier_reader = ApplierReader()
+        self._no_op_reader = NoOpReader()
 
     async def read_status(self, session: Session) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
@@ -134,11 +147,11 @@ class StatusReader:
         is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
         is_semi_sync = variables["rpl_semi_sync_source_enabled"] and counters["source_status"] == "ON"
         applied_set = GtidSet.parse(variables["gtid_executed"])
-        held_set = applied_set | GtidSet.parse(channel.get("Retrieved_Gtid_Set", ""))
+        received_set = GtidSet.parse(channel.get("Retrieved_Gtid_Set", ""))
+        held_set = applied_set | received_set
         if not variables["read_only"]:
             # An applier also owns the GTID of a partial transaction, which the server does not hold.
-            owned_set = GtidSet.parse(_OWNER_PATTERN.sub("", owned["gtid_owned"]))
-            held_set |= owned_set - owned_set.exclude_uuid(variables["server_uuid"])
+            held_set |= _parse_owned_set(owned["gtid_owned"], variables["server_uuid"])
         connected_replicas = await self._read_connected_replicas(session, threads)
         log_number_error = find_log_number_error(variables["log_bin_index"])
         commit_counters = CommitCounters(
@@ -150,14 +163,23 @@ class StatusReader:
             received_position=channel.get("Read_Source_Log_Pos", 0),
             heartbeat_count=owned["heartbeat_count"] or 0,
         )
+        if is_receiver_running or (variables["read_only"] and not is_semi_sync):
+            await self._no_op_reader.examine_transactions(
+                session, applied_set, variables["server_uuid"], Path(variables["log_bin_index"])
+            )
+        apply_sample, lag_seconds = await self._applier_reader.read_progress(
+            session, channel, len(applied_set), has_backlog=not received_set <= applied_set
+        )
         return EngineStatus(
             incarnation=variables["server_uuid"],
             engine_version=variables["version"].partition("-")[0],
             held_set=held_set,
             applied_set=applied_set,
             purged_set=GtidSet.parse(variables["gtid_purged"]),
+            no_op_set=self._no_op_reader.no_op_set,
             data_size=self._data_size,
-            activities=self._commit_sampler.create_samples(commit_counters),
+            activities=self._commit_sampler.create_samples(commit_counters)
+            | ({ActivityKind.APPLY: apply_sample} if apply_sample else {}),
             recovery_size=self._write_volume.recovery_size,
             redo_rate=self._write_volume.redo_rate,
             page_write_rate=self._write_volume.page_write_rate,
@@ -186,7 +208,8 @@ class StatusReader:
             and (counters["replica_status"] == "ON" or bool(variables["rpl_semi_sync_replica_enabled"])),
             is_applier_running=channel.get("Replica_SQL_Running") == "Yes",
             replication_error=_get_replication_error(channel) or log_number_error,
-            lag_seconds=channel.get("Seconds_Behind_Source"),
+            lag_seconds=lag_seconds,
+            is_draining=is_draining(variables["init_connect"] or ""),
         )
 
     def _measure_log_position(self, variables: Row) -> int:

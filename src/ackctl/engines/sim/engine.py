@@ -200,6 +200,15 @@ class SimEngine(Engine):
         finally:
             session.close_session()
 
+    async def set_draining(self, *, is_draining: bool) -> None:
+        await self._call_method("set_draining", is_draining=is_draining)
+
+    async def end_blocking_sessions(self) -> int:
+        if not (await self._call_method("read_status")).get("has_read_lock"):
+            return 0
+        await self._call_method("set_faults", faults={"hold_read_lock": False})
+        return 1
+
     async def set_read_only(self, *, is_read_only: bool) -> None:
         await self._call_method("set_read_only", is_read_only=is_read_only)
 

@@ -229,6 +229,7 @@ class ScenarioGenerator:
             {"kind": choose(("kill", "pause", "terminate")), "target": controller},
             {"kind": choose(("kill", "terminate")), "target": f"agent:{instance}"},
             {"kind": "stall_applier", "target": choose(("acker", "ackers"))},
+            {"kind": "hold_read_lock", "target": choose(("acker", "ackers"))},
             {
                 "kind": "clock_skew",
                 "target": choose((controller, "agents")),

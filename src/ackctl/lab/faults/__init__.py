@@ -4,7 +4,15 @@ from ackctl.lab.faults.base import ActiveFault, Fault, FaultInjector
 from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, SnapshotDisk, StallDisk, Wipe
 from ackctl.lab.faults.disk_capacity import LimitDisk
 from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
-from ackctl.lab.faults.process import ClockSkew, FailProvisioning, Kill, Pause, StallApplier, Terminate
+from ackctl.lab.faults.process import (
+    ClockSkew,
+    FailProvisioning,
+    HoldReadLock,
+    Kill,
+    Pause,
+    StallApplier,
+    Terminate,
+)
 from ackctl.lab.faults.store import BackUpStore, LoseStore, RestoreStore, StoreDown
 
 AnyFault = (
@@ -12,6 +20,7 @@ AnyFault = (
     | Terminate
     | Pause
     | StallApplier
+    | HoldReadLock
     | FailProvisioning
     | ClockSkew
     | PowerLoss
@@ -47,6 +56,7 @@ __all__ = [
     "FullDisk",
     "HalfOpen",
     "Hold",
+    "HoldReadLock",
     "Kill",
     "LimitBandwidth",
     "LimitDisk",

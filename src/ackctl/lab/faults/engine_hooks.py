@@ -71,6 +71,9 @@ class EngineHooks(ABC):
     @abstractmethod
     def stall_applier(self) -> AbstractContextManager[None]: ...
 
+    @abstractmethod
+    def hold_read_lock(self) -> AbstractContextManager[None]: ...
+
 
 class SimHooks(EngineHooks):
     def drop_unsynced_data(self) -> None:
@@ -84,6 +87,9 @@ class SimHooks(EngineHooks):
 
     def stall_applier(self) -> AbstractContextManager[None]:
         return self._enable_switch("stall_applier")
+
+    def hold_read_lock(self) -> AbstractContextManager[None]:
+        return self._enable_switch("hold_read_lock")
 
     @contextlib.contextmanager
     def _enable_switch(self, name: str) -> Iterator[None]:
@@ -124,6 +130,22 @@ class MysqlHooks(EngineHooks):
     def fill_disk(self) -> AbstractContextManager[None]:
         return deny_file_writes(self.instance.find_process)
 
+    def stall_applier(self) -> AbstractContextManager[None]:
+        """The agent would restart a stopped applier, so this one hangs in its initialization instead."""
+        return self._hold_session(
+            "SET GLOBAL init_replica = 'DO SLEEP(1e6)'",
+            "STOP REPLICA SQL_THREAD",
+            "START REPLICA SQL_THREAD",
+            final_statements=(
+                "SET GLOBAL init_replica = '', @applier = (SELECT MAX(id) "
+                "FROM information_schema.processlist WHERE user = 'system user' AND state = 'User sleep')",
+                "KILL @applier",
+            ),
+        )
+
+    def hold_read_lock(self) -> AbstractContextManager[None]:
+        return self._hold_session("FLUSH TABLES WITH READ LOCK")
+
     @contextlib.contextmanager
     def stall_disk(self) -> Iterator[None]:
         """strace holds each thread at its next fsync, and the kernel resumes them when strace exits."""
@@ -145,16 +167,16 @@ class MysqlHooks(EngineHooks):
                 tracer.kill()
 
     @contextlib.contextmanager
-    def stall_applier(self) -> Iterator[None]:
-        """The agent would restart a stopped applier, so a global read lock blocks it instead."""
+    def _hold_session(self, *statements: str, final_statements: tuple[str, ...] = ()) -> Iterator[None]:
         from asyncmy.errors import MySQLError
 
         from ackctl.engines.mysql.sessions import connect_as_root
 
-        async def acquire_read_lock() -> Any:
+        async def open_session() -> Any:
             async with asyncio.timeout(SESSION_TIMEOUT):
                 connection: Any = await connect_as_root(self.instance.runtime_directory)
-                await connection.query("FLUSH TABLES WITH READ LOCK")
+                for statement in statements:
+                    await connection.query(statement)
                 return connection
 
         # A thread of its own lets asynchronous callers, and any thread that heals, use the event loop.
@@ -162,12 +184,15 @@ class MysqlHooks(EngineHooks):
             loop = asyncio.new_event_loop()
             try:
                 try:
-                    connection = executor.submit(loop.run_until_complete, acquire_read_lock()).result()
+                    connection = executor.submit(loop.run_until_complete, open_session()).result()
                 except (OSError, MySQLError) as error:
-                    raise LabError(f"cannot stall the applier of {self.instance.name}: {error!r}") from error
+                    raise LabError(f"cannot block the applier of {self.instance.name}: {error!r}") from error
                 try:
                     yield
                 finally:
+                    with contextlib.suppress(OSError, MySQLError):  # The process may have ended.
+                        for statement in final_statements:
+                            executor.submit(loop.run_until_complete, connection.query(statement)).result()
                     connection.close()
             finally:
                 executor.submit(loop.run_until_complete, asyncio.sleep(0.01)).result()

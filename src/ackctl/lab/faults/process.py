@@ -56,6 +56,17 @@ class StallApplier(Fault, frozen=True):
             yield
 
 
+class HoldReadLock(Fault, frozen=True):
+    """A backup holds a global read lock on the replicas, unless their agent ends its session."""
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for instance in targets.instances:
+                stack.enter_context(get_engine_hooks(instance).hold_read_lock())
+            yield
+
+
 class FailProvisioning(Fault, frozen=True):
     """Every instance that is being cloned on the target hosts, by default on any host, crashes."""
 

@@ -48,6 +48,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "ack_count": STEP | REBUILD,  # Rules 6, 7 and 12
         "established_ack_count": STEP | COMMAND | REBUILD,  # Rule 6
         "durability": STEP | REBUILD,
+        "no_op_set": STEP | REBUILD,  # Rule 2
         "barrier_requested_at": STEP | REBUILD,  # Policy
         "barrier_generation": STEP,  # Policy
         "failover": STEP | COMMAND | REBUILD,  # Intent
@@ -69,6 +70,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "placement": IMMUTABLE,
         "configuration": STEP,
         "is_repair": IMMUTABLE,
+        "added_generation": IMMUTABLE,
         "has_data": STEP,  # Rule 10
         "peer_address": STEP,  # Policy
         "failed_donors": STEP,  # Policy
@@ -112,12 +114,14 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "retains_logs": STEP,  # Policy
         "is_donor": STEP,  # Policy
         "predecessor": STEP,  # Rule 13
+        "no_op_set": STEP,  # Rule 2
         "passed_barrier": STEP,  # Rule 2
     },
     ReplicaRole: {
         "source": STEP,  # Rule 8
         "acking": STEP,  # Rule 4
         "serving": STEP,  # Rule 3
+        "draining": STEP,  # Policy
     },
 }
 

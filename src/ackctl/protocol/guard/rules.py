@@ -27,6 +27,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
     _check_intent(before, after)
     _check_ack_count(view, after)
     _check_write_start(view, after)
+    _check_no_ops(view, after)
     if after.primary != before.primary:
         _check_promotion(view, after)
     else:
@@ -139,6 +140,16 @@ def _check_ack_count(view: ClusterEvidence, after: ClusterRecord) -> None:
         after.established_ack_count <= max(before.established_ack_count, after.durability.min_ack_count),
         f"rule 6: no barrier has confirmed established_ack_count={after.established_ack_count}",
     )
+
+
+def _check_no_ops(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Every rule ignores a no-op, so only the incarnation that logged a transaction may declare it one."""
+    unproved_set = after.no_op_set - view.record.no_op_set
+    for observation in view.observations.values() if unproved_set else ():
+        unproved_set -= view.get_proved_no_ops(observation)
+    if role := after.primary_role:
+        unproved_set |= role.no_op_set - after.no_op_set
+    require(not unproved_set, f"rule 2: no replica has reported that {unproved_set} changes no data")
 
 
 def _can_commit(record: ClusterRecord) -> bool:

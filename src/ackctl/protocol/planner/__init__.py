@@ -16,6 +16,7 @@ from ackctl.protocol.planner import (
     cloning,
     failover,
     failure_detection,
+    lag,
     removal,
     replication,
     settings,
@@ -85,7 +86,8 @@ def plan_next_step(
     """`observations` maps instance names to their latest reports, and omits unreachable instances."""
     outcome: Wait | Blocked | None = None
     deadlines = []
-    for decision in _iterate_decisions(ClusterView(record, observations, now), resources):
+    view = ClusterView(record, observations, now)
+    for decision in _iterate_decisions(view, resources):
         if isinstance(decision, Step):
             if not (isinstance(decision, DeleteInstance) and isinstance(outcome, Blocked)):
                 return decision
@@ -96,7 +98,7 @@ def plan_next_step(
             outcome = outcome if isinstance(outcome, Blocked) else decision
     if outcome is None and record.completed_generation < record.generation:
         return CompleteResize(record.generation)
-    outcome = outcome or Wait(Converged())
+    outcome = outcome or lag.explain_lag(view) or Wait(Converged())
     return type(outcome)(outcome.reason, min(deadlines, default=None))
 
 

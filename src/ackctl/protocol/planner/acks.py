@@ -2,6 +2,7 @@
 
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.planner.decisions import Decisions, Timer, check_lag
+from ackctl.protocol.planner.lag import check_raise_lag
 from ackctl.protocol.reasons import (
     AckerTooSlow,
     AckRetryDelayed,
@@ -152,7 +153,7 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
         # A barrier from before the declaration says nothing about a replica that was cut off in between.
         is_barrier_current = record.barrier_generation == record.generation
         step = RaiseAckCount(spec.ack_count) if is_barrier_current else RequestBarrier()
-        yield check_lag(view, replicas, len(replicas), spec.max_replica_lag) or step
+        yield check_raise_lag(view, replicas) or step
 
 
 def plan_write_enablement(view: ClusterView, primary: InstanceRecord) -> Decisions:

@@ -3,6 +3,7 @@
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.planner.candidates import choose_candidate, select_quorum
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
 from ackctl.protocol.reasons import (
     AwaitingApply,
@@ -134,10 +135,7 @@ class _Election:
         ackers = self.fenced_ackers
         if len(ackers) < quorum_size:
             return None
-        # Any quorum holds every acknowledged write, so a broken acker that is ahead of one can be left out.
-        working_ackers = list(filter(self._is_working, ackers))
-        if len(working_ackers) >= quorum_size and self._has_elapsed(FAILOVER_TIMEOUT):
-            ackers = working_ackers
+        ackers = select_quorum(self.view, ackers, self.fenced, quorum_size)
         if self.durability.is_exposed and self.primary.name not in self.fenced:
             return None
         sources = [*self.fenced_ackers, self.primary] if self.durability.is_exposed else ackers
@@ -204,25 +202,19 @@ class _Election:
             ]
         if not candidates:
             return None
+        if self._has_elapsed(FAILOVER_TIMEOUT):
+            candidates = list(filter(self._is_working, candidates)) or candidates
+        # Here a shorter wait would lose more.
+        held_counts = {candidate.name: len(self.fenced[candidate.name].held_set) for candidate in candidates}
+        candidates = [item for item in candidates if held_counts[item.name] == max(held_counts.values())]
         member, evidence = self._choose_candidate(candidates)
         lost_set = self._get_required_set(self.fenced_ackers) - evidence.held_set
         step = PromoteWithDataLoss(member, evidence.held_set, self._get_missing_instances(), lost_set)
         return self._await_apply(evidence) or step
 
     def _choose_candidate(self, candidates: list[InstanceRecord]) -> tuple[Member, Observation]:
-        def get_rank(instance: InstanceRecord) -> tuple[bool, int, bool, bool, bool, int]:
-            evidence = self.fenced[instance.name]
-            is_working = self._is_working(instance)
-            return (
-                is_working or not self._has_elapsed(FAILOVER_TIMEOUT),
-                len(evidence.held_set),
-                is_working,
-                instance is self.primary,
-                not instance.is_leaving and not instance.replacement_cause,
-                len(evidence.applied_set),
-            )
-
-        evidence = self.fenced[max(candidates, key=get_rank).name]
+        elapsed = self.view.now - self.failover.started_at
+        evidence = self.fenced[choose_candidate(self.view, candidates, self.fenced, elapsed).name]
         return Member(evidence.instance, str(evidence.incarnation)), evidence
 
     def _await_apply(self, evidence: Observation) -> Wait | Blocked | None:

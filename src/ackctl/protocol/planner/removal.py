@@ -83,6 +83,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             replica.is_caught_up and view.get_problem(replica) is None,
             not is_withheld_from_clients(view, replica),
             replica.name == switchover_target,
+            not view.is_lagging(replica),
             view.is_ack_eligible(replica),
             -zone_sizes[replica.placement.zone],
         )
@@ -121,9 +122,11 @@ def _plan_with_proof(
     barrier = view.get_barrier()
     if barrier is None or not view.has_barrier_passed():
         return Wait(AwaitingBarrier(record.ack_count))
-    holders = [primary, *filter(view.is_acker, view.replicas)]
-    if lagging := tuple(holder.name for holder in holders if not view.has_applied(holder, barrier)):
-        return Wait(CatchingUp(lagging))
+    members = [primary, *filter(view.is_acker, view.replicas)]
+    holders = [member for member in members if view.has_applied(member, barrier)]
+    pending = [member for member in members if member not in holders]
+    if len(holders) <= record.ack_count or not all(map(view.is_lagging, pending)):
+        return Wait(CatchingUp(tuple(member.name for member in pending)))
     if view.now - record.barrier_requested_at > record.spec.max_replica_lag:
         return RequestBarrier(instance.name)
     return step_type(instance.name, RemovalProof(barrier, tuple(holder.name for holder in holders)))

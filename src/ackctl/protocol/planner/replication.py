@@ -6,6 +6,7 @@ from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.log_retention import needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
+from ackctl.protocol.planner.lag import is_draining, needs_drain
 from ackctl.protocol.planner.settings import may_serve_clients
 from ackctl.protocol.reasons import CatchUpDiverging, Wait
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
@@ -13,7 +14,9 @@ from ackctl.protocol.steps import (
     AllowReplica,
     ConfigurePrimary,
     ConfigureReplica,
+    DrainReaders,
     MarkCaughtUp,
+    ReadmitReaders,
     RequestBarrier,
     ScheduleReplacement,
 )
@@ -41,7 +44,10 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
         if replica.name in primary_role.allowed_replicas:
             is_attached = isinstance(role, ReplicaRole) and role.source == source
             is_serving = replica.is_caught_up and may_serve_clients(view, replica)
-            desired_role = ReplicaRole(source, view.is_acker(replica), is_serving)
+            draining = is_serving and needs_drain(view, replica)
+            desired_role = ReplicaRole(source, view.is_acker(replica), is_serving, draining)
+            if is_serving and draining != is_draining(replica):
+                yield (DrainReaders if draining else ReadmitReaders)(replica.name, desired_role)
             # A receiver that the primary refuses retries only after a delay, so the primary goes first.
             if role != desired_role and (is_attached or view.get_evidence(primary)):
                 yield ConfigureReplica(replica.name, desired_role)
@@ -98,6 +104,7 @@ def plan_settings(
         ),
         is_donor=primary.name in view.get_donor_names(),
         passed_barrier=passed_barrier,
+        no_op_set=record.no_op_set,
     )
     if desired_role != role:
         yield ConfigurePrimary(desired_role)

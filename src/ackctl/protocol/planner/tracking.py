@@ -5,6 +5,7 @@ from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.record import InstanceRecord, Member, ReplacementCause
 from ackctl.protocol.steps import (
+    AcceptNoOps,
     FinishProvisioning,
     MarkErrant,
     MarkExposed,
@@ -17,6 +18,9 @@ from ackctl.protocol.view import FAILURE_GRACE_PERIOD, ClusterView
 
 
 def plan_tracking(view: ClusterView) -> Decisions:
+    for name, report in view.observations.items():
+        if report.no_op_set and (new_set := view.get_proved_no_ops(report) - view.record.no_op_set):
+            yield AcceptNoOps(name, new_set)
     for name, instance in view.record.instances.items():
         if observation := view.observations.get(name):
             yield from _plan_reports(view, instance, observation)

@@ -37,7 +37,10 @@ class AddInstance(Step, frozen=True):
             provisioning=None if record.primary else Bootstrap(),
         )
         added = InstanceRecord(
-            placement=self.placement, configuration=configuration, is_repair=self.is_repair
+            placement=self.placement,
+            configuration=configuration,
+            is_repair=self.is_repair,
+            added_generation=record.generation,
         )
         return replace(
             record,

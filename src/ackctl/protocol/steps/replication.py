@@ -75,6 +75,17 @@ class MarkErrant(Step, frozen=True):
         return f"{self.instance} is errant: the primary does not hold {self.errant_set}"
 
 
+class AcceptNoOps(Step, frozen=True):
+    instance: str
+    gtid_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, no_op_set=record.no_op_set | self.gtid_set)
+
+    def describe(self) -> str:
+        return f"{self.instance} has logged {self.gtid_set}, which changes no data; it is not errant"
+
+
 class UpdateHealth(Step, frozen=True):
     is_reported: ClassVar[bool] = False
 
@@ -125,6 +136,20 @@ class ConfigureReplica(Step, frozen=True):
         return f"{self.instance} replicates from {self.role.source.instance} with acking={self.role.acking}"
 
 
+class DrainReaders(ConfigureReplica, frozen=True):
+    is_reported: ClassVar[bool] = True
+
+    def describe(self) -> str:
+        return f"{self.instance} refuses readers: it exceeds max_replica_lag, and a fresher replica serves"
+
+
+class ReadmitReaders(ConfigureReplica, frozen=True):
+    is_reported: ClassVar[bool] = True
+
+    def describe(self) -> str:
+        return f"{self.instance} serves readers again"
+
+
 class MarkCaughtUp(Step, frozen=True):
     instance: str
 
@@ -149,6 +174,7 @@ class ConfigurePrimary(Step, frozen=True):
             commit_timeout=self.role.commit_timeout,
             retains_logs=self.role.retains_logs,
             is_donor=self.role.is_donor,
+            no_op_set=self.role.no_op_set,
             passed_barrier=self.role.passed_barrier,
         )
 

@@ -96,10 +96,12 @@ function createTopology(cluster) {
 }
 
 function createInstanceCard(instance) {
-  const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "removing"].includes(instance.state);
+  const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "busy", "lagging", "removing"].includes(instance.state);
   const state = instance.state === "serving" ? "ready" : isInTransition ? "resizing" : "blocked";
   const facts = instance.role === "primary" ? ["primary"] : [instance.acking ? "acking" : "not acking"];
   if (instance.lag_seconds !== null) facts.push(`lag ${formatDuration(instance.lag_seconds)}`);
+  if (instance.is_draining) facts.push("refuses readers");
+  if (instance.busy_with) facts.push(instance.busy_with);
   if (instance.replacement_cause) facts.push(`being replaced (${instance.replacement_cause})`);
   return createElement(
     "div",

@@ -1,0 +1,74 @@
+"""A replica's lag, the drain of its readers, and the locks that delay its promotion."""
+
+import contextlib
+import math
+import time
+
+import aiohttp
+
+from ackctl.agent.instance import Instance
+from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineStatus, get_wall_time
+from ackctl.protocol.activity import ActivityKind
+from ackctl.protocol.configuration import Peer, ReplicaRole
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError
+
+CLOCK_PATH = "/v1/clock"
+CLOCK_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
+CLOCK_REQUEST_INTERVAL = 1.0
+MAX_UNVERIFIED_LAG = 0.5
+"""A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
+LOCK_PREEMPTION_DELAY = 3.0
+"""Seconds for which a lock may block a fenced applier. A failover to a ready replica takes less."""
+
+
+class ReplicaMonitor:
+    def __init__(self, instance: Instance) -> None:
+        self._instance = instance
+        self._clock_offset = 0.0
+        """This host's wall time minus the source's."""
+        self._clock_requested_at = -math.inf
+        self._connected_at = self._unblocked_at = time.monotonic()
+
+    def get_lag(self, status: EngineStatus) -> float | None:
+        return status.lag_seconds and round(max(0.0, status.lag_seconds - self._clock_offset), 3)
+
+    async def enforce_policy(self, role: ReplicaRole, status: EngineStatus) -> None:
+        engine, now = self._instance.engine, time.monotonic()
+        if status.is_source_connected or not role.serving:
+            self._connected_at = now
+        # Without its source a replica cannot bound its lag, and a controller may not reach it either.
+        is_draining = role.draining or now - self._connected_at > REPLICATION_TIMEOUT
+        if status.is_draining is not None and (is_draining or status.is_draining):
+            await engine.set_draining(is_draining=is_draining)
+        await self._preempt_locks(role, status, now)
+        if (
+            role.source
+            and status.lag_seconds
+            and abs(status.lag_seconds - self._clock_offset) > MAX_UNVERIFIED_LAG
+            and now - self._clock_requested_at >= CLOCK_REQUEST_INTERVAL
+        ):
+            self._clock_requested_at = now
+            await self._measure_clock_offset(role.source)
+
+    async def _preempt_locks(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
+        sample = status.activities.get(ActivityKind.APPLY)
+        if role.source or sample is None or sample.blocker is None:
+            self._unblocked_at = now
+        elif now - self._unblocked_at >= LOCK_PREEMPTION_DELAY:
+            await end_blocking_sessions(self._instance, f"the fenced applier ({sample.blocker})")
+
+    async def _measure_clock_offset(self, source: Peer) -> None:
+        """Keep the last offset if the source's agent does not answer."""
+        host, sent_at = self._instance.host, get_wall_time()
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError, SettingsError):
+            address = host.settings.translate_address(source.agent_address)
+            url = get_base_url(address, host.settings.security.tls) + CLOCK_PATH
+            request = host.http_session.get(url, timeout=CLOCK_REQUEST_TIMEOUT, raise_for_status=True)
+            async with request as response:
+                self._clock_offset = (sent_at + get_wall_time()) / 2 - await response.json()
+
+
+async def end_blocking_sessions(instance: Instance, blocked_work: str) -> None:
+    if session_count := await instance.engine.end_blocking_sessions():
+        instance.add_notice("locks_preempted", f"ended {session_count} sessions that blocked {blocked_work}")

@@ -1,0 +1,86 @@
+"""Transactions that change no data. Even under super_read_only, FLUSH and ANALYZE TABLE get a GTID."""
+
+import asyncio
+import os
+import re
+import struct
+import uuid
+from pathlib import Path
+
+from ackctl.engines.mysql.credentials import MARKER_USER
+from ackctl.engines.mysql.sessions import Connector, Session
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+
+GRANT_STATEMENT = f"GRANT SESSION_VARIABLES_ADMIN ON *.* TO {MARKER_USER}@localhost"
+SEARCH_CHUNK_SIZE = 1024**2
+
+_NO_OP_PATTERN = re.compile(
+    r"(?:use `(?:[^`]|``)*+`; )?(?>\s|/\*(?!!).*?\*/|(?:--\s|#)[^\n]*)*+(?:FLUSH|ANALYZE|OPTIMIZE|REPAIR)\b",
+    re.IGNORECASE | re.DOTALL,
+)
+_GTID_EVENT_TYPE = 33
+_GTID_EVENT_PREFIX = struct.Struct("<4xB4xII3x")
+"""The type, size and end position of an event. A GTID event continues with the UUID and the number."""
+
+
+def is_no_op_statement(statement: str) -> bool:
+    return _NO_OP_PATTERN.match(statement) is not None
+
+
+class NoOpReader:
+    """Finds the no-ops that a replica has logged under its own UUID. Valid for one run of the server."""
+
+    def __init__(self) -> None:
+        self.no_op_set = EMPTY_GTID_SET
+        self._examined_number = 0
+
+    async def examine_transactions(
+        self, session: Session, applied_set: GtidSet, server_uuid: str, index_path: Path
+    ) -> None:
+        """Stop at the newest other transaction. It is errant, or from the server's time as a primary."""
+        last_number = max(
+            (last for origin, _, last in applied_set.iterate_intervals() if origin == server_uuid), default=0
+        )
+        for number in range(last_number, self._examined_number, -1):
+            if not await _is_no_op(session, index_path, (server_uuid, number)):
+                break
+            self.no_op_set |= GtidSet.from_intervals([(server_uuid, number, number)])
+        self._examined_number = last_number
+
+
+async def _is_no_op(session: Session, index_path: Path, gtid: tuple[str, int]) -> bool:
+    paths = [index_path.parent / line for line in index_path.read_text().splitlines()]
+    while len(paths) > 1:
+        middle = len(paths) // 2
+        (previous_gtids,) = await session.execute("SHOW BINLOG EVENTS IN %s LIMIT 1, 1", paths[middle].name)
+        paths = paths[:middle] if gtid in GtidSet.parse(previous_gtids["Info"]) else paths[middle:]
+    if (position := await asyncio.to_thread(_find_transaction, paths[0], gtid)) is None:
+        return False
+    events = await session.execute("SHOW BINLOG EVENTS IN %s FROM %s LIMIT 1", paths[0].name, position)
+    return any(event["Event_type"] == "Query" and is_no_op_statement(event["Info"]) for event in events)
+
+
+def _find_transaction(log_path: Path, gtid: tuple[str, int]) -> int | None:
+    """Return the position after its GTID event. The search starts at the end, where a recent one is."""
+    pattern = uuid.UUID(gtid[0]).bytes + gtid[1].to_bytes(8, "little")
+    prefix_size = _GTID_EVENT_PREFIX.size
+    with log_path.open("rb") as file:
+        for start in reversed(range(0, os.fstat(file.fileno()).st_size, SEARCH_CHUNK_SIZE)):
+            chunk = os.pread(file.fileno(), SEARCH_CHUNK_SIZE + prefix_size + len(pattern), start)
+            if (offset := chunk.rfind(pattern) - prefix_size) >= 0:
+                event_type, size, end_position = _GTID_EVENT_PREFIX.unpack_from(chunk, offset)
+                position = start + offset + int(size)
+                if event_type == _GTID_EVENT_TYPE and end_position == position % 2**32:
+                    return position
+    return None
+
+
+async def commit_empty_transactions(connector: Connector, gtid_set: GtidSet) -> None:
+    """Use the marker account: a new agent waits for the end of every admin session, and a commit can wait."""
+    session = await connector.open_session(MARKER_USER)
+    try:
+        for origin, first, last in gtid_set.iterate_intervals():
+            for number in range(first, last + 1):
+                await session.execute("SET gtid_next = %s; BEGIN; COMMIT", f"{origin}:{number}")
+    finally:
+        session.close()

@@ -1,0 +1,72 @@
+"""Lagging replicas: who serves readers, what the status says, and which steps may go on without them."""
+
+from collections.abc import Sequence
+
+from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.decisions import Decision, check_lag
+from ackctl.protocol.reasons import ReplicaLagging, Wait
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.view import ClusterView
+
+HYSTERESIS_FACTOR = 2.0
+"""A drain starts if another replica lags less by this factor, and ends this far below `max_replica_lag`."""
+
+
+def is_draining(replica: InstanceRecord) -> bool:
+    return isinstance(role := replica.configuration.role, ReplicaRole) and role.draining
+
+
+def needs_drain(view: ClusterView, replica: InstanceRecord) -> bool:
+    """Return whether the replica lags while a fresher one serves. The freshest one is never drained."""
+    observation = view.get_live_observation(replica)
+    if observation is None or observation.lag_seconds is None:
+        return is_draining(replica)
+    lag, max_lag = observation.lag_seconds, view.record.spec.max_replica_lag
+    if lag <= (max_lag / HYSTERESIS_FACTOR if is_draining(replica) else max_lag):
+        return False
+    others = [other for other in _observe_serving_replicas(view) if other is not observation]
+    if is_draining(replica):
+        return any((other.lag_seconds or 0.0) <= max(max_lag, lag - max_lag) for other in others)
+    # Replicas that wait at one statement report their lag at different times, but have equal sets.
+    return any(
+        (other.lag_seconds or 0.0) * HYSTERESIS_FACTOR <= lag
+        and not other.applied_set <= observation.applied_set
+        for other in others
+    )
+
+
+def _observe_serving_replicas(view: ClusterView) -> list[Observation]:
+    return [
+        observation
+        for replica in view.get_attachable_replicas()
+        if isinstance(role := replica.configuration.role, ReplicaRole)
+        and role.serving
+        and not role.draining
+        and view.get_problem(replica) is None
+        and (observation := view.get_live_observation(replica))
+    ]
+
+
+def explain_lag(view: ClusterView) -> Wait | None:
+    """Lag keeps a cluster from being ready, but does not keep its resize from being complete."""
+    replicas = [replica for replica in view.replicas if view.is_lagging(replica) or is_draining(replica)]
+    if not replicas:
+        return None
+    slowest = max(replicas, key=view.get_lag)
+    observation, primary = view.observations[slowest.name], view.primary_observation
+    cause = observation.get_apply_detail() or (
+        f"it applies {observation.apply_rate:.0f} transactions/s, "
+        f"and the primary commits {primary.apply_rate if primary else 0:.0f}/s"
+    )
+    return Wait(ReplicaLagging(slowest.name, view.get_lag(slowest), view.record.spec.max_replica_lag, cause))
+
+
+def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord]) -> Decision | None:
+    """Rule 6: each replica that the resize adds, and K ackers, have applied a recent barrier."""
+    record, max_lag = view.record, view.record.spec.max_replica_lag
+    added = [replica for replica in replicas if replica.added_generation > record.completed_generation]
+    ackers = list(filter(view.is_ack_eligible, replicas))
+    return check_lag(view, added, len(added), max_lag) or check_lag(
+        view, ackers, record.spec.ack_count, max_lag
+    )

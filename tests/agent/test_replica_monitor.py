@@ -1,0 +1,39 @@
+"""A replica's lag and readers, without a controller."""
+
+from msgspec.structs import replace
+
+from ackctl.engines.interface import get_wall_time
+from ackctl.engines.sim.engine import SimEngine
+from tests.support.agent_harness import PRIMARY, REPLICA
+from tests.support.engine_cluster import wait_until
+
+CLOCK_OFFSET = 3600.0
+
+
+async def test_lag_excludes_the_offset_between_clocks(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    read_status = SimEngine.read_status
+
+    async def read_skewed_status(engine):
+        status = await read_status(engine)
+        return replace(status, lag_seconds=status.lag_seconds and status.lag_seconds - CLOCK_OFFSET)
+
+    monkeypatch.setattr(SimEngine, "read_status", read_skewed_status)
+    monkeypatch.setattr("ackctl.agent.server.get_wall_time", lambda: get_wall_time() + CLOCK_OFFSET)
+    agent.set_faults(REPLICA, hold_read_lock=True)
+    assert await agent.write_key() == "OK"
+    observation = await agent.wait_until(REPLICA, lambda seen: (seen.lag_seconds or 0) > 1)
+    assert observation.lag_seconds < CLOCK_OFFSET / 2 and not observation.is_applier_failed
+
+
+async def test_replica_without_its_source_drains_its_readers(agent):
+    await agent.create_cluster(REPLICA)
+    await agent.change_role(REPLICA, serving=True)
+
+    async def read_draining():
+        return agent.call_admin(REPLICA, "read_status")["is_draining"]
+
+    await agent.change_role(PRIMARY, allowed_replicas=frozenset())
+    await wait_until(read_draining)
+    await agent.change_role(PRIMARY, allowed_replicas=frozenset({REPLICA}))
+    await wait_until(read_draining, lambda is_draining: not is_draining)

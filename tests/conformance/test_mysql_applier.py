@@ -1,0 +1,132 @@
+"""What the MySQL driver reports of a busy applier, and how it treats readers and statement-based events."""
+
+import time
+from unittest import mock
+
+import pytest
+from asyncmy.errors import MySQLError
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.no_ops import is_no_op_statement
+from ackctl.protocol.activity import ActivityKind, ActivitySample
+
+pytestmark = pytest.mark.mysql
+
+REQUIRE_ROW_FORMAT = "CHANGE REPLICATION SOURCE TO GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1"
+
+
+async def wait_for_sample(replica, predicate):
+    def get_sample(status):
+        return status.activities.get(ActivityKind.APPLY, ActivitySample())
+
+    return get_sample(await replica.wait_for_status(lambda status: predicate(get_sample(status))))
+
+
+async def test_each_lock_is_named_with_its_holder_and_can_be_preempted(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    update = "UPDATE app.items SET value = UUID()"
+    for lock, statement, expected in [
+        ("FLUSH TABLES WITH READ LOCK", "INSERT INTO app.items VALUES ('a', 'b')", "global read lock"),
+        ("LOCK TABLES app.items READ LOCAL", update, "table metadata lock on app.items"),
+        ("BEGIN; SELECT * FROM app.items FOR SHARE", update, "row lock"),
+        ("BEGIN; SELECT * FROM app.items", "ALTER TABLE app.items COMMENT 'secret'", "COMMENT ?: waiting"),
+    ]:
+        async with replica.open_root_session() as session:
+            session_id = await session.read_value(f"{lock}; SELECT CONNECTION_ID()")
+            sent_at = time.monotonic()
+            await primary.execute_as_root(statement)
+            committed_at = time.monotonic()
+            blocker = (await wait_for_sample(replica, lambda sample: sample.blocker)).blocker
+            assert expected in blocker and f"held by session {session_id} of user root" in blocker
+            min_lag = time.monotonic() - committed_at
+            assert min_lag <= (await replica.engine.read_status()).lag_seconds <= time.monotonic() - sent_at
+            assert await replica.engine.end_blocking_sessions() == 1
+            await replica.wait_until_applied(primary)
+    await replica.wait_for_status(lambda status: status.lag_seconds == 0 and not status.activities)
+
+
+async def test_long_statement_progresses(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(
+        "SET binlog_format = STATEMENT; "
+        "INSERT INTO app.items VALUES ('a', BENCHMARK(IF(@@global.read_only, 1e12, 1), SHA2('a', 256)))"
+    )
+    first = await wait_for_sample(replica, lambda sample: sample.detail)
+    assert first.detail.startswith("INSERT INTO app.items VALUES (?, BENCHMARK") and first.blocker is None
+    await wait_for_sample(replica, lambda sample: sample.position > first.position)
+
+
+async def test_drain_ends_readers_and_spares_backups(mysql_cluster):
+    _, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.execute_as_root("SET GLOBAL init_connect = 'SET @custom = 1'")
+    async with (
+        replica.open_app_session() as reader,
+        replica.open_app_session() as read_committed_reader,
+        replica.open_app_session() as snapshot,
+        replica.open_app_session() as lock_holder,
+        replica.open_root_session() as operator,
+    ):
+        await read_committed_reader.execute(
+            "SET transaction_isolation = 'READ-COMMITTED'; BEGIN; TABLE items"
+        )
+        await snapshot.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+        await lock_holder.execute("LOCK TABLES items READ LOCAL")
+        await replica.engine.set_draining(is_draining=True)
+        assert (await replica.engine.read_status()).is_draining
+        with pytest.raises((EngineError, MySQLError)):
+            await replica.read_row("key")
+        await snapshot.execute("TABLE items; COMMIT")
+        await lock_holder.execute("TABLE items; UNLOCK TABLES")
+        await replica.engine.set_draining(is_draining=True)
+        for session in (reader, read_committed_reader, snapshot):
+            with pytest.raises(EngineError):
+                await session.execute("TABLE items")
+        for session in (lock_holder, operator):
+            await session.execute("TABLE app.items")
+    await replica.execute_as_root(
+        "SET sql_log_bin = 0, GLOBAL super_read_only = 0; GRANT PROCESS ON *.* TO app"
+    )
+    async with replica.open_app_session() as monitor:
+        await replica.engine.set_draining(is_draining=True)
+        assert await monitor.read_value("SELECT @custom") == 1
+    await replica.engine.set_draining(is_draining=False)
+    assert await replica.execute_as_root("SELECT @@init_connect") == "SET @custom = 1"
+
+
+async def test_channel_that_requires_row_events_is_converted_without_a_loss(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.detach()
+    await replica.execute_as_root(f"STOP REPLICA; {REQUIRE_ROW_FORMAT}")
+    with mock.patch("ackctl.engines.mysql.replication._permit_statement_events", return_value=False):
+        await replica.attach_to(primary)
+    await primary.execute_as_root("SET binlog_format = STATEMENT; INSERT INTO app.items VALUES ('a', 'b')")
+    assert await primary.write_row("later")
+    status = await replica.wait_for_status(lambda status: status.replication_error)
+    assert not status.is_applier_running
+    held_set = (await replica.wait_until_held(primary)).held_set
+    await primary.engine.set_allowed_replicas(frozenset())
+    await replica.engine.set_source(primary.address, acking=True)
+    assert (await replica.engine.read_status()).applied_set == held_set
+
+    await replica.execute_as_root(f"STOP REPLICA; {REQUIRE_ROW_FORMAT}")
+    await replica.attach_to(primary)
+    await primary.execute_as_root("SET binlog_format = STATEMENT; UPDATE app.items SET value = 'c'")
+    await replica.wait_until_applied(primary)
+    assert [await replica.read_row(key) for key in ("a", "later")] == ["c", "c"]
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("FLUSH SLOW LOGS", True),
+        ("use `a``; DROP`; /* job */ -- nightly\n analyze table report", True),
+        ("use `; FLUSH `; DROP TABLE report", False),
+        ("/*!80000 DROP TABLE */ flush", False),
+        ("/* a */ DROP TABLE /* b */ flush", False),
+        ("BEGIN", False),
+    ],
+)
+def test_only_maintenance_statements_are_no_ops(statement, expected):
+    assert is_no_op_statement(statement) == expected

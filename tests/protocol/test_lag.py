@@ -1,0 +1,106 @@
+"""Which replicas serve readers while some lag, and which candidate a failover promotes."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.status import get_cluster_state
+from tests.support.planned_cluster import PlannedCluster, get_kinds
+
+FULL_DATA_SIZE = 2 * 10**12
+
+
+class ClusterWithBacklogs(PlannedCluster):
+    def __init__(self, **settings):
+        self.changes = {}
+        super().__init__(**settings)
+        self.origin = self.record.primary.incarnation
+
+    def set_position(self, name, held_count, applied_count, **fields):
+        checkpoint = self.record.durability.checkpoint
+        self.changes[name] = {
+            "held_set": checkpoint | GtidSet.parse(f"{self.origin}:1-{held_count}"),
+            "applied_set": checkpoint | GtidSet.parse(f"{self.origin}:1-{applied_count}"),
+            **fields,
+        }
+
+    def set_lags(self, *lags):
+        for number, lag in enumerate(lags, 2):
+            self.set_position(f"db-{number}", 10_000, 10_000 - int(lag * 10), lag_seconds=lag)
+        self.run_for(0.1)
+
+    def get_observations(self):
+        observations = super().get_observations()
+        return {name: replace(item, **self.changes.get(name, {})) for name, item in observations.items()}
+
+    def list_draining(self):
+        roles = {name: instance.configuration.role for name, instance in self.record.instances.items()}
+        return [name for name, role in roles.items() if getattr(role, "draining", False)]
+
+
+@pytest.mark.parametrize(
+    ("lag_sequence", "expected_draining", "expected_state"),
+    [
+        ([(2, 0)], [], "ready"),
+        ([(3, 0)], ["db-2"], "degraded"),
+        ([(30, 30)], [], "degraded"),
+        ([(30, 20)], [], "degraded"),
+        ([(30, 10)], ["db-2"], "degraded"),
+        ([(3, 0), (1.5, 0)], ["db-2"], "degraded"),
+        ([(3, 0), (1, 0)], [], "ready"),
+        ([(3, 0), (30, 30)], [], "degraded"),
+        ([(3, 0), (3, 30)], ["db-3"], "degraded"),
+    ],
+)
+def test_only_a_fresher_replica_takes_the_readers_of_another(lag_sequence, expected_draining, expected_state):
+    cluster = ClusterWithBacklogs()
+    for lags in lag_sequence:
+        cluster.set_lags(*lags)
+    assert cluster.list_draining() == expected_draining
+    assert get_cluster_state(cluster.record, cluster.get_observations(), cluster.outcome) == expected_state
+
+
+def test_older_report_from_the_same_position_is_not_fresher():
+    cluster = ClusterWithBacklogs()
+    cluster.set_position("db-2", 100, 50, lag_seconds=3)
+    cluster.set_position("db-3", 100, 50, lag_seconds=1)
+    assert not cluster.run_for(1)
+
+
+def test_drained_replica_serves_again_when_the_fresher_one_is_lost():
+    cluster = ClusterWithBacklogs()
+    cluster.set_lags(30, 0)
+    cluster.unreachable.add("db-3")
+    assert "readmit_readers" in get_kinds(cluster.run_for(0.1))
+
+
+@pytest.mark.parametrize(
+    ("settings", "apply_rate", "expected_primary"),
+    [
+        pytest.param({"replicas": 3, "ack_count": 2}, 1000, "db-3", id="ready ackers are a quorum"),
+        pytest.param({"replicas": 3, "ack_count": 2}, 0, "db-3", id="one long statement"),
+        pytest.param({"replicas": 3, "ack_count": 2}, 500_000, "db-1", id="the backlog is about to end"),
+        pytest.param({"replicas": 3, "ack_count": 1}, 1000, "db-1", id="only db-2 may hold a write"),
+        pytest.param({"replicas": 2, "ack_count": 2}, 1000, "db-1", id="writes would wait for a clone"),
+    ],
+)
+def test_failover_promotes_the_safe_candidate_that_takes_writes_first(settings, apply_rate, expected_primary):
+    cluster = ClusterWithBacklogs(**settings)
+    cluster.set_position("db-2", 1_000_001, 10, apply_rate=apply_rate, data_size=FULL_DATA_SIZE)
+    for name in ("db-3", "db-4"):
+        cluster.set_position(name, 1_000_000, 1_000_000, data_size=FULL_DATA_SIZE)
+    cluster.unreachable.add("db-1")
+    assert "promote" not in get_kinds(cluster.run_for(4))
+    cluster.run_for(1.1)
+    assert cluster.record.primary.instance == expected_primary
+
+
+@pytest.mark.parametrize(("no_op_numbers", "is_errant"), [("1-2", False), ("2", True)])
+def test_only_a_proved_no_op_is_not_errant(no_op_numbers, is_errant):
+    cluster = ClusterWithBacklogs()
+    observation = cluster.get_observations()["db-2"]
+    held_set = observation.held_set | GtidSet.parse(f"{observation.incarnation}:1-2")
+    no_op_set = GtidSet.parse(f"{observation.incarnation}:{no_op_numbers}")
+    cluster.changes["db-2"] = {"held_set": held_set, "applied_set": held_set, "no_op_set": no_op_set}
+    assert ("mark_errant" in get_kinds(cluster.run_for(0.1))) == is_errant
+    assert cluster.record.primary_role.no_op_set == no_op_set
