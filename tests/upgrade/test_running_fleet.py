@@ -111,3 +111,17 @@ def test_controllers_that_are_upgraded_first_wait_for_the_agents(start_old_scena
     assert len(scenario.wait_until_ready().instances) == 4
     assert_no_repair(scenario)
     assert scenario.finish() == {}
+
+
+def test_one_outdated_agent_does_not_hold_up_a_failover(start_old_scenario):
+    scenario = start_old_scenario("sim", host_count=3)
+    fleet = scenario.fleet
+    for name in (*(fleet.get_instance(replica).host for replica in scenario.replicas), "controller-1"):
+        upgrade_process(fleet, name)
+    scenario.wait_for_status(lambda status: status.reason_code == "agent_outdated")
+    scenario.experiment.checker.record_fault(CLUSTER, scenario.primary)
+    fleet.find_process(scenario.primary).kill()
+    scenario.wait_for_status(lambda status: status.primary in scenario.replicas)
+    scenario.wait_for_writes()
+    upgrade_process(fleet, fleet.get_instance(scenario.primary).host)
+    scenario.finish()

@@ -27,7 +27,7 @@ class AckGuarantee(Struct, frozen=True):
     fallback_count: int
 
 
-class StoredState(Struct, frozen=True, kw_only=True):
+class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = STATE_FORMAT_VERSION
     configuration: Configuration
     port: int = 0
