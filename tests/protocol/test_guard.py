@@ -160,6 +160,7 @@ PROMOTION_REFUSALS = [
         UNCONFIRMED_FLOOR + FAILOVER,
     ),
     Refusal("claims a barrier that db-2 has yet to write", [PROMOTE, pass_barrier], FAILOVER),
+    Refusal("the failover outlasts the promotion", [PROMOTE, FAILOVER[0]], FAILOVER),
     Refusal("db-2 is not fenced", [PROMOTE], FAILOVER[:2]),
     Refusal(
         "the lease of the old primary",

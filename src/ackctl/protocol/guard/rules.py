@@ -272,6 +272,7 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
         f"rule 2: passed_barrier={durability.passed_barrier} claims a barrier that {name} has yet to write",
     )
     if before.failover:
+        require(not after.failover, f"rule 9: the failover outlasts the promotion of {name}")
         require(candidate.configuration.role == FENCED_ROLE, f"rule 9: {name} is not fenced")
         require(not view.may_primary_hold_lease(), "rule 13: the lease of the old primary has not expired")
         if not accepts_data_loss:
