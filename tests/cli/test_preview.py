@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ackctl.config.spec import ClusterSpec, SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.preview.agents import ModeledAgents
-from ackctl.controller.preview.durations import RECOVERY_RATE
+from ackctl.controller.preview.durations import RECOVERY_RATE, CloneDurations
 from ackctl.protocol import commands
 from ackctl.protocol.observation import CloneProgress, CloneTiming
 from ackctl.protocol.planner import advance_record
@@ -137,6 +137,16 @@ def test_estimate_includes_the_page_copy_and_the_redo_archived_during_it():
     # Every page changes during the file copy, and is sent once more.
     expected_seconds = 2.1 * CLONE_SECONDS + SPEC.sim.data_size / 10 / RECOVERY_RATE
     assert fleet.preview_resize("pay", replicas=3).estimated_seconds == pytest.approx(expected_seconds, abs=2)
+
+
+@pytest.mark.parametrize(("redo_rate", "expected_share"), [(10_000, 1 / 9), (15_000_000, 1)])
+def test_catch_up_takes_longer_with_large_transactions(redo_rate, expected_share):
+    timing = CloneTiming(setup_seconds=0, restart_seconds=90)
+    observation = replace(
+        ModeledFleet("pay").observations["pay"]["pay-2"], clone_timing=timing, redo_rate=redo_rate
+    )
+    durations = CloneDurations(SPEC, [observation], commit_rate=100)
+    assert durations.catch_up_seconds == pytest.approx(90 * expected_share)
 
 
 def test_growth_uses_the_slot_that_a_shrink_in_the_same_plan_releases():

@@ -20,6 +20,8 @@ MIN_MEASURED_RECOVERY_SIZE = 64 * 1024**2
 BOTTLENECK_SHARE = 0.9
 """A clone below this part of its cap was limited by the hosts or the throttle, which a higher cap leaves."""
 MIN_APPLY_RATE = 1000.0
+MIN_APPLY_REDO_RATE = 20 * 1000**2
+"""Bytes of redo per second. With large transactions, this lowers MIN_APPLY_RATE."""
 DEFAULT_APPLY_FACTOR = 2.0
 """Without a measurement, a replica applies this multiple of the commit rate, and at least MIN_APPLY_RATE."""
 MIN_APPLY_FACTOR = 1.1
@@ -85,9 +87,13 @@ class CloneDurations:
         if isinstance(settings, SimSettings) and not any(item.clone_timing for item in observations):
             self.setup_seconds += settings.start_time
             self.restart_seconds += settings.start_time + settings.recovery_time
+        redo_rate = max((item.redo_rate for item in observations), default=0)
+        min_apply_rate = MIN_APPLY_RATE
+        if redo_rate and commit_rate:
+            min_apply_rate = min(min_apply_rate, MIN_APPLY_REDO_RATE * commit_rate / redo_rate)
         apply_rate = statistics.median(
             [timing.apply_rate for timing in timings if timing.apply_rate > commit_rate * MIN_APPLY_FACTOR]
-            or [max(commit_rate * DEFAULT_APPLY_FACTOR, MIN_APPLY_RATE)]
+            or [max(commit_rate * DEFAULT_APPLY_FACTOR, min_apply_rate)]
         )
         # A copy includes the writes up to the start of its redo copy.
         backlog_seconds = self._recovery_size / self._copy_rate + self.restart_seconds
