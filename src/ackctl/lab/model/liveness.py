@@ -98,8 +98,8 @@ def _complete_recovery(execution: Execution) -> bool:
     execution.run_action((restore.recover_cluster, ()))
     execution.run_action((restore.choose_history, (0,)))
     execution.run_action((restore.review_hosts, ()))
-    if world.store and not any(node.lost for node in world.nodes.values()):
-        raise ViolationError("liveness", "the recovery is refused although no disk has lost data")
+    if world.store and _has_usable_copy(world):
+        raise ViolationError("liveness", "the recovery is refused although a copy is usable")
     return world.store is None
 
 
