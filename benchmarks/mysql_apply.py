@@ -30,7 +30,7 @@ DEFAULT_VARIANTS = (
     "delay=2000,delay_count=48",
     *(f"binlog=0,workers={count}" for count in (16, 64)),
     *(f"binlog=0,redo=2,workers={count}" for count in (4, 8, 16, 64)),
-    "binlog=0,redo=2,workers=16,log_threads=0",
+    *(f"binlog=0,redo=2,workers={count},log_threads=0" for count in (8, 64)),
     "binlog=0,redo=0,workers=16",
     "binlog=0,redo=2,workers=8,ordered=0",
 )
@@ -68,16 +68,19 @@ async def fill_backlog(primary: Member, replica: Member) -> None:
     await replica.wait_for_status(lambda status: position <= status.held_set)
 
 
-async def apply_variant(session: Session, variant: str) -> None:
+async def apply_variant(replica: Member, session: Session, variant: str) -> None:
     """Leave the applier stopped."""
     settings = dict(item.split("=") for item in f"{BASE_SETTINGS},{variant}".split(","))
-    await session.execute("STOP REPLICA SQL_THREAD")
     gtid_only = int(settings.pop("gtid_only"))
     if gtid_only != await session.read_value("SELECT gtid_only FROM mysql.slave_master_info"):
+        # The change deletes the relay log, which holds acknowledged writes.
+        await replica.engine.set_source(None, acking=False)
+        await replica.wait_for_position(replica)
         await session.execute(
             f"STOP REPLICA; CHANGE REPLICATION SOURCE TO GTID_ONLY = {gtid_only}, "
             f"REQUIRE_ROW_FORMAT = {gtid_only}"
         )
+    await session.execute("STOP REPLICA SQL_THREAD")
     for name, value in settings.items():
         await session.execute(f"SET GLOBAL {VARIABLE_NAMES.get(name, name)} = {value}")
 
@@ -85,7 +88,7 @@ async def apply_variant(session: Session, variant: str) -> None:
 async def measure_variant(primary: Member, replica: Member, variant: str) -> tuple[float, float]:
     """Return the transactions applied in a second, and the machine's CPU seconds for each."""
     async with replica.open_root_session() as session:
-        await apply_variant(session, variant)
+        await apply_variant(replica, session, variant)
         if (await replica.engine.read_status()).source_address is None:
             await replica.engine.set_source(primary.address, acking=True)
             await session.execute("STOP REPLICA SQL_THREAD")

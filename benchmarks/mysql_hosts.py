@@ -1,26 +1,29 @@
-"""Measure one MySQL cluster on a deployed fleet, with one instance on each of five hosts.
+"""Measure one MySQL cluster on a deployed fleet, with one instance on each host.
 
 The client settings need a `mysql` table, and the agents a `mysql_bootstrap_file` that creates that account.
-The benchmark creates its cluster if it is missing, and does not delete it.
+`benchmarks.start_host` sets up both. The benchmark creates its cluster if it is missing, and keeps it.
 """
 
 import argparse
 import asyncio
 import contextlib
+import math
+import os
 import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import asyncmy
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
 from ackctl.config.spec import ClusterSpec, HostSpec, MysqlSettings
-from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator, Outcome, summarize_latency
 from ackctl.lab.load.latency import compute_p99_series
@@ -28,17 +31,18 @@ from ackctl.lab.load.sessions import open_session
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
 from benchmarks.fleet.measurement import MIB, print_figure
-from benchmarks.product import PRELOAD_BATCH_ROW_COUNT, PRELOAD_ROW_SIZE, estimate_resize
+from benchmarks.product import PRELOAD_BATCH_ROW_COUNT, PRELOAD_ROW_SIZE
 
 CLUSTER = "benchmark"
-GROW_REQUEST = api.ResizeRequest(clusters=(CLUSTER,), replicas=4, ack_count=2)
-SERVER_OPTIONS = {"innodb_buffer_pool_size": "4G", "innodb_redo_log_capacity": "1G"}
-OPERATION_TIMEOUT = 240.0
+SERVER_OPTIONS = {"innodb_buffer_pool_size": "4G"}
+PRELOAD_SESSION_COUNT = 8
+OPERATION_TIMEOUT = 900.0
 READ_BACK_TIMEOUT = 30.0
 POLL_INTERVAL = 0.1
 SETTLE_DURATION = 4.0
 SATURATION_DURATION = 10.0
 SERIES_INTERVAL = 5.0
+REPORT_INTERVAL = 10.0
 
 Interval = tuple[float, float]
 
@@ -47,6 +51,35 @@ def measure_interval(duration: float) -> Interval:
     start = time.monotonic()
     time.sleep(duration)
     return start, time.monotonic()
+
+
+@dataclass
+class Resize:
+    """The durations are seconds from `start`, and infinite for what did not happen in time."""
+
+    start: float
+    clone_size: int = 0
+    attempts: set[tuple[str, int]] = field(default_factory=set)
+    copied_after: float = 0.0
+    completed_after: float = math.inf
+    ready_after: float = math.inf
+
+    def describe(self, max_clone_rate: int) -> str:
+        return (
+            f"T {self.clone_size / max_clone_rate:.1f} s for {self.clone_size / MIB:,.0f} MiB, "
+            f"{len(self.attempts)} clones; copied after {self.copied_after:.1f} s, complete after "
+            f"{self.completed_after:.1f} s, ready {self.ready_after - self.copied_after:.1f} s after the copy"
+        )
+
+
+def describe_replicas(status: api.ClusterStatus) -> str:
+    def describe_progress(instance: api.InstanceStatus) -> str:
+        if instance.clone:
+            return f"{instance.clone.copied_bytes / MIB:,.0f} MiB"
+        return f"lag {instance.lag_seconds or 0:.1f} s {instance.apply_rate:,.0f}/s"
+
+    replicas = [instance for instance in status.instances if instance.role == "replica"]
+    return ", ".join(f"{instance.state} {describe_progress(instance)}" for instance in replicas)
 
 
 class Benchmark:
@@ -92,17 +125,22 @@ class Benchmark:
         }
         spec = ClusterSpec(
             engine="mysql",
-            replicas=2,
-            ack_count=1,
+            replicas=self.options.replicas[0],
+            ack_count=self.options.ack_counts[0],
             ack_floor=1,
             max_clone_rate=self.options.clone_rate * MIB,
             removal_retention=0,
+            max_log_size=self.options.max_log_size * MIB,
             mysql=MysqlSettings(SERVER_OPTIONS | dict(self.options.server_option)),
         )
         self._client.call(api.APPLY, api.ApplyRequest(hosts=hosts, clusters={CLUSTER: spec}))
         self.wait_until_ready()
 
     async def preload_rows(self) -> None:
+        size = self.options.preload * MIB // PRELOAD_SESSION_COUNT
+        await asyncio.gather(*(self._insert_rows(size) for _ in range(PRELOAD_SESSION_COUNT if size else 0)))
+
+    async def _insert_rows(self, size: int) -> None:
         primary = next(instance for instance in self.get_status().instances if instance.role == "primary")
         host, port = parse_address(primary.address)
         connection = await asyncmy.connect(
@@ -117,7 +155,7 @@ class Benchmark:
         with contextlib.closing(connection):
             await connection.query("CREATE TABLE IF NOT EXISTS preload (id SERIAL, content BLOB)")
             rows = ",".join([f"(RANDOM_BYTES({PRELOAD_ROW_SIZE}))"] * PRELOAD_BATCH_ROW_COUNT)
-            for _ in range(self.options.preload * MIB // (PRELOAD_ROW_SIZE * PRELOAD_BATCH_ROW_COUNT)):
+            for _ in range(size // (PRELOAD_ROW_SIZE * PRELOAD_BATCH_ROW_COUNT)):
                 await connection.query(f"INSERT INTO preload (content) VALUES {rows}")
 
     @contextlib.contextmanager
@@ -129,8 +167,11 @@ class Benchmark:
             engine="mysql",
             mysql_account=self._account,
             connection_count=self.options.connections,
+            workload=self.options.workload,
         )
-        with LoadGenerator([load], self.list_instances, self._output_directory) as generator:
+        with LoadGenerator(
+            [load], self.list_instances, self._output_directory, max_worker_count=os.cpu_count()
+        ) as generator:
             generator.start()
             time.sleep(SETTLE_DURATION)
             yield generator
@@ -146,6 +187,7 @@ class Benchmark:
                     return missing_count
 
     def read_back_rows(self, history: History) -> None:
+        self.wait_until_ready()
         counts = {
             instance.name: asyncio.run(self.count_missing_rows(history, instance.address))
             for instance in self.get_status().instances
@@ -163,41 +205,58 @@ class Benchmark:
             rate = (generator.count_successes(CLUSTER) - first_count) / (end - start)
             usage = f"offered {self.options.offered_rate:,.0f}, client CPU {psutil.cpu_percent():.0f}%"
             print_figure("saturation", f"{rate:,.0f} writes/s, {usage}")
+            print_figure("  replicas", describe_replicas(self.get_status()))
             self.read_back_rows(generator.stop()[CLUSTER])
         return rate
 
-    def grow_cluster(self) -> tuple[Interval, float]:
-        """Return the interval of the resize, and T: the bytes of one clone over `max_clone_rate`."""
-        start, clone_size = time.monotonic(), 0
-        self._client.call(api.RESIZE, GROW_REQUEST)
-        states: dict[str, str] = {}
-        while (status := self.get_status()).completed_generation < status.generation:
-            if (elapsed := time.monotonic() - start) > OPERATION_TIMEOUT:
-                raise WaitTimeoutError(f"not ready after {OPERATION_TIMEOUT:g} s: {status.reason}")
+    def resize_cluster(self, request: api.ResizeRequest) -> Resize:
+        """Follow the resize until the cluster is ready, or until `--timeout` has passed."""
+        resize, reported_at = Resize(time.monotonic()), 0.0
+        self._client.call(api.RESIZE, request)
+        states: list[str] = []
+        while (elapsed := time.monotonic() - resize.start) < self.options.timeout:
+            status = self.get_status()
             for instance in status.instances:
-                clone_size = max(clone_size, instance.clone.total_bytes if instance.clone else 0)
-                if states.get(instance.name) != instance.state:
-                    states[instance.name] = instance.state
-                    print_figure(f"  {elapsed:.1f} s", f"{instance.name} {instance.state}")
+                if instance.clone and instance.state == "cloning":
+                    resize.clone_size = max(resize.clone_size, instance.clone.total_bytes)
+                    resize.attempts.add((instance.name, instance.clone.attempt))
+                    resize.copied_after = elapsed
+            previous_states, states = states, [instance.state for instance in status.instances]
+            if states != previous_states or elapsed - reported_at >= REPORT_INTERVAL:
+                reported_at = elapsed
+                print_figure(f"  {elapsed:.1f} s", f"{status.reason_code}: {describe_replicas(status)}")
+            if status.completed_generation == status.generation:
+                resize.completed_after = min(resize.completed_after, elapsed)
+                if status.state == "ready":
+                    resize.ready_after = elapsed
+                    break
             time.sleep(POLL_INTERVAL)
-        return (start, time.monotonic()), clone_size / status.spec.max_clone_rate
+        return resize
 
     def measure_round(self, rate: float) -> None:
         """Run a control without a resize, and then a resize, each after a baseline of its own."""
+        options = self.options
+        request = api.ResizeRequest(
+            clusters=(CLUSTER,), replicas=options.replicas[1], ack_count=options.ack_counts[1]
+        )
+        comparisons = []
         with self.run_load(rate) as generator:
-            time.sleep(self.options.warm_up_duration)
-            control_baseline = measure_interval(self.options.baseline_duration)
-            control = measure_interval(self.options.control_duration)
-            grow_baseline = measure_interval(self.options.baseline_duration)
-            estimate = estimate_resize(self._client, GROW_REQUEST)
-            grow, clone_duration = self.grow_cluster()
+            time.sleep(options.warm_up_duration)
+            if options.control_duration:
+                baseline = measure_interval(options.baseline_duration)
+                comparisons.append(("control", baseline, measure_interval(options.control_duration)))
+            baseline = measure_interval(options.baseline_duration)
+            plan = self._client.call(api.RESIZE, replace(request, dry_run=True)).plan
+            assert plan is not None
+            resize = self.resize_cluster(request)
+            comparisons.append(("resize", baseline, (resize.start, time.monotonic())))
             time.sleep(SETTLE_DURATION)
             history = generator.stop()[CLUSTER]
-        print_comparison("control", history, control_baseline, control)
-        print_comparison("grow", history, grow_baseline, grow)
-        duration = grow[1] - grow[0]
-        print_figure("time", f"{duration:.1f} s, T {clone_duration:.1f} s, {duration / clone_duration:.2f} T")
-        print_figure("plan", f"estimated {estimate:.1f} s, {estimate / duration - 1:+.0%}")
+        for name, baseline, interval in comparisons:
+            print_comparison(name, history, baseline, interval)
+        print_figure("time", resize.describe(options.clone_rate * MIB))
+        estimate, warnings = plan.estimated_seconds, "; ".join(plan.clusters[0].warnings)
+        print_figure("plan", f"{estimate:.1f} s, {estimate / resize.completed_after - 1:+.0%}; {warnings}")
         self.read_back_rows(history)
         self.apply_initial_spec()
 
@@ -243,16 +302,23 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("agents", nargs=5, metavar="HOST:PORT", help="the addresses of the five agents")
+    parser.add_argument("agents", nargs="+", metavar="HOST:PORT", help="the addresses of the agents")
+    parser.add_argument("--replicas", nargs=2, type=int, default=(2, 4), help="before and after the resize")
+    parser.add_argument("--ack-counts", nargs=2, type=int, default=(1, 2), help="before and after the resize")
+    parser.add_argument("--workload", choices=("single_row", "production"), default="single_row")
+    parser.add_argument("--max-log-size", type=int, default=4096, help="max_log_size in MiB")
+    parser.add_argument("--timeout", type=float, default=240, help="seconds for which a resize has its load")
     parser.add_argument("--config", type=Path, required=True, help="client settings")
     parser.add_argument("--preload", type=int, default=1000, help="MiB of rows to insert first")
     parser.add_argument(
         "--server-option", nargs=2, action="append", default=[], metavar=("NAME", "VALUE"), help="for mysqld"
     )
-    parser.add_argument("--clone-rate", type=int, default=50, help="max_clone_rate in MiB/s")
+    parser.add_argument("--clone-rate", type=int, default=190, help="max_clone_rate in MiB/s")
     parser.add_argument("--offered-rate", type=float, default=24_000, help="writes/s of the saturation run")
-    parser.add_argument("--rate", type=float, help="writes/s to use instead of half the saturation rate")
-    parser.add_argument("--connections", type=int, default=64, help="of every run, the saturation run too")
+    parser.add_argument(
+        "--rate", type=float, nargs="+", help="writes/s to use instead of half the saturation rate"
+    )
+    parser.add_argument("--connections", type=int, default=400, help="of every run, the saturation run too")
     parser.add_argument("--rounds", type=int, default=3, help="number of pairs of a control and a resize")
     parser.add_argument("--warm-up-duration", type=float, default=10, help="seconds before each round")
     parser.add_argument("--baseline-duration", type=float, default=30, help="seconds of each baseline")
@@ -268,13 +334,13 @@ def main() -> int:
         benchmark = Benchmark(options, Path(output_directory))
         benchmark.apply_initial_spec()
         asyncio.run(benchmark.preload_rows())
-        rate = options.rate or benchmark.measure_saturation() / 2
-        print_figure("load", f"{rate:,.0f} writes/s")
-        for _ in range(options.rounds):
+        rates = options.rate or [benchmark.measure_saturation() / 2]
+        for rate in rates * options.rounds:
+            print_figure("load", f"{rate:,.0f} writes/s")
             benchmark.measure_round(rate)
         for count, orders_switchover in ((options.switchovers, True), (options.failovers, False)):
             if count:
-                benchmark.measure_primary_changes(rate, count, orders_switchover)
+                benchmark.measure_primary_changes(rates[0], count, orders_switchover)
     return 1 if benchmark.missing_row_count else 0
 
 

@@ -21,9 +21,9 @@ CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}")
 
 
-def create_authority(directory: Path) -> Path:
+def create_authority(directory: Path, key: ec.EllipticCurvePrivateKey | None = None) -> Path:
     """Write ca.pem and ca.key in directory and return the path of ca.pem. Never overwrite."""
-    key = ec.generate_private_key(ec.SECP256R1())
+    key = key or ec.generate_private_key(ec.SECP256R1())
     subject = _create_subject("ackctl certificate authority")
     certificate = (
         _create_builder(subject, key, AUTHORITY_VALIDITY, is_authority=True)
