@@ -9,6 +9,7 @@ import pytest
 from ackctl.config.validation import ValidationError
 from ackctl.lab.campaign.generator import generate_scenario
 from ackctl.lab.faults import AnyFault, ClockSkew
+from ackctl.lab.jobs import AnyJob
 from ackctl.lab.scenario import parse_scenario
 from tests.support.fleet_files import format_fleet_file
 
@@ -60,3 +61,10 @@ def test_generated_scenarios_are_valid_repeatable_and_use_every_fault(engine):
             type(step.fault) for step in parse_scenario(text.encode()).settings.steps if step.fault
         }
     assert fault_types == set(get_args(AnyFault))
+
+
+@pytest.mark.parametrize("engine", ["sim", "mysql"])
+def test_generated_scenarios_use_the_production_workload_and_every_job(engine):
+    scenarios = [parse_scenario(generate_scenario(seed, engine).encode()).settings for seed in range(30)]
+    assert {item.traffic.workload for item in scenarios} == {"production"}
+    assert {type(step.job) for item in scenarios for step in item.steps if step.job} == set(get_args(AnyJob))

@@ -16,6 +16,7 @@ from ackctl.config.validation import ValidationError
 from ackctl.lab.errors import LabError, WaitTimeoutError
 from ackctl.lab.experiment import Experiment, run_experiment
 from ackctl.lab.faults import ActiveFault
+from ackctl.lab.jobs import Job, run_job
 from ackctl.lab.scenario import Scenario, ScenarioStep, get_placeholder
 from ackctl.lab.verdict import Verdict
 
@@ -57,8 +58,8 @@ class StepRunner:
         self._fleet = experiment.fleet
         self._event_cursor = self._read_latest_cursor()
         self._unread_events: list[api.Event] = []
-        self._executor = ThreadPoolExecutor(step_count + 1)
-        self._healings: list[Future[None]] = []
+        self._executor = ThreadPoolExecutor(2 * step_count + 1)
+        self._background_tasks: list[Future[None]] = []
         self._is_closing = Event()
 
     def run_step(self, step: ScenarioStep) -> None:
@@ -76,8 +77,9 @@ class StepRunner:
             self._wait_for_condition(step)
 
     def wait_until_healed(self) -> None:
-        for healing in self._healings:
-            healing.result()
+        """Wait for the end of every job, and of every fault that has a duration."""
+        for task in self._background_tasks:
+            task.result()
 
     def close(self) -> None:
         self._is_closing.set()
@@ -124,10 +126,22 @@ class StepRunner:
             self._fleet.run_command(*command, timeout=step.timeout)
         if step.start_controller:
             experiment.log_message(f"started {self._fleet.add_controller()}")
+        if step.job:
+            self._background_tasks.append(self._executor.submit(self._run_job, step.job, step, cluster))
         if step.fault:
             active_fault = experiment.inject(step.fault, cluster)
             if step.duration is not None:
-                self._healings.append(self._executor.submit(self._heal_after, active_fault, step.duration))
+                self._background_tasks.append(
+                    self._executor.submit(self._heal_after, active_fault, step.duration)
+                )
+
+    def _run_job(self, job: Job, step: ScenarioStep, cluster: str | None) -> None:
+        try:
+            run_job(self._experiment, job, cluster, step.timeout)
+        except LabError as error:
+            self._experiment.log_message(str(error))
+            if not step.is_optional:
+                self._experiment.problems.append(str(error))
 
     def _heal_after(self, active_fault: ActiveFault, duration: float) -> None:
         self._is_closing.wait(duration)

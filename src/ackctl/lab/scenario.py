@@ -17,6 +17,7 @@ from ackctl.lab.experiment import Traffic
 from ackctl.lab.faults import AnyFault
 from ackctl.lab.faults.targets import ROLES, is_selector_valid
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions
+from ackctl.lab.jobs import AnyJob
 from ackctl.lab.local.layout import plan_hosts
 from ackctl.protocol import steps as planner_steps
 from ackctl.protocol.names import convert_to_snake_case
@@ -35,6 +36,7 @@ SCENARIO_UNITS = {
     "offset": Unit(parse_signed_duration, "-1h"),
     "bandwidth": RATE,
     "capacity": SIZE,
+    "size": SIZE,
 }
 
 
@@ -62,6 +64,8 @@ class ScenarioStep(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     command: tuple[str, ...] = ()
     """Arguments of `ackctl`. A target in braces, such as `{replica}`, is replaced by the selected name."""
     start_controller: bool = False
+    job: AnyJob | None = None
+    """Runs while later steps do, for at most `timeout`."""
     fault: AnyFault | None = None
     duration: float | None = None
     """When `fault` heals, while later steps run. By default it lasts until `heal` or the last step's end."""
@@ -69,7 +73,7 @@ class ScenarioStep(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     wait: Literal["healed", "stable", "ready", "degraded", "blocked", "paused", "writes"] | None = None
     timeout: float = DEFAULT_TIMEOUT
     is_optional: bool = False
-    """Continue if the event does not occur, no target exists or the action is refused."""
+    """Continue if the event does not occur, no target exists, the action is refused or the job fails."""
 
 
 class ScenarioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -149,6 +153,7 @@ def find_problems(scenario: Scenario) -> list[str]:
             problems.append(f"{location}.duration needs a fault; use delay to wait")
         selectors = [selector for argument in step.command if (selector := get_placeholder(argument))]
         selectors += step.resize.remove if step.resize else ()
+        selectors += [step.job.target] if step.job else ()
         if step.fault:
             if not step.fault.target and step.fault.needs_target:
                 problems.append(f"{location}.fault needs a target")

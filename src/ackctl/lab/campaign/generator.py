@@ -57,6 +57,7 @@ class ScenarioGenerator:
 
     def generate_document(self, round_count: int) -> Table:
         choose = self._random.choice
+        rate = choose((300, 2000)) if self._engine == "sim" else 150
         cluster = {
             "engine": self._engine,
             **self._counts,
@@ -69,16 +70,20 @@ class ScenarioGenerator:
                 "link_bandwidth": "16MiB/s",
                 "log_retention": choose(("256KiB", "256MiB")),
                 "sync_before_ack": choose((True, False)),
+                "recovery_time": choose(("200ms", "200ms", "5s")),
+                # A transfer is three transactions, so a slow applier reduces its lag by 1 s each second.
+                "apply_rate": choose((0, 6 * rate)),
+                "long_transaction_duration": choose(("1s", "8s")),
             },
         }
         return {
             "seed": self._seed,
             "timeout": RECOVERY_TIMEOUTS[self._engine],
             "local": {"host_count": len(HOSTS), "controller_count": choose((1, 2)), "store": self._store},
-            "traffic": {"rate": choose((300, 2000)) if self._engine == "sim" else 150},
+            "traffic": {"rate": rate},
             "limits": {"mass_failure_grace": "10s"},
             "clusters": {CLUSTER: cluster},
-            "steps": [step for _ in range(round_count) for step in self._generate_round()],
+            "steps": [step for _ in range(round_count) for step in self._add_job(self._generate_round())],
         }
 
     def _draw_counts(self) -> Table:
@@ -114,6 +119,21 @@ class ScenarioGenerator:
             # The controller needs `host_timeout` to notice a silent loss.
             steps.append({"delay": "3s", **self._wait_for("stable")})
         return steps
+
+    def _add_job(self, steps: list[Table]) -> list[Table]:
+        """In half of the rounds, a job starts immediately before the first action."""
+        choose = self._random.choice
+        sizes = ("1MiB", "8MiB") if self._engine == "sim" else ("8MiB", "64MiB")
+        jobs: list[Table] = [
+            {"kind": "batch_transaction", "size": choose(sizes)},
+            {"kind": "schema_change", "duration": choose(("1s", "8s"))},
+            {"kind": "backup"},
+            {"kind": "checksum"},
+        ]
+        if self._random.random() < 0.5:
+            return steps
+        index = next(index for index, step in enumerate(steps) if step.keys() & {"resize", "command"})
+        return [*steps[:index], {"job": choose(jobs), "timeout": "60s", "is_optional": True}, *steps[index:]]
 
     def _generate_split(self) -> list[Table]:
         """Some hosts fall behind the primary. Then the controllers reach only those, and the primary fails.
