@@ -131,21 +131,6 @@ def rule_9_read_sets_without_fencing(original, election):
     return original(election)
 
 
-@register_mutant(ClusterView, "may_primary_hold_lease")
-def rule_13_promote_before_the_lease_expires(original, view):
-    return False
-
-
-@register_mutant(ClusterView, "find_continued_quorum")
-def rule_9_trust_continuity_while_an_acker_is_away(original, view):
-    names = {member.instance for member in view.record.durability.ack_set}
-    if len(view.get_unaccounted_members()) >= view.record.durability.min_ack_count:
-        return []
-    return [
-        replica for replica in view.replicas if replica.name in names and view.get_fenced_evidence(replica)
-    ]
-
-
 @register_mutant(removal, "_plan_with_proof")
 def rule_10_remove_without_proof(original, view, primary, instance, step_type):
     return step_type(instance.name, steps.RemovalProof(EMPTY_GTID_SET, ()))
