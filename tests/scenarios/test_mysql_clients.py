@@ -39,7 +39,7 @@ def test_reader_stays_connected_and_an_event_follows_the_primary(start_scenario,
                 reader.kill()
 
         scenario.fleet.run_command("switchover", CLUSTER, "--to", target, "--wait")
-        query = "SELECT 1 FROM app.single_write WHERE id = CAST(@@server_id AS CHAR)"
+        query = "SELECT 1 FROM app.single_write WHERE id = CAST(@@server_id AS BINARY)"
         wait_until(lambda: scenario.run_as_root(target, query), "the event on the new primary", TIMEOUT)
         assert scenario.run_as_root(primary, "SELECT @@event_scheduler")[0][0] == "OFF"
         assert scenario.get_events("mark_exposed") == scenario.get_events("mark_errant") == []

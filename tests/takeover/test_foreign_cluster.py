@@ -256,7 +256,8 @@ def test_interrupted_adoption_resumes(fleet, start_servers, progress):
     )
     if progress == "one_replica_moved":
         primary.execute(
-            "SET sql_log_bin = OFF; CREATE USER ackctl_replica_3 IDENTIFIED BY 'another password'"
+            "SET sql_log_bin = OFF; "
+            "CREATE USER ackctl_replica_3 IDENTIFIED BY 'another password' COMMENT 'memory'"
         )
     else:
         (directory / "state.json.tmp").mkdir(parents=True)

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql import files
+from ackctl.engines.mysql.readers import remove_refusal
 from ackctl.engines.mysql.sessions import Session
 from ackctl.protocol.observation import SettingsReport
 
@@ -28,6 +29,7 @@ BASELINE_VALUES = {
     "explicit_defaults_for_timestamp": "ON",
     "foreign_key_checks": "ON",
     "group_concat_max_len": "1024",
+    "init_connect": "",
     "innodb_ft_min_token_size": "3",
     "innodb_rollback_on_timeout": "OFF",
     "innodb_strict_mode": "ON",
@@ -128,6 +130,7 @@ class SettingsReader:
                 _VARIABLE_QUERY, ("system_time_zone", *BASELINE_VALUES, *changed_names)
             )
             variables = {row["name"]: row["value"] or "" for rows in results for row in rows}
+            variables["init_connect"] = remove_refusal(variables["init_connect"])
             self._report = create_report(self._changed_options, {**variables, **user_variables})
             self._expiry = time.monotonic() + REFRESH_INTERVAL
         return self._report
