@@ -1,5 +1,7 @@
 # Adoption after a restore of the store
 
+This is the design of release 0.2.0. [identity-and-recovery.md](identity-and-recovery.md) has its replacement.
+
 A restored record has an outdated `ack_set`, primary, instance list and spec.
 
 - **Observations are not enough.** They carry neither roles nor the cluster's secret, so adoption reads each

@@ -117,3 +117,12 @@ def test_primary_does_not_resume_while_a_finishing_clone_holds_later_writes(is_r
     run_until_idle(world)
     reason = world.controllers[0].outcome.reason
     assert isinstance(reason, FailoverUnsafe) and "db-3" in reason.instances
+
+
+def test_member_that_was_unreachable_during_the_recovery_and_returns_empty_is_rebuilt_at_once():
+    world = liveness.create_ready_world(2, 1, 1)
+    restore.restore_store(world, None, ("db-3",))
+    assert apply_and_recover(world)
+    faults.wipe_host(world, "db-3")
+    heal_nodes(world)
+    run_until(world, lambda: world.record.instances["db-3"].is_defective)

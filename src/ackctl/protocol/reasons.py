@@ -58,7 +58,7 @@ class ImportIncomplete(RecoveryRequired, frozen=True):
 
 
 class AwaitingHosts(Reason, frozen=True):
-    message_template = "the cluster is not created until {hosts} reports that it has no cluster of this name"
+    message_template = "the cluster is not created, because these unreachable hosts may have it: {hosts}"
     action_template = "start those agents, or give up each with `ackctl adopt {cluster} --lost-host HOST`"
     cluster: str
     hosts: tuple[str, ...]

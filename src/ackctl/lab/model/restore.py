@@ -64,7 +64,11 @@ def reveal_foreign_cluster(world: World, version_number: int) -> bool:
     name = f"{record.name}-1"
     record = steps.AddInstance(name, Placement(FOREIGN_HOST, "a", FOREIGN_HOST)).apply(record, world.now)
     observation = Observation(
-        cluster=record.name, instance=name, state=InstanceState.RUNNING, accepted_version=record.version
+        cluster=record.name,
+        instance=name,
+        state=InstanceState.RUNNING,
+        incarnation="foreign-run1",
+        accepted_version=record.version,
     )
     world.foreign_entry, world.has_faults = (
         InventoryEntry(identity.attach_manifest(record, name), observation),

@@ -48,6 +48,8 @@ from ackctl.protocol.recovery.orphans import contradicts_record
 
 SKIPPED_NAME_COUNT = 1000
 """The lost record can have instances that no manifest lists. Their names are not reused."""
+UNREPORTED_INCARNATION = "unreported"
+"""An agent that lacks the data of an addressed incarnation reports the instance as wiped."""
 
 
 def is_recovery_required(record: ClusterRecord, inventory: Inventory) -> bool:
@@ -225,6 +227,7 @@ class _Recovery:
                 engine_settings=self.record.spec.engine_settings,
                 cluster_secret=secret,
                 lifecycle=lifecycle,
+                incarnation=UNREPORTED_INCARNATION if member.has_data else None,
             ),
             has_data=member.has_data,
             request=RequestedReplacement() if member.is_replacement_requested else None,
