@@ -31,10 +31,10 @@ FLEET_FILE = f'[clusters.{CLUSTER}]\nengine = "mysql"\nreplicas = 2\nack_count =
 EXPECTED_INSTANCE_COUNT = 6
 """A primary and two replicas, two added replicas, and one replacement."""
 ALTER_SHARE = 0.4
-BATCH_SHARES = (0.125, 0.3, 0.5, 0.75)
-"""A batch stays in six binary logs and up to five relay logs, so four of 500 MB take at most 22 GB."""
-TOOL_ROUND_COUNT = 8
-"""Each online schema change logs the load's entries again: 0.7 GB on each copy in 30 minutes."""
+BATCH_SHARES = (0.125, 0.5)
+"""Each stays in six binary logs and up to five relay logs: 11 GB in all, beside 13 GB of redo logs."""
+TOOL_ROUND_COUNT = 5
+"""Each online schema change logs the load's entries again: 0.4 GB on each copy in 30 minutes."""
 CONCURRENT_DDL_ERRORS = ("Error in field count", "Table definition has changed")
 """mysqldump's snapshot does not cover table definitions, so it fails with one of these and is repeated."""
 
