@@ -1,6 +1,7 @@
 """Fixtures that several test directories use. Their imports are local, to keep collection fast."""
 
 import contextlib
+import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -19,14 +20,14 @@ def mysqld_path() -> Path:
 
 
 @pytest.fixture
-def start_fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., "LocalFleet"]]:
+def start_fleet(tmp_path: Path) -> Iterator[Callable[..., "LocalFleet"]]:
     """Return `start(fleet_file_text, **fleet_options)`. Every fleet stops when the test ends."""
     from ackctl.lab.fleet import FleetOptions, LocalFleet
 
     with contextlib.ExitStack() as cleanup:
 
         def start(fleet_file: str, **options: object) -> LocalFleet:
-            directory = tmp_path_factory.mktemp("fleet")
+            directory = Path(tempfile.mkdtemp(prefix="fleet-", dir=tmp_path))
             return cleanup.enter_context(LocalFleet.start(directory, fleet_file, FleetOptions(**options)))
 
         yield start
