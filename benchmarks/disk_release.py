@@ -1,7 +1,8 @@
 """Commit latency on MySQL while disk space is freed: python -m benchmarks.disk_release [LOG_FILE_COUNT]
 
 Each method frees as much as LOG_FILE_COUNT binary logs. The paced purge does so on both members, which share
-one disk here, and the single statement only on the primary.
+one disk here, and the single statement only on the primary. The primary rotates its log once during each
+purge, as it does every 22 s at 500 GiB a day.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ackctl.agent.disk.deletion import DeletionPacer
@@ -48,6 +50,15 @@ def write_logs(experiment: Experiment, file_count: int) -> None:
     ]
     asyncio.run(execute_statements(experiment, statements))
     wait_until(lambda: len(list_logs(experiment, "bench-2")) > file_count, "the replica's logs", TIMEOUT)
+
+
+def rotate_during_purge(experiment: Experiment, purge_logs: Callable[[Experiment], None]) -> None:
+    oldest_path = list_logs(experiment, "bench-1")[0]
+    with ThreadPoolExecutor(1) as executor:
+        purge = executor.submit(purge_logs, experiment)
+        wait_until(lambda: not oldest_path.exists(), "the start of the purge", TIMEOUT)
+        asyncio.run(execute_statements(experiment, ["FLUSH LOCAL BINARY LOGS"]))
+        purge.result()
 
 
 def purge_at_once(experiment: Experiment) -> None:
@@ -92,10 +103,10 @@ def measure_methods(directory: Path, file_count: int) -> None:
 
         write_logs(experiment, file_count)
         measure_method("control", lambda: experiment.wait_for_writes("bench", 8 * WRITE_RATE))
-        measure_method("purge at once", lambda: purge_at_once(experiment))
+        measure_method("purge at once", lambda: rotate_during_purge(experiment, purge_at_once))
         purge_paced(experiment)
         write_logs(experiment, file_count)
-        measure_method("paced purge", lambda: purge_paced(experiment))
+        measure_method("paced purge", lambda: rotate_during_purge(experiment, purge_paced))
         write_large_file(copy_directory, file_count)
         measure_method("deletion at once", lambda: shutil.rmtree(copy_directory))
         write_large_file(copy_directory, file_count)

@@ -62,6 +62,8 @@ class SpaceLedger:
         self._reservations: defaultdict[str, dict[str, list[Reservation]]] = defaultdict(dict)
         """By host and cluster."""
         self._reserved_hosts: dict[str, set[str]] = {}
+        self._stale_clusters: set[str] = set()
+        """Their reservations are computed again when they are read, which is rarer than a report."""
         self._max_data_size = 0
 
     def copy_ledger(self) -> "SpaceLedger":
@@ -71,11 +73,12 @@ class SpaceLedger:
         return ledger
 
     def set_disk(self, host: str, disk: HostDisk) -> None:
+        previous_usages = previous.instances if (previous := self.disks.get(host)) else {}
         self.disks[host] = disk
-        for usage in disk.instances.values():
-            self._max_data_size = max(self._max_data_size, usage.data_size)
-            if usage.cluster in self._reserved_hosts:
-                self._update_reservations(usage.cluster)
+        for name, usage in disk.instances.items():
+            if usage != previous_usages.get(name):
+                self._max_data_size = max(self._max_data_size, usage.data_size)
+                self._stale_clusters.add(usage.cluster)
 
     def set_record(self, cluster: str, record: ClusterRecord | None) -> None:
         previous, summary = self._clusters.pop(cluster, None), summarize_cluster(record) if record else None
@@ -97,8 +100,7 @@ class SpaceLedger:
         usages = disk.instances if (disk := self.disks.get(host)) else {}
         return sum(
             max(0, size - usages[instance].total_size) if instance in usages else size
-            for reservations in self._reservations[host].values()
-            for _, size, instance in reservations
+            for _, size, instance in self._list_reservations(host)
         )
 
     def get_available_size(
@@ -131,8 +133,7 @@ class SpaceLedger:
         file_system = (usage and usage.file_system) or disk.file_system
         archive_size = self.estimate_clone(record).donor_size
         if file_system is disk.file_system:
-            entries = self._reservations[host].values()
-            archive_size += sum(item.size for items in entries for item in items if item.instance is None)
+            archive_size += sum(item.size for item in self._list_reservations(host) if item.instance is None)
         return archive_size <= max(0, file_system.free_size - file_system.get_reserve() // 4)
 
     def should_evict(self, instance: InstanceRecord) -> bool:
@@ -159,7 +160,13 @@ class SpaceLedger:
         backlog_size = data_size * min(log_rate, summary.max_clone_rate) // summary.max_clone_rate
         return CloneSpace(data_size + 2 * backlog_size, backlog_size)
 
+    def _list_reservations(self, host: str) -> list[Reservation]:
+        for cluster in self._stale_clusters.intersection(self._reservations[host]):
+            self._update_reservations(cluster)
+        return [item for reservations in self._reservations[host].values() for item in reservations]
+
     def _update_reservations(self, cluster: str) -> None:
+        self._stale_clusters.discard(cluster)
         for host in self._reserved_hosts.pop(cluster, ()):
             del self._reservations[host][cluster]
         if (summary := self._clusters.get(cluster)) is None:
