@@ -110,8 +110,9 @@ class Supervisor:
         await self._export_errant_transactions(configuration)
         state, held_set = InstanceState.STOPPED, instance.last_held_set
         if configuration.lifecycle is Lifecycle.DELETED:
-            # The paced deletion of an imported server's files can take an hour.
-            instance.publish_observation(state)
+            if instance.engine.context.data_directory.is_symlink():
+                # The paced deletion of an imported server's files can take an hour.
+                instance.publish_observation(state)
             state, held_set = InstanceState.DELETED, EMPTY_GTID_SET
             await instance.delete_files()
             tombstone = replace(instance.state_file.current.configuration, cluster_secret="")
