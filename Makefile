@@ -2,6 +2,9 @@ PYTHON ?= python3
 ENGINE ?= sim
 BIN := .venv/bin
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
+# Tests start thousands of processes. Each would compile ackctl again, and start a BLAS thread for each core.
+unexport PYTHONDONTWRITEBYTECODE
+export OPENBLAS_NUM_THREADS := 1
 
 # An integration test runs about ten processes, so a worker gets two cores.
 WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 2))')
