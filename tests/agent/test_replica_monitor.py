@@ -1,7 +1,9 @@
 """A replica's lag and readers, without a controller."""
 
+import pytest
 from msgspec.structs import replace
 
+from ackctl.agent.worker_tuning import WorkerTuner
 from ackctl.engines.interface import get_wall_time
 from ackctl.engines.sim.engine import SimEngine
 from tests.support.agent_harness import PRIMARY, REPLICA
@@ -37,3 +39,12 @@ async def test_replica_without_its_source_drains_its_readers(agent):
     await wait_until(read_draining)
     await agent.change_role(PRIMARY, allowed_replicas=frozenset({REPLICA}))
     await wait_until(read_draining, lambda is_draining: not is_draining)
+
+
+@pytest.mark.parametrize(("limited_rate", "unlimited_rate"), [(9000, 7000), (1000, 6000)])
+def test_tuner_spends_nearly_all_time_at_the_faster_worker_count(limited_rate, unlimited_rate):
+    tuner, applied_count, duration = WorkerTuner(0, 0.0), 0, 3600
+    for now in range(1, duration + 1):
+        applied_count += limited_rate if tuner.is_limited else unlimited_rate
+        tuner.add_sample(applied_count, now)
+    assert applied_count / duration > 0.95 * max(limited_rate, unlimited_rate)

@@ -43,7 +43,9 @@ async def test_each_lock_is_named_with_its_holder_and_can_be_preempted(mysql_clu
             assert min_lag <= (await replica.engine.read_status()).lag_seconds <= time.monotonic() - sent_at
             assert await replica.engine.end_blocking_sessions() == 1
             await replica.wait_until_applied(primary)
-    await replica.wait_for_status(lambda status: status.lag_seconds == 0 and not status.activities)
+    await replica.wait_for_status(
+        lambda status: status.lag_seconds == 0 and ActivityKind.APPLY not in status.activities
+    )
 
 
 async def test_long_statement_progresses(mysql_cluster):
@@ -130,3 +132,19 @@ async def test_channel_that_requires_row_events_is_converted_without_a_loss(mysq
 )
 def test_only_maintenance_statements_are_no_ops(statement, expected):
     assert is_no_op_statement(statement) == expected
+
+
+async def test_relaxed_settings_are_restored_with_a_running_applier(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary, acking=False)
+    query = (
+        "SELECT CONCAT_WS(' ', @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@innodb_log_writer_threads, "
+        "COUNT(thread_id)) FROM performance_schema.replication_applier_status_by_worker"
+    )
+    for is_relaxed, expected in ((True, "0 2 0 8"), (False, "1 1 1 32")):
+        await replica.engine.limit_workers(is_limited=True)
+        await replica.engine.set_relaxed(is_relaxed=is_relaxed)
+        assert await primary.write_row("key", expected)
+        status = await replica.wait_until_applied(primary)
+        assert (status.is_relaxed, status.unsafe_settings) == (is_relaxed, ())
+        assert await replica.execute_as_root(query) == expected

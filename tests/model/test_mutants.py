@@ -13,6 +13,7 @@ from tests.support.protocol_mutants import MUTANTS, apply_guarded_mutant, apply_
 MAX_SCHEDULE_COUNT = 30_000
 # The rarely exposed mutants start at a seed that has caught them. If it no longer does, the search goes on.
 FIRST_SEEDS = {
+    "rule_14_count_without_flush": 10**9,
     "rule_1_accept_lower_version": 2136,
     "rule_5_drop_member_without_barrier": 158,
     "rule_6_raise_min_ack_count_without_barrier": 2183,

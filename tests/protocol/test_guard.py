@@ -53,6 +53,7 @@ def pass_barrier(record):
 
 
 REMOVAL = [steps.BeginRemoval("db-4"), pass_barrier, steps.RequestBarrier("db-4")]
+UNSYNCED = [steps.StopAcking("db-4", "test"), pass_barrier, set_instance("db-4", is_unsynced=True)]
 
 
 def reuse_version(record):
@@ -90,6 +91,11 @@ RECORD_REFUSALS = [
         {"db-2": {"no_op_set": ERRANT_SET}},
     ),
     Refusal("reported that other:1 changes no data", [configure_primary(no_op_set=ERRANT_SET)]),
+    Refusal("db-2 counts as a copy", [configure_instance("db-2", role=ReplicaRole(relaxed=True))]),
+    Refusal("db-4 counts as a copy", [steps.StartAcking(get_member("db-4"))], UNSYNCED),
+    Refusal("rule 14: db-4 counts", [steps.MarkCaughtUp("db-4")], UNSYNCED),
+    Refusal("db-4 has not confirmed its flush", [steps.MarkDurable("db-4")], UNSYNCED, {"db-4": UNCONFIRMED}),
+    Refusal("['db-3'] have not received", [STOP], REMOVAL, {"db-3": EMPTY}),
     Refusal("completed_generation=7", [steps.CompleteResize(7)]),
     Refusal("only a command gives db-2", [set_instance("db-2", request=RequestedRemoval())]),
 ]

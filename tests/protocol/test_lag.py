@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.controller.preview.dry_run import ClusterRun
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.status import get_cluster_state
 from tests.support.planned_cluster import PlannedCluster, get_kinds
@@ -104,3 +105,54 @@ def test_only_a_proved_no_op_is_not_errant(no_op_numbers, is_errant):
     cluster.changes["db-2"] = {"held_set": held_set, "applied_set": held_set, "no_op_set": no_op_set}
     assert ("mark_errant" in get_kinds(cluster.run_for(0.1))) == is_errant
     assert cluster.record.primary_role.no_op_set == no_op_set
+
+
+def start_relaxed_catch_up(apply_rate=3000):
+    cluster = ClusterWithBacklogs()
+    cluster.changes["db-1"] = {"apply_rate": 2000}
+    cluster.changes["db-4"] = {"applied_set": GtidSet(), "lag_seconds": 600, "apply_rate": apply_rate}
+    cluster.declare(replicas=3)
+    assert get_kinds(cluster.run_for(10)).endswith("finish_provisioning relax_syncs")
+    return cluster
+
+
+def test_relaxed_replica_is_flushed_before_it_serves_or_acks():
+    cluster = start_relaxed_catch_up()
+    del cluster.changes["db-4"]
+    assert get_kinds(cluster.run_for(1)) == "mark_durable mark_caught_up start_acking complete_resize"
+
+
+def test_relaxed_replica_is_flushed_when_commits_need_it():
+    cluster = start_relaxed_catch_up()
+    cluster.changes |= {name: {"is_source_connected": False} for name in ("db-2", "db-3")}
+    assert get_kinds(cluster.run_for(4)).startswith("mark_durable start_acking")
+
+
+def test_relaxed_replica_is_no_donor():
+    cluster = start_relaxed_catch_up()
+    cluster.declare(replicas=6)
+    clones = [step for step in cluster.run_for(0.1) if step.kind == "start_clone"]
+    assert {step.order.donor.instance for step in clones} == {"db-2", "db-3"}
+
+
+@pytest.mark.parametrize(
+    ("apply_rate", "expected_code"), [(3000, "catching_up"), (1500, "catch_up_diverging")]
+)
+def test_status_reports_a_catch_up_that_cannot_converge(apply_rate, expected_code):
+    assert start_relaxed_catch_up(apply_rate).outcome.reason.code == expected_code
+
+
+@pytest.mark.parametrize(
+    ("lags", "apply_rate", "is_diverging"),
+    [((9, 9), 1500, True), ((9, 0), 1500, False), ((9, 9), 3000, False)],
+)
+def test_plan_warns_if_no_replica_follows_the_primary(lags, apply_rate, is_diverging):
+    cluster = ClusterWithBacklogs()
+    cluster.changes = {"db-1": {"apply_rate": 2000}} | {
+        f"db-{number}": {"lag_seconds": lag, "apply_rate": apply_rate} for number, lag in enumerate(lags, 2)
+    }
+    cluster.declare(replicas=3)
+    run, now = ClusterRun(cluster.record, cluster.get_observations(), cluster.now), cluster.now
+    while now is not None:
+        now = run.advance_cluster(cluster.resources, now)
+    assert ("cannot converge" in " ".join(run.create_plan(cluster.resources).warnings)) == is_diverging

@@ -1,6 +1,7 @@
 import asyncio
 import os
 import signal
+import time
 
 from ackctl.sim.faults import call_admin, drop_unsynced_data
 from ackctl.sim.offline import read_contents, read_log
@@ -131,3 +132,20 @@ async def test_acks_pass_through_the_link_of_the_replica(cluster):
     call_admin(replica.runtime_directory, "set_link_bandwidth", bandwidth=100)
     await primary.write_marker()
     assert (await primary.read_status()).ack_wait_seconds > 0.1
+
+
+async def test_apply_rate_limits_the_applier_but_not_the_acks(cluster):
+    primary, replica = await cluster.start_members(1, ack_count=1, apply_rate=500)
+    started_at = time.monotonic()
+    await (await primary.open_client()).write_rows(500)
+    await replica.wait_until_applied(primary)
+    assert time.monotonic() - started_at > 0.9
+
+
+async def test_relaxed_replica_keeps_its_writes_in_a_power_loss_after_the_flush(cluster):
+    primary, replica = await cluster.start_members(1, ack_count=1)
+    await replica.set_relaxed(is_relaxed=True)
+    await (await primary.open_client()).write_rows(10)
+    await replica.set_relaxed(is_relaxed=False)
+    await replica.stop()
+    assert drop_unsynced_data(replica.context.data_directory) == 0

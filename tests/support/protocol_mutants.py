@@ -171,3 +171,8 @@ def rule_12_commit_before_catch_up(original, record, name, now):
 @register_mutant(promotion, "_assign_primary_role")
 def rule_12_fall_below_a_reached_floor(original, record, name, now):
     return original(replace(record, ack_count=record.durability.min_ack_count), name, now)
+
+
+@register_mutant(agent, "set_relaxed")
+def rule_14_count_without_flush(original, node, is_relaxed):
+    original(node, is_relaxed or node.is_unsynced)

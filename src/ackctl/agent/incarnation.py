@@ -143,6 +143,8 @@ class IncarnationMonitor:
         status = self._track_activities(await self._instance.engine.read_status(), read_at)
         self._cancel_unresponsive_timer()
         state_file = self._instance.state_file
+        if status.is_relaxed:
+            self._instance.verify_unsynced_writes()
         if status.incarnation != state_file.current.incarnation:
             if state_file.current.guarantee is not None:
                 self._instance.record_exposure("the process was restarted without the agent")

@@ -76,6 +76,7 @@ class Instance:
         """None until the agent has examined the instance."""
         self.is_observed = asyncio.Event()
         self.is_serving_reads = False
+        self._verified_marker: tuple[int, int] | None = None
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""
         self.lease_expires_at = -math.inf
@@ -124,6 +125,20 @@ class Instance:
         context.runtime_directory.mkdir(exist_ok=True)
         if context != self.engine.context:
             self.engine = self.host.create_engine(context)
+
+    def _read_marker_identity(self) -> tuple[int, int] | None:
+        with contextlib.suppress(FileNotFoundError):
+            status = self.engine.context.unsynced_marker_path.stat()
+            return status.st_ino, status.st_ctime_ns
+        return None
+
+    def verify_unsynced_writes(self) -> None:
+        """Call while the process runs. The kernel then holds its writes for as long as this agent runs."""
+        self._verified_marker = self._read_marker_identity()
+
+    def may_have_lost_writes(self) -> bool:
+        """For an instance without a process. Its logs could then disagree with its data, undetectably."""
+        return self._read_marker_identity() not in (None, self._verified_marker)
 
     def has_process(self) -> bool:
         return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)

@@ -1,4 +1,4 @@
-"""A replica's lag, the drain of its readers, and the locks that delay its promotion."""
+"""A replica's lag, the drain of its readers, its worker count, and the locks that delay its promotion."""
 
 import contextlib
 import math
@@ -7,6 +7,7 @@ import time
 import aiohttp
 
 from ackctl.agent.instance import Instance
+from ackctl.agent.worker_tuning import WorkerTuner
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineStatus, get_wall_time
 from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import Peer, ReplicaRole
@@ -28,6 +29,7 @@ class ReplicaMonitor:
         self._clock_offset = 0.0
         """This host's wall time minus the source's."""
         self._clock_requested_at = -math.inf
+        self._worker_tuner: WorkerTuner | None = None
         self._connected_at = self._unblocked_at = time.monotonic()
 
     def get_lag(self, status: EngineStatus) -> float | None:
@@ -42,6 +44,7 @@ class ReplicaMonitor:
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)
         await self._preempt_locks(role, status, now)
+        await self._tune_workers(status, now)
         if (
             role.source
             and status.lag_seconds
@@ -50,6 +53,16 @@ class ReplicaMonitor:
         ):
             self._clock_requested_at = now
             await self._measure_clock_offset(role.source)
+
+    async def _tune_workers(self, status: EngineStatus, now: float) -> None:
+        sample = status.activities.get(ActivityKind.APPLY)
+        if not status.is_relaxed or (sample and (sample.detail or sample.blocker)):
+            # A long transaction would distort the rate, and delay the restart of the applier.
+            self._worker_tuner = None
+            return
+        tuner = self._worker_tuner = self._worker_tuner or WorkerTuner(len(status.applied_set), now)
+        tuner.add_sample(len(status.applied_set), now)
+        await self._instance.engine.limit_workers(is_limited=tuner.is_limited)
 
     async def _preempt_locks(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
         sample = status.activities.get(ActivityKind.APPLY)

@@ -29,9 +29,15 @@ def get_source_address(settings: AgentSettings, role: Role) -> str | None:
     return address if isinstance(role.source, LocalPeer) else settings.translate_address(address)
 
 
+def _is_relaxed(role: Role) -> bool:
+    return isinstance(role, ReplicaRole) and role.relaxed
+
+
 def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) -> list[str]:
     """Describe each effective value that prevents the confirmation of `role`."""
     values: dict[str, tuple[object, object]] = {"retains_logs": (status.retains_logs, True)}
+    if status.is_relaxed is not None:
+        values["relaxed"] = (status.is_relaxed, _is_relaxed(role))
     source_address = get_source_address(settings, role)
     # A receiver that has stopped with an error is a reported failure, not a changed setting.
     if status.source_address is not None or status.replication_error is None:
@@ -70,6 +76,8 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
 
 async def apply_role(instance: Instance, role: Role, status: EngineStatus) -> None:
     """Never opens the gate of a writable engine: `WriteGate` does that."""
+    if status.is_relaxed not in (None, _is_relaxed(role)):
+        await instance.engine.set_relaxed(is_relaxed=_is_relaxed(role))
     if isinstance(role, PrimaryRole):
         await _apply_primary_role(instance, role, status)
     else:

@@ -59,6 +59,10 @@ class Supervisor:
             await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
         elif instance.has_process():
             await self._monitor_process()
+        elif instance.may_have_lost_writes():
+            error = "it was catching up without fsyncs, and its host may have lost power"
+            instance.publish_observation(InstanceState.WIPED, error=error)
+            await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
         else:
             await self._start_process()
 

@@ -1,5 +1,6 @@
 """The agent's interface to one database instance. It offers only what MySQL can do."""
 
+import asyncio
 import time
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from ackctl.config.spec import EngineSettings
 from ackctl.protocol.activity import ActivityKind, ActivitySample
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import SettingsReport
+from ackctl.transport.files import sync_directory
 
 REPLICATION_TIMEOUT = 3.0
 """A receiver that hears nothing for this many seconds treats the source as lost and reconnects."""
@@ -43,6 +45,11 @@ class InstanceContext:
     mysqld_path: str = "mysqld"
     mysql_bootstrap_file: Path | None = None
     """SQL that creates the initial databases and accounts on the first copy of a cluster."""
+
+    @property
+    def unsynced_marker_path(self) -> Path:
+        """It exists while the data may have unsynced writes, and so is in each snapshot that has them."""
+        return self.data_directory / ".ackctl-unsynced"
 
 
 class ProcessState(StrEnum):
@@ -117,6 +124,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     """
     is_draining: bool | None = None
     """None if the process cannot drain its readers."""
+    is_relaxed: bool | None = None
+    """Applied transactions may be unsynced. None if the process cannot omit fsyncs."""
 
 
 class CloneStatus(Struct, frozen=True, kw_only=True):
@@ -241,6 +250,24 @@ class Engine(ABC):
         Repeat the call to disconnect those that have finished. It needs `EngineStatus.is_draining`.
         """
         raise EngineError(f"{type(self).__name__} cannot drain its readers")
+
+    async def set_relaxed(self, *, is_relaxed: bool) -> None:
+        """Omit the applier's fsyncs, or restore them and flush. It needs `EngineStatus.is_relaxed`."""
+        marker_path = self.context.unsynced_marker_path
+        if is_relaxed:
+            marker_path.touch()
+            await asyncio.to_thread(sync_directory, marker_path.parent)
+        await self._set_syncs(is_relaxed=is_relaxed)
+        if not is_relaxed:
+            marker_path.unlink(missing_ok=True)
+            await asyncio.to_thread(sync_directory, marker_path.parent)
+
+    async def _set_syncs(self, *, is_relaxed: bool) -> None:
+        raise EngineError(f"{type(self).__name__} cannot omit fsyncs")
+
+    async def limit_workers(self, *, is_limited: bool) -> None:
+        """Apply with few threads, until the end of `set_relaxed`. A serial applier ignores it."""
+        return
 
     async def end_blocking_sessions(self) -> int:
         """End the sessions whose locks block the applier or would block writes, and return their number."""

@@ -98,6 +98,8 @@ class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Clients may read."""
     draining: bool = False
     """Readers are refused although the replica is `serving`. Running statements and backups continue."""
+    relaxed: bool = False
+    """The applier omits fsyncs. Every other role is confirmed only after a flush."""
 
 
 FENCED_ROLE = ReplicaRole()

@@ -162,6 +162,21 @@ class ClusterEvidence:
             return True
         return instance.placement.zone != self.primary.placement.zone
 
+    def has_confirmed_syncs(self, instance: InstanceRecord) -> bool:
+        return not instance.is_relaxed and self.get_evidence(instance) is not None
+
+    def counts_as_copy(self, instance: InstanceRecord) -> bool:
+        """Return whether it is the primary, may ack or serve, or is a donor."""
+        return (
+            instance is self.primary
+            or instance.is_caught_up
+            or any(member.instance == instance.name for member in self.record.durability.ack_set)
+            or any(
+                item.clone_order and item.clone_order.donor.instance == instance.name
+                for item in self.instances
+            )
+        )
+
     def get_attachable_replicas(self) -> list[InstanceRecord]:
         return [
             replica

@@ -12,6 +12,7 @@ from ackctl.protocol.configuration import (
     Configuration,
     Lifecycle,
     PrimaryRole,
+    ReplicaRole,
     Version,
     derive_id,
 )
@@ -76,6 +77,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """The incarnation has not served clients yet."""
     is_caught_up: bool = False
     """The configured incarnation has applied, in time, a barrier written after it attached."""
+    is_unsynced: bool = False
+    """An earlier configuration had a relaxed role, and no flush is confirmed since."""
     required_barrier: Version | None = None
     """The lowest barrier version that counts as evidence for this instance's next step."""
     unhealthy_since: float | None = None
@@ -105,6 +108,14 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
         """The clone that holds a claim on the clone budgets."""
         provisioning = self.configuration.provisioning
         return provisioning if isinstance(provisioning, CloneOrder) else None
+
+    @property
+    def is_relaxed(self) -> bool:
+        return isinstance(role := self.configuration.role, ReplicaRole) and role.relaxed
+
+    @property
+    def is_durable(self) -> bool:
+        return not (self.is_unsynced or self.is_relaxed)
 
     @property
     def is_removed(self) -> bool:

@@ -27,7 +27,8 @@ def update_durability(record: ClusterRecord, **changes: Any) -> ClusterRecord:
 def configure_instance(record: ClusterRecord, name: str, **changes: Any) -> ClusterRecord:
     record = issue_version(record)
     configuration = replace(record.instances[name].configuration, version=record.version, **changes)
-    return update_instance(record, name, configuration=configuration)
+    is_unsynced = not record.instances[name].is_durable
+    return update_instance(record, name, configuration=configuration, is_unsynced=is_unsynced)
 
 
 def configure_primary(record: ClusterRecord, now: float, **role_changes: Any) -> ClusterRecord:

@@ -35,7 +35,8 @@ class Admin:
         database = self._database
         storage, committer, receiver = database.storage, database.committer, database.receiver
         # As on MySQL, a transaction that is reported as applied survives a power loss.
-        storage.sync_pending_records()
+        if not storage.is_relaxed:
+            storage.sync_pending_records()
         return {
             "incarnation": database.incarnation,
             "held_set": storage.log.held.get_set(),
@@ -66,6 +67,7 @@ class Admin:
             "replication_error": receiver.error,
             "lag_seconds": receiver.get_lag(),
             "is_draining": database.is_draining,
+            "is_relaxed": storage.is_relaxed,
             "has_read_lock": database.faults.hold_read_lock,
             "activities": receiver.applier.sample_activity(),
         }
@@ -79,6 +81,10 @@ class Admin:
             )
             database.committer.abandon_writers(encode_error(message))
         self._evidence.write_event("gate_open", is_open)
+
+    def set_relaxed(self, is_relaxed: bool) -> None:
+        self._database.storage.is_relaxed = is_relaxed
+        self._database.storage.sync_pending_records()
 
     def set_draining(self, is_draining: bool) -> None:
         self._database.is_draining = is_draining

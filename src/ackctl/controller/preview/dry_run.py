@@ -7,6 +7,7 @@ from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources, RecordingResources
 from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview.agents import ModeledAgents
+from ackctl.controller.preview.convergence import find_divergence
 from ackctl.protocol import steps
 from ackctl.protocol.guard import UnsafeTransitionError
 from ackctl.protocol.observation import Observation
@@ -18,7 +19,7 @@ from ackctl.protocol.view import ClusterView
 ROUND_TRIP_SECONDS = 0.03
 """From one store transaction to the reports that confirm its configurations."""
 MAX_STEP_COUNT = 2000
-_OMITTED_STEPS = steps.FinishProvisioning, steps.MarkCaughtUp
+_OMITTED_STEPS = steps.FinishProvisioning, steps.MarkCaughtUp, steps.MarkDurable
 """These record progress and change nothing."""
 
 
@@ -27,6 +28,7 @@ class ClusterRun:
         self.step_count = 0
         self._record = self._initial_record = record
         self._agents = ModeledAgents(record, observations)
+        self._divergence = find_divergence(ClusterView(record, observations, now))
         self._started_at = self._last_step_at = now
         self._reported_steps: list[steps.Step] = []
         self._min_ack_count = record.durability.min_ack_count
@@ -119,6 +121,10 @@ class ClusterRun:
 
     def _find_warnings(self, resources: FleetResources) -> Iterator[str]:
         record, spec = self._record, self._record.spec
+        if self._divergence and any(
+            isinstance(step, steps.StartAcking | steps.StartClone) for step in self._reported_steps
+        ):
+            yield self._divergence
         if record.is_paused:
             yield "paused; no resize step runs until `ackctl resume`"
         if not isinstance(self._reason, Converged):

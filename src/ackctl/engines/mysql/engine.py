@@ -29,6 +29,7 @@ from ackctl.engines.mysql import (
     no_ops,
     option_check,
     password_upgrade,
+    relaxed,
     remote_gate,
     replication,
 )
@@ -298,6 +299,16 @@ class MysqlEngine(Engine):
         connection = self._connection
         async with connection.control.acquire() as session:
             await connection.reader_drain.set_draining(session, is_enabled=is_draining)
+
+    async def _set_syncs(self, *, is_relaxed: bool) -> None:
+        async with self._connection.control.acquire() as session:
+            await (
+                relaxed.relax_syncs(session) if is_relaxed else relaxed.restore_syncs(session, self.context)
+            )
+
+    async def limit_workers(self, *, is_limited: bool) -> None:
+        async with self._connection.control.acquire() as session:
+            await relaxed.limit_workers(session, self.context, is_limited=is_limited)
 
     async def end_blocking_sessions(self) -> int:
         async with self._connection.gate.acquire() as session:

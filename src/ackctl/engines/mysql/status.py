@@ -17,6 +17,7 @@ from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.no_ops import NoOpReader
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.readers import is_draining
+from ackctl.engines.mysql.relaxed import RELAXED_OPTIONS
 from ackctl.engines.mysql.sessions import Row, Session
 from ackctl.engines.mysql.write_volume import WriteVolume
 from ackctl.protocol.activity import ActivityKind
@@ -108,12 +109,13 @@ def _get_replication_error(channel: Row) -> str | None:
     return channel.get("Last_SQL_Error") or receiver_error or None
 
 
-def _list_unsafe_settings(variables: Row) -> tuple[str, ...]:
+def _list_unsafe_settings(variables: Row, *, is_relaxed: bool) -> tuple[str, ...]:
     expected_values = SAFE_SETTINGS if variables["read_only"] else DURABILITY_OPTIONS
     return tuple(
         f"{name}={variables[name]}"
         for name, expected in expected_values.items()
         if str(variables[name]) != _BOOLEAN_VALUES.get(expected, expected)
+        and not (is_relaxed and name in RELAXED_OPTIONS)
     )
 
 
@@ -170,6 +172,7 @@ class StatusReader:
         apply_sample, lag_seconds = await self._applier_reader.read_progress(
             session, channel, len(applied_set), has_backlog=not received_set <= applied_set
         )
+        is_relaxed = self._context.unsynced_marker_path.exists()
         return EngineStatus(
             incarnation=variables["server_uuid"],
             engine_version=variables["version"].partition("-")[0],
@@ -186,7 +189,8 @@ class StatusReader:
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
             is_log_failed=self._is_disk_full() or log_number_error is not None,
-            unsafe_settings=_list_unsafe_settings(variables),
+            unsafe_settings=_list_unsafe_settings(variables, is_relaxed=is_relaxed),
+            is_relaxed=is_relaxed,
             ack_count=variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None,
             fallback_count=self._count_fallbacks(int(counters["source_no_times"])),
             allowed_replicas=self._get_instances(accounts),

@@ -175,6 +175,8 @@ class SimEngine(Engine):
         status = await self._call_method("read_status")
         ack_timeout = status["ack_timeout"]
         status["unsafe_settings"] = () if ack_timeout is None else (f"ack_timeout={ack_timeout}",)
+        if self.context.unsynced_marker_path.exists():
+            status["is_relaxed"] = True
         engine_status = msgspec.convert(status, EngineStatus)
         counters = msgspec.convert(status | {"commit_count": len(engine_status.applied_set)}, CommitCounters)
         activities = engine_status.activities | self._commit_sampler.create_samples(counters)
@@ -202,6 +204,9 @@ class SimEngine(Engine):
 
     async def set_draining(self, *, is_draining: bool) -> None:
         await self._call_method("set_draining", is_draining=is_draining)
+
+    async def _set_syncs(self, *, is_relaxed: bool) -> None:
+        await self._call_method("set_relaxed", is_relaxed=is_relaxed)
 
     async def end_blocking_sessions(self) -> int:
         if not (await self._call_method("read_status")).get("has_read_lock"):

@@ -24,6 +24,7 @@ from ackctl.lab.model.state import (
     World,
     convert_to_gtid_set,
     create_transaction,
+    get_gtid,
 )
 from ackctl.protocol.activity import Activity, ActivityKind
 from ackctl.protocol.configuration import (
@@ -39,6 +40,9 @@ from ackctl.protocol.configuration import (
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
 from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.recovery import identity
+
+FULL_SIZE_LAG = 600.0
+"""The reported lag of a replica that has not applied everything."""
 
 
 def is_agent_up(node: Node) -> bool:
@@ -175,6 +179,12 @@ def _apply_replica_role(world: World, node: Node, role: ReplicaRole) -> None:
     if not isinstance(node.role, ReplicaRole) or node.role.source != role.source:
         node.attached_at = world.transaction_count
     node.role, node.barrier, node.gate_phase = role, 0, Open()
+    set_relaxed(node, role.relaxed)
+
+
+def set_relaxed(node: Node, is_relaxed: bool) -> None:
+    node.is_unsynced = is_relaxed
+    database.mark_applied(node, 0)
 
 
 def apply_primary_role(world: World, node: Node, role: PrimaryRole) -> None:
@@ -205,12 +215,22 @@ def enforce_write_policy(world: World, name: str) -> bool:
         return False
     if node.confirmed_version is None or not is_agent_up(node) or PAUSED in node.conditions:
         return False
+    if node.is_gate_open and _commit_no_ops(world, node, role):
+        return True
     previous = node.gate_phase, node.has_lease
     phase, actions = decide_node_gate(world, node, role)
     for action in actions:
         _run_gate_action(world, node, action)
     node.gate_phase, node.has_lease = phase, node.is_gate_open
     return bool(actions) or (node.gate_phase, node.has_lease) != previous
+
+
+def _commit_no_ops(world: World, node: Node, role: PrimaryRole) -> bool:
+    transactions = (1 << index for index in range(world.transaction_count if role.no_op_set else 0))
+    missing = sum(item for item in transactions if get_gtid(world, item) in role.no_op_set) & ~node.held
+    if missing and database.can_log(node):
+        database.append_transactions(world, node, missing)
+    return bool(missing & node.held)
 
 
 def _run_gate_action(world: World, node: Node, action: GateAction) -> None:
@@ -288,7 +308,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         )
     is_primary = isinstance(node.role, PrimaryRole)
     replicas = database.get_connected_replicas(world, node) if is_primary else ()
-    origins = world.origins
+    origins, source = world.origins, database.get_connected_source(world, node)
     return Observation(
         cluster=configuration.cluster,
         instance=node.name,
@@ -308,7 +328,11 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         error="acks cannot be enabled" if _is_configuration_failing(node, configuration) else None,
         is_log_failed=LOG_FAILED in node.conditions,
         exposure=node.exposure,
-        is_source_connected=database.get_connected_source(world, node) is not None,
+        no_op_set=convert_to_gtid_set(origins, node.no_ops),
+        is_source_connected=source is not None,
+        lag_seconds=FULL_SIZE_LAG * bool(world.is_full_size and source.held & ~node.applied)
+        if source
+        else None,
         is_applier_failed=APPLIER_STALLED in node.conditions and not is_primary and node.held != node.applied,
         barrier_set=convert_to_gtid_set(origins, node.barrier) if node.barrier else None,
         connected_replicas=frozenset([replica.name for replica in replicas]),

@@ -70,7 +70,8 @@ def write_transaction(world: World, node: Node) -> int:
 
 def mark_applied(node: Node, transactions: int) -> None:
     node.applied |= transactions
-    node.ever_applied |= node.applied
+    if not node.is_unsynced:
+        node.ever_applied |= node.applied
 
 
 def close_gate(node: Node) -> None:
@@ -92,6 +93,7 @@ def end_process(node: Node) -> None:
     node.incarnation = node.confirmed_version = node.released_at = None
     node.role, node.barrier, node.gate_phase = FENCED_ROLE, 0, Open()
     node.conditions -= {PAUSED}
+    node.no_ops = 0
 
 
 def commit_transactions(world: World, primary: Node, ack_count: int) -> None:

@@ -77,7 +77,8 @@ def cut_power(world: World, name: str) -> bool:
     node = world.nodes[name]
     if node.incarnation is None:
         return False
-    _truncate_disk(world, node, node.held if isinstance(node.role, PrimaryRole) else node.applied)
+    retained = node.held if isinstance(node.role, PrimaryRole) else node.applied
+    _truncate_disk(world, node, 0 if node.is_unsynced else retained)
     return True
 
 
@@ -140,6 +141,24 @@ def write_errant_transaction(world: World, name: str) -> bool:
     database.mark_applied(node, database.write_transaction(world, node))
     world.has_errant_write = True
     world.has_faults, world.failure_count = True, world.failure_count + 1
+    return True
+
+
+def write_no_op(world: World, name: str) -> bool:
+    """A replica logs a FLUSH. That is errant only if its process ends before a controller has the report."""
+    node = world.nodes[name]
+    written = dict(world.origins).get(str(node.incarnation), 0)
+    is_recorded_primary = world.record.primary and world.record.primary.instance == name
+    if (
+        not isinstance(node.role, ReplicaRole)
+        or not database.can_log(node)
+        or is_recorded_primary
+        or written & ~node.no_ops
+    ):
+        return False
+    node.no_ops |= database.write_transaction(world, node)
+    database.mark_applied(node, node.no_ops)
+    world.has_faults = world.has_errant_write = True
     return True
 
 

@@ -196,6 +196,8 @@ class RandomSchedule:
         return faults.add_condition, (self._choose_name(), self._random.choice(state.CONDITIONS))
 
     def _choose_node_fault(self) -> Action:
+        if self.world.is_full_size and self._random.random() < 0.3:
+            return faults.write_no_op, (self._choose_name(),)
         if self._random.random() < 0.2:
             return faults.restore_old_disk, (self._choose_name(), self._random.choice((1, 2, 5, 100)))
         return self._random.choice(faults.NODE_FAULTS), (self._choose_name(),)

@@ -100,6 +100,9 @@ class Node(Struct):
     held: int = 0
     applied: int = 0
     purged: int = 0
+    is_unsynced: bool = False
+    no_ops: int = 0
+    """What this incarnation has logged as a replica, without a change of data."""
 
     # The process
     work: Work | None = None
@@ -120,6 +123,7 @@ class Node(Struct):
     start_count: int = 0
     ever_held: int = 0
     ever_applied: int = 0
+    """What it has had applied and on disk."""
     lost: int = 0
     """The transactions that a fault has removed from this disk."""
     exposed_writes: tuple[Write, ...] = ()

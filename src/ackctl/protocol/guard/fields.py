@@ -80,6 +80,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "clone_stalled_since": STEP,  # Policy
         "needs_settings_check": STEP,  # Policy
         "is_caught_up": STEP,  # Rule 3
+        "is_unsynced": STEP,  # Rule 14
         "required_barrier": STEP,  # Rule 2
         "unhealthy_since": STEP,  # Policy
         "ack_failure_count": STEP,  # Policy
@@ -122,6 +123,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "acking": STEP,  # Rule 4
         "serving": STEP,  # Rule 3
         "draining": STEP,  # Policy
+        "relaxed": STEP,  # Rule 14
     },
 }
 

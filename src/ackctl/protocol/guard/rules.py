@@ -28,6 +28,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
     _check_ack_count(view, after)
     _check_write_start(view, after)
     _check_no_ops(view, after)
+    _check_syncs(view, after)
     if after.primary != before.primary:
         _check_promotion(view, after)
     else:
@@ -150,6 +151,22 @@ def _check_no_ops(view: ClusterEvidence, after: ClusterRecord) -> None:
     if role := after.primary_role:
         unproved_set |= role.no_op_set - after.no_op_set
     require(not unproved_set, f"rule 2: no replica has reported that {unproved_set} changes no data")
+
+
+def _check_syncs(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rule 14: from a relaxed role until a confirmed flush, an instance does not count as a copy."""
+    for name, old in view.record.instances.items():
+        new = after.instances.get(name, old)
+        if old.is_durable and new.is_durable:
+            continue
+        require(
+            not new.is_durable or view.has_confirmed_syncs(old),
+            f"rule 14: {name} has not confirmed its flush",
+        )
+        require(
+            new.is_durable or not ClusterEvidence(after, {}).counts_as_copy(new),
+            f"rule 14: {name} counts as a copy while it may have unsynced writes",
+        )
 
 
 def _can_commit(record: ClusterRecord) -> bool:
@@ -410,6 +427,8 @@ def _check_removal_proof(view: ClusterEvidence, instance: InstanceRecord) -> Non
     ackers = [replica for replica in view.replicas if replica.member in durability.ack_set]
     ended_count = len(durability.ack_set) - len(ackers)
     require(not ended_count, f"rule 10: {ended_count} members of ack_set have ended")
+    pending_names = [acker.name for acker in ackers if not view.has_received(acker, barrier)]
+    require(not pending_names, f"rule 10: {pending_names} have not received barrier={barrier}")
     holder_count = sum(view.has_applied(acker, barrier) for acker in ackers)
     require(
         holder_count >= ack_count,

@@ -17,6 +17,7 @@ from ackctl.protocol.planner import (
     failover,
     failure_detection,
     lag,
+    relaxation,
     removal,
     replication,
     settings,
@@ -108,6 +109,7 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
         yield Blocked(reason)
         return
     yield from tracking.plan_tracking(view)
+    yield from relaxation.plan_durability(view)
     yield from settings.plan_engine_settings(view)
     if primary is None:
         yield from _plan_creation(view, resources)
@@ -165,6 +167,7 @@ def _plan_with_primary(
         yield from removal.plan_surplus_discard(view)
     yield from _explain_problems(view)
     yield from cloning.plan_clones(view, primary, observation, resources)
+    yield from relaxation.plan_relaxation(view)
     yield from replication.plan_catch_up(view, observation)
     yield from acks.plan_ack_count(view, primary)
     if record.switchover and not is_read_only:

@@ -60,7 +60,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
     is_urgent = is_rejoining or not view.has_ack_quorum()
     for replica in joining_replicas:
         is_current = replica.is_caught_up and view.get_problem(replica) is None
-        if replica.member is None or view.get_evidence(replica) is None:
+        if replica.member is None or view.get_evidence(replica) is None or not replica.is_durable:
             continue
         # Clock skew can prolong the period for rejoining, so it exempts no failed acker from its delay.
         if is_urgent and not (replica.ack_failure_count and view.has_ack_quorum()):
@@ -83,7 +83,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
         elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
-            # Each removal needs every acker to apply a barrier, also the one that frees a host for this one.
+            # A removal can wait for this acker to apply a barrier, also the one that frees a host for it.
             yield StopAcking(replica.name, "its applier makes no progress")
 
 

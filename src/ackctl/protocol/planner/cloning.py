@@ -179,11 +179,13 @@ def _rank_donors(
             donor
             for donor in donors
             if donor.name not in busy_donors
+            and donor.is_durable
             and not _is_abort_pending(view, donor)
             and recipient.failed_donors.count(donor.name) == min_failure_count
         ),
         key=lambda donor: (
             donor is primary,
+            donor.is_caught_up and view.is_lagging(donor),
             view.is_acker(donor),
             donor.placement.zone != recipient.placement.zone,
         ),

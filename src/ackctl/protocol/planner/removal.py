@@ -125,7 +125,8 @@ def _plan_with_proof(
     members = [primary, *filter(view.is_acker, view.replicas)]
     holders = [member for member in members if view.has_applied(member, barrier)]
     pending = [member for member in members if member not in holders]
-    if len(holders) <= record.ack_count or not all(map(view.is_lagging, pending)):
+    is_exempt = all(view.is_lagging(member) and view.has_received(member, barrier) for member in pending)
+    if len(holders) <= record.ack_count or not is_exempt:
         return Wait(CatchingUp(tuple(member.name for member in pending)))
     if view.now - record.barrier_requested_at > record.spec.max_replica_lag:
         return RequestBarrier(instance.name)

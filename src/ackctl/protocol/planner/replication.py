@@ -8,7 +8,7 @@ from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining, needs_drain
 from ackctl.protocol.planner.settings import may_serve_clients
-from ackctl.protocol.reasons import CatchUpDiverging, Wait
+from ackctl.protocol.reasons import CatchingUp, CatchUpDiverging, Wait
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
 from ackctl.protocol.steps import (
     AllowReplica,
@@ -22,8 +22,8 @@ from ackctl.protocol.steps import (
 )
 from ackctl.protocol.view import ClusterView, get_peer
 
-DIVERGENCE_TIMEOUT = 10.0
-"""Seconds for which a barrier must be outstanding before apply and commit rates are compared."""
+MIN_DIVERGENCE_LAG = 10.0
+"""Seconds of lag from which a replica's apply rate is its limit, and is compared with the commit rate."""
 
 
 def plan_purged_replicas(view: ClusterView, primary_observation: Observation) -> Decisions:
@@ -45,7 +45,9 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
             is_attached = isinstance(role, ReplicaRole) and role.source == source
             is_serving = replica.is_caught_up and may_serve_clients(view, replica)
             draining = is_serving and needs_drain(view, replica)
-            desired_role = ReplicaRole(source, view.is_acker(replica), is_serving, draining)
+            desired_role = ReplicaRole(
+                source, view.is_acker(replica), is_serving, draining, replica.is_relaxed
+            )
             if is_serving and draining != is_draining(replica):
                 yield (DrainReaders if draining else ReadmitReaders)(replica.name, desired_role)
             # A receiver that the primary refuses retries only after a delay, so the primary goes first.
@@ -67,6 +69,9 @@ def plan_catch_up(view: ClusterView, primary_observation: Observation) -> Decisi
             or not evidence.is_source_connected
         ):
             continue
+        if not replica.is_durable:
+            yield _explain_divergence(view, evidence, primary_observation, Wait(CatchingUp((replica.name,))))
+            continue
         if replica.required_barrier is None:
             yield RequestBarrier(replica.name)
         decision = check_lag(view, [replica], 1, view.record.spec.max_replica_lag) or MarkCaughtUp(
@@ -78,8 +83,8 @@ def plan_catch_up(view: ClusterView, primary_observation: Observation) -> Decisi
 def _explain_divergence(
     view: ClusterView, replica: Observation, primary: Observation, decision: Decision
 ) -> Decision:
-    is_overdue = view.now - view.record.barrier_requested_at > DIVERGENCE_TIMEOUT
-    if isinstance(decision, Wait) and is_overdue and 0 < replica.apply_rate <= primary.apply_rate:
+    is_far_behind = (replica.lag_seconds or 0.0) > MIN_DIVERGENCE_LAG
+    if isinstance(decision, Wait) and is_far_behind and 0 < replica.apply_rate <= primary.apply_rate:
         return Wait(CatchUpDiverging(replica.instance, replica.apply_rate, primary.apply_rate))
     return decision
 

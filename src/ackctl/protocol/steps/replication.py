@@ -150,6 +150,23 @@ class ReadmitReaders(ConfigureReplica, frozen=True):
         return f"{self.instance} serves readers again"
 
 
+class RelaxSyncs(ConfigureReplica, frozen=True):
+    is_reported: ClassVar[bool] = True
+
+    def describe(self) -> str:
+        return f"{self.instance} catches up without fsyncs, and does not count as a copy meanwhile"
+
+
+class MarkDurable(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(record, self.instance, is_unsynced=False)
+
+    def describe(self) -> str:
+        return f"{self.instance} has flushed its data and syncs every commit again"
+
+
 class MarkCaughtUp(Step, frozen=True):
     instance: str
 

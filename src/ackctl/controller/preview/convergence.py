@@ -1,0 +1,29 @@
+"""Predicts whether a new replica can catch up, from how the present ones follow the primary."""
+
+from ackctl.protocol.view import ClusterView
+
+RATE_TOLERANCE = 1.1
+"""The rates are from different seconds."""
+
+
+def find_divergence(view: ClusterView) -> str | None:
+    """If any replica keeps up, so does a new one, which is faster while it omits fsyncs."""
+    observations = [
+        observation
+        for replica in view.get_attachable_replicas()
+        if (observation := view.get_live_observation(replica))
+        and view.get_problem(replica) is None
+        and not observation.get_apply_detail()
+    ]
+    if not observations or view.primary_observation is None:
+        return None
+    lag = min(observation.lag_seconds or 0.0 for observation in observations)
+    apply_rate = sum(observation.apply_rate for observation in observations) / len(observations)
+    commit_rate = view.primary_observation.apply_rate
+    if lag <= view.record.spec.max_replica_lag or apply_rate > commit_rate * RATE_TOLERANCE:
+        return None
+    return (
+        f"catch-up cannot converge at this load, so the time estimate does not hold: the primary commits "
+        f"{commit_rate:.0f} transactions/s, and the replicas apply {apply_rate:.0f}/s with a lag of at least "
+        f"{lag:.0f}s; reduce the write load or use faster hosts"
+    )

@@ -1,0 +1,63 @@
+"""The settings of a replica that applies without fsyncs. journal/fast-catch-up.md has the measurements."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.files import get_default_options, get_user_options
+from ackctl.engines.mysql.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.replication import read_channel
+from ackctl.engines.mysql.sessions import Session
+
+RELAXED_OPTIONS = {"sync_binlog": "0", "innodb_flush_log_at_trx_commit": "2"}
+"""Both logs still reach the kernel in order, so a crash of the process alone loses nothing."""
+LIMITED_WORKER_COUNT = 8
+_STOP_TIMEOUT = 2
+"""MySQL's minimum, in seconds. The applier then still finishes its statement, and the agent restarts it."""
+
+
+def _get_declared_value(context: InstanceContext, name: str) -> str:
+    return (get_default_options(context) | get_user_options(context)).get(name, "")
+
+
+async def relax_syncs(session: Session) -> None:
+    for name, value in RELAXED_OPTIONS.items():
+        await session.execute(f"SET GLOBAL {name} = {value}")
+    # Without an fsync to wait for, the handoff to the log writer costs more than the write.
+    await session.execute("SET GLOBAL innodb_log_writer_threads = OFF")
+
+
+async def restore_syncs(session: Session, context: InstanceContext) -> None:
+    """Return when every applied transaction is on disk."""
+    has_writer_threads = _get_declared_value(context, "innodb_log_writer_threads").upper() not in (
+        "OFF",
+        "FALSE",
+        "0",
+    )
+    await session.execute("SET GLOBAL innodb_log_writer_threads = %s", int(has_writer_threads))
+    for name in RELAXED_OPTIONS:
+        await session.execute(f"SET GLOBAL {name} = {DURABILITY_OPTIONS[name]}")
+    index_path = await session.read_value("FLUSH LOCAL ENGINE LOGS; SELECT @@global.log_bin_index")
+    await asyncio.to_thread(_sync_binary_logs, Path(index_path))
+    await limit_workers(session, context, is_limited=False)
+
+
+def _sync_binary_logs(index_path: Path) -> None:
+    for name in index_path.read_text().splitlines():
+        with contextlib.suppress(FileNotFoundError), (index_path.parent / name).open("rb") as file:
+            os.fdatasync(file.fileno())
+
+
+async def limit_workers(session: Session, context: InstanceContext, *, is_limited: bool) -> None:
+    worker_count = int(_get_declared_value(context, "replica_parallel_workers"))
+    worker_count = min(worker_count, LIMITED_WORKER_COUNT) if is_limited else worker_count
+    if worker_count == await session.read_value("SELECT @@global.replica_parallel_workers"):
+        return
+    await session.execute("SET GLOBAL replica_parallel_workers = %s", worker_count)
+    if (channel := await read_channel(session)) and channel["Replica_SQL_Running"] == "Yes":
+        await session.execute(
+            f"SET GLOBAL rpl_stop_replica_timeout = {_STOP_TIMEOUT}; STOP REPLICA SQL_THREAD; "
+            "SET GLOBAL rpl_stop_replica_timeout = DEFAULT; START REPLICA SQL_THREAD"
+        )

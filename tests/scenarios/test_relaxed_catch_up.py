@@ -1,0 +1,51 @@
+"""A replica that catches up without fsyncs."""
+
+from ackctl.lab import faults
+from ackctl.lab.waiting import wait_until
+from tests.support.scenario import TIMEOUT
+
+MARKER_NAME = ".ackctl-unsynced"
+
+
+def assert_syncs(scenario, name, sync_binlog, flush_log):
+    """The subquery fails if it has two rows."""
+    if scenario.engine == "mysql":
+        condition = f"(@@sync_binlog, @@innodb_flush_log_at_trx_commit) != ({sync_binlog}, {flush_log})"
+        scenario.run_as_root(name, f"SELECT (SELECT 1 UNION SELECT 2 WHERE {condition})")
+
+
+def test_unsynced_copy_survives_a_crash_but_not_a_power_loss(start_scenario):
+    with start_scenario() as scenario:
+        name = scenario.replicas[0]
+        marker_path = scenario.fleet.get_instance(name).data_directory / MARKER_NAME
+
+        def get_replica(status):
+            return next(instance for instance in status.instances if instance.name == name)
+
+        def restart_far_behind():
+            """Return the fault that keeps the replica from catching up."""
+            count = len(scenario.get_events("relax_syncs"))
+            restart_count = len(scenario.get_events("register_incarnation"))
+            with scenario.inject(faults.Partition(name, peers=scenario.primary)):
+                scenario.inject(faults.Kill(name))
+                scenario.wait_for_events("register_incarnation", restart_count + 1)
+                lock = scenario.inject(faults.HoldReadLock(name))
+            scenario.wait_for_events("relax_syncs", count + 1)
+            wait_until(marker_path.exists, "the marker of unsynced writes", TIMEOUT)
+            lag = get_replica(scenario.get_status()).lag_seconds or 0
+            status = scenario.wait_for_status(lambda status: (get_replica(status).lag_seconds or 0) > lag + 1)
+            assert not get_replica(status).acking
+            assert_syncs(scenario, name, 0, 2)
+            return lock
+
+        with restart_far_behind():
+            scenario.inject(faults.Kill(name))
+        scenario.wait_for_events("mark_durable")
+        assert get_replica(scenario.wait_until_ready()).acking and not marker_path.exists()
+        assert_syncs(scenario, name, 1, 1)
+        assert not scenario.get_events("schedule_replacement")
+
+        with restart_far_behind():
+            scenario.inject(faults.PowerLoss(f"host:{name}")).heal()
+        details = scenario.wait_for_events("schedule_replacement")[0].details
+        assert (details["instance"], details["cause"]) == (name, "wiped")
