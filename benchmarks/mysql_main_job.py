@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import json
 import random
+import signal
 import sys
 import threading
 import time
@@ -21,6 +22,7 @@ from ackctl.config.units import format_size
 from ackctl.engines.mysql.sessions import Session, connect_as_root
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
+from ackctl.lab.local.processes import send_signal
 
 CLUSTER = "bench"
 TABLE_COUNT = 8
@@ -84,8 +86,10 @@ def run_updates(runtime_directory: Path, row_count: int, row_rate: float) -> Ite
 
 
 class Sampler:
-    def __init__(self, experiment: Experiment) -> None:
+    def __init__(self, experiment: Experiment, recovery_share: float) -> None:
         self._experiment = experiment
+        self._recovery_share = recovery_share
+        self._recovering_names: list[str] = []
         self.seconds_by_state: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
         self.max_log_sizes: Counter[str] = Counter()
         self.reason_codes: set[str] = set()
@@ -93,12 +97,18 @@ class Sampler:
     def add_sample(self) -> bool:
         """Return whether the cluster is ready."""
         fleet, started_at = self._experiment.fleet, time.monotonic()
-        time.sleep(SAMPLE_INTERVAL)
+        processes = list(filter(None, map(fleet.find_process, self._recovering_names)))
+        send_signal(processes, signal.SIGSTOP)
+        time.sleep(SAMPLE_INTERVAL * (1 - self._recovery_share))
         for local in fleet.list_instances():
             with contextlib.suppress(FileNotFoundError):
                 size = sum(path.stat().st_size for path in local.data_directory.glob("binlog.*"))
                 self.max_log_sizes[local.name] = max(self.max_log_sizes[local.name], size)
         status = fleet.get_status(CLUSTER)
+        send_signal(processes, signal.SIGCONT)
+        time.sleep(SAMPLE_INTERVAL * self._recovery_share)
+        if self._recovery_share < 1:
+            self._recovering_names = [item.name for item in status.instances if item.state == "recovering"]
         self.reason_codes.add(status.reason_code)
         for instance in status.instances:
             if instance.state not in self.seconds_by_state[instance.name]:
@@ -137,11 +147,19 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--data-gb", type=float, default=2.0)
     parser.add_argument("--replicas", type=int, nargs=2, default=(2, 4), metavar=("FROM", "TO"))
     parser.add_argument("--clone-mb-per-second", type=int, default=200)
-    parser.add_argument("--max-log-mb", type=int, default=512)
+    parser.add_argument(
+        "--max-log-mb", type=int, default=5000, help="a clone holds the log, so this must cover the growth"
+    )
     parser.add_argument("--update-rate", type=float, default=2000, help="rows of 3.6 kB per second")
     parser.add_argument("--write-rate", type=float, default=200, help="checked transactions per second")
     parser.add_argument("--warm-up-seconds", type=float, default=75)
     parser.add_argument("--min-recovery-seconds", type=float, default=0)
+    parser.add_argument(
+        "--recovery-share",
+        type=float,
+        default=1,
+        help="the part of the time in which a recovering server is not suspended",
+    )
     parser.add_argument("--option", action="append", default=[], metavar="NAME=VALUE", help="for mysqld")
     return parser.parse_args()
 
@@ -182,7 +200,7 @@ def main() -> None:
             lambda status: all((item.lag_seconds or 0) <= 1 for item in status.instances),
             RESIZE_TIMEOUT,
         )
-        sampler = Sampler(experiment)
+        sampler = Sampler(experiment, arguments.recovery_share)
         with run_updates(primary.runtime_directory, row_count, arguments.update_rate):
             experiment.begin_phase("baseline")
             sampler.sample_for(arguments.warm_up_seconds)

@@ -1,0 +1,62 @@
+# Provisioning by progress
+
+**Problem.** A finished clone was deleted when its first recovery took over 12 s. The agent reported its own failure to
+connect as the instance's error, and the planner gave a new instance with an error 10 s. The agent also discarded a
+clone by itself after 60 s without bytes. The simulator started in milliseconds, so no test saw either.
+
+## Knowing that a recovery progresses
+
+| Option | Result |
+|---|---|
+| A longer timeout | Not built. The redo of one clone has no upper bound. |
+| Percentages in MySQL's error log | Not built. They depend on the log's verbosity, and cover one phase. |
+| The process's I/O counters and CPU use (chosen) | It needs no session and works for both engines and for shutdowns. A process that spins looks healthy. |
+
+After a restart the agent must tell a complete copy from a partial one without a session. I guessed that InnoDB's
+`#clone/#status_recovery` marks completion. It appears only during the next start; `#status_fix` replaces
+`#status_error` at the end of the copy. The conformance test caught that.
+
+## When to give up a stalled clone
+
+The end of a stall is unknown, so the planner waits as long as copying the same bytes again would take. The total delay
+is then at most twice that of the best choice in hindsight. The stall timer is separate from the health timer: after a
+partition of the whole host, the first report says "stalled" while the health timer is already old. With default
+settings, a MySQL clone continued after a partition of 90 s between donor and recipient.
+
+## The deadlock under DDL
+
+With a loop that copies, rebuilds, renames and drops a table, the seventh clone hung. On the donor, one applier worker's
+`ALTER` waited for the end of the page copy. The clone waited there for a prepared transaction. That transaction waited
+in another worker for the `ALTER` to commit first.
+
+| Option | Result |
+|---|---|
+| `clone_block_ddl` | Not built. One DDL statement would stop the donor's applier for 3 hours. |
+| One worker, or no commit order, on a donor | Not built. The first cannot follow the peak, and the second shows readers states that never existed. |
+| Kill the waiting workers once the clone sends nothing (chosen) | 25 of 25 clones finished, and the applier restarted twice. |
+
+## The estimate
+
+The page copy is the data times 1 - exp(-page write rate / copy rate). The redo is the log since the checkpoint plus
+what is written during the page copy. Uniform writes are assumed, so a small hot set makes the estimate too long.
+All runs were on MySQL 8.4 and tmpfs, on a shared machine with 32 cores, without an earlier large clone.
+
+| Case | Load average | Estimate | Actual | Copy, recovery, catch-up |
+|---|---|---|---|---|
+| 15.9 GB at 200 MB/s, four clone threads | about 35 | 129 s | 87 s | 76, 7, 4 s |
+| 15.5 GB at 200 MB/s, one thread | 130 to 150 | 123 s | 182 s | 121, 25, 36 s |
+| 2.7 GB at 30 MB/s, two clones, one thread each | 110 to 170 | 296 s | 259 s | 182, 16, 61 s |
+
+In the first run MySQL copied 254 MB/s for 70 s under a cap of 200, so the default became one thread. That copied 29.1 MB/s
+under a cap of 30. In the second it reached only 161 MB/s on the overloaded machine, and the estimate assumed 1,000
+transactions/s for catch-up where the replica applied 558. Large transactions now lower that assumption, which only
+the third run includes. Redo was replayed at 23 to 58 MB/s, the start included, so the constant of 26 MiB/s is rough
+until a cluster has timed a clone of its own.
+
+## A recovery of a minute
+
+I expected 870 MB of redo to take a minute. It took 16 s. In the same run I set `max_log_size` to 2.5 GB, below what
+the growth wrote, and the primary's log reached 4.35 GB, because a running clone holds the log. The benchmark now
+suspends a recovering server for a chosen part of the time. Running for 7% of it gave 48 s.
+Running for 4% gave 76 s. In that run the two old replicas' logs reached 2.44 GB under a limit of 1.7 GB. The excess
+matches what is written during the recovery, so I suspect that a recovering recipient holds the whole log.
