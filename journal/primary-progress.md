@@ -9,7 +9,7 @@ successor. The gate had 13 mutable fields, and the model checked a second implem
 
 ## What renews the lease
 
-Only the last option was built. The others were rejected by reasoning.
+Only the last two options were built. The others were rejected by reasoning.
 
 | Option | Why not |
 |---|---|
@@ -17,7 +17,8 @@ Only the last option was built. The others were rejected by reasoning.
 | Commits alone | Every commit queues behind a large transaction, which would expire the lease. An idle cluster would need a write each 0.75 s. |
 | TCP acknowledgements on the replication sockets | Any proxy, the lab's included, acknowledges during a partition. |
 | The ackers' agents alone | A cluster would stop when they are down. |
-| **The ackers' agents, or else a commit** | It fails only if a large transaction commits while fewer than K ackers have an agent. |
+| The ackers' agents, or else a commit | With one agent down at K=2 of 2, a read lock of 4 s or a large transaction disconnected every client. |
+| **The same, and TCP acknowledgements while the workload delays commits** | A proxy can prolong the lease, but only during a lock or a large transaction. |
 
 The same exchange answers four questions that MySQL does not: whether an acker is receiving the waiting commit, which
 acker lacks it, whether a host is gone before `replica_net_timeout`, and whether only the controller has lost an agent.
@@ -58,6 +59,7 @@ primary and one unreachable holder. The rule therefore needs every acker fenced,
 |---|---|---|
 | `LEASE_DURATION` 1.75 s, `LEASE_RENEWAL_AGE` 0.75 s | Each poll under load renews it. Grants do not pass through the log. | `/primary` can answer 503. The gate closes only after a marker has also had 1 s, as under `commit_timeout`. |
 | `MAX_COUNTED_POLL_INTERVAL` 0.25 s, `OVERDUE_LEASE_POLL_INTERVAL` 0.05 s | Independent of size. | A closure takes at least five polls, so one pause of the agent causes none. |
+| `BLOCKED_MARKER_TIMEOUT` 0.5 s, `CONNECTION_EVIDENCE_AGE` 0.75 s | The kernel's table grows with the connections, and is read only after that timeout. | The kernel acknowledges for a starved replica. |
 | `GRANT_DURATION` 2 s | `offline_mode` took 10 ms behind waiting commits. | An isolated primary's open connections can outlast the margin; `/primary` cannot. |
 | `EXCHANGE_INTERVAL` 0.25 s, `EXCHANGE_TIMEOUT` 5 s, `REPORT_RETENTION` 10 s | A report has one GTID set and three numbers. | A late agent delays a rise of K. It lowers K only after the gate has closed. |
 | `commit_timeout` 1 s | It restarts with each received part of the commit. | It can close the gate if an acker gets no CPU for 1 s. K falls only if `ack_floor` others were timely. |

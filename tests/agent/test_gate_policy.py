@@ -40,6 +40,7 @@ class Primary:
         self.set_log(10, 10)
         self.replicas = dict.fromkeys(REPLICAS, ReplicaProgress(granted_at=0.0, held_set=create_set(10)))
         self.grantors = REPLICAS
+        self.responsive_acker_count, self.is_marker_pending = 0, False
         self.state, self.now = GateState(), 0.0
         assert self.decide() == []
 
@@ -63,7 +64,8 @@ class Primary:
             replicas=self.replicas,
             released_at=None,
             has_barrier=True,
-            is_marker_pending=False,
+            is_marker_pending=self.is_marker_pending,
+            responsive_acker_count=self.responsive_acker_count,
         )
         self.state, actions = gate_policy.decide_gate(self.state, self.role, status, self.now)
         self.engine = replace(self.engine, is_gate_open=isinstance(self.state.phase, gate_policy.Open))
@@ -170,3 +172,28 @@ def test_replica_with_a_long_round_trip_is_late_while_it_does_not_ack():
     primary = Primary()
     primary.replicas["c"] = ReplicaProgress(granted_at=-math.inf, held_set=create_set(10), answer_delay=1.4)
     assert (primary.decide(), primary.late_replicas) == ([], {"c"})
+
+
+@pytest.mark.parametrize(
+    ("waiting_size", "responsive_acker_count", "expected_duration"),
+    [
+        pytest.param(None, 2, None, id="a lock blocks the marker"),
+        pytest.param(None, 1, 1.75, id="a lock and a partition"),
+        pytest.param(4 * 10**8, 2, 21.0, id="a large transaction"),
+        pytest.param(4 * 10**8, 1, 1.75, id="a large transaction and a partition"),
+        pytest.param(100, 2, 1.75, id="a partition behind a proxy"),
+    ],
+)
+def test_connections_renew_the_lease_only_while_the_workload_delays_markers(
+    waiting_size, responsive_acker_count, expected_duration
+):
+    primary = Primary(commit_timeout=120)
+    primary.grantors, primary.is_marker_pending = "", True
+    primary.responsive_acker_count = responsive_acker_count
+    if waiting_size:
+        primary.set_log(11, 10)
+        sample = ActivitySample(unsynced_size=waiting_size)
+        primary.engine = replace(primary.engine, activities={ActivityKind.ACK: sample})
+    assert primary.run_until_closure() == (
+        expected_duration and (ClosureCause.LEASE_EXPIRED, expected_duration)
+    )

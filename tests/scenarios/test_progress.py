@@ -76,6 +76,19 @@ def test_large_transaction_delays_other_writes_and_fails_none(start_scenario, en
         assert not scenario.finish()
 
 
+def test_blocked_commits_fail_no_write_while_an_acker_has_no_agent(start_scenario, engine):
+    # The simulator's read lock blocks only an applier.
+    fault_type = faults.StallDisk if engine == "sim" else faults.HoldReadLock
+    with start_scenario(ack_count=2, ack_floor=2) as scenario:
+        scenario.inject(faults.Kill(f"agent:{scenario.replicas[0]}"))
+        scenario.wait_for_writes()
+        with scenario.inject(fault_type(scenario.primary)):
+            assert_throughout(3, lambda: not scenario.get_events("gate_closed"))
+            wait_until(lambda: is_routed_as_primary(scenario.fleet, scenario.primary), "a renewed lease")
+        scenario.wait_for_writes()
+        assert not scenario.finish()
+
+
 def test_primary_with_a_hung_disk_is_failed_over(start_scenario):
     with start_scenario() as scenario, scenario.inject(faults.StallDisk(scenario.primary)):
         successor = wait_for_routed_successor(scenario)

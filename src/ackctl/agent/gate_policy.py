@@ -22,6 +22,10 @@ LEASE_DURATION = 1.75
 LEASE_RENEWAL_AGE = 0.75
 """A lease that no grant or commit has renewed for this many seconds is renewed with a marker."""
 LEASE_RENEWAL_TIMEOUT = LEASE_DURATION - LEASE_RENEWAL_AGE
+BLOCKED_MARKER_TIMEOUT = 0.5
+"""A marker that is not logged within this many seconds is blocked on the primary, not by its ackers."""
+CONNECTION_EVIDENCE_AGE = 0.75
+"""A connection to an unreachable peer retransmits within this: a heartbeat period and TCP's timeout."""
 MAX_COUNTED_POLL_INTERVAL = 0.25
 """A longer interval between two decisions is a pause of the agent, which says nothing about the replicas."""
 RECONNECT_GRACE_PERIOD = 0.5
@@ -51,6 +55,8 @@ class ReplicaProgress(Struct, frozen=True, kw_only=True):
 class GateStatus(Struct, frozen=True, kw_only=True):
     engine: EngineStatus
     replicas: Mapping[str, ReplicaProgress]
+    responsive_acker_count: int = 0
+    """The ackers whose hosts acknowledge the replication stream. Needed only while the lease is overdue."""
     released_at: Version | None
     has_barrier: bool
     """A marker that began after the last confirmation has committed."""
@@ -237,9 +243,23 @@ def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: f
         overdue_seconds = 0.0
     else:
         overdue_seconds = lease.overdue_seconds + min(now - state.decided_at, MAX_COUNTED_POLL_INTERVAL)
+    # This evidence is weaker, because a proxy can supply it, so the lease stays overdue.
+    if status.responsive_acker_count >= role.ack_count and _is_marker_delayed_by_workload(state, status, now):
+        renewed_at = max(renewed_at, now - CONNECTION_EVIDENCE_AGE)
+        overdue_seconds = overdue_seconds and BLOCKED_MARKER_TIMEOUT
     return Lease(
         renewed_at=renewed_at, probe_set=probe_set, probed_at=probed_at, overdue_seconds=overdue_seconds
     )
+
+
+def _is_marker_delayed_by_workload(state: GateState, status: GateStatus, now: float) -> bool:
+    """Return whether a lock or a large transaction explains why no commit renews the lease."""
+    if (state.lease.overdue_seconds or 0.0) < BLOCKED_MARKER_TIMEOUT:
+        return False
+    if not status.engine.has_waiting_commits:
+        return status.is_marker_pending
+    wait = state.ack_wait
+    return wait is not None and now - wait.started_at < extend_stall_timeout(0.0, wait.unsynced_size)
 
 
 def _track_ack_wait(wait: AckWait | None, status: GateStatus, now: float) -> AckWait | None:

@@ -67,6 +67,10 @@ class RoundTrip(Struct, frozen=True):
     ended_at: float = -math.inf
 
 
+def _get_receive_state(status: EngineStatus) -> tuple[object, ...]:
+    return status.held_set, status.received_position, status.heartbeat_count
+
+
 class LeaseGrantor:
     """One run of a process in the replica role, as the exchange sees it."""
 
@@ -83,8 +87,8 @@ class LeaseGrantor:
 
     def add_status(self, role: Role, status: EngineStatus, now: float) -> None:
         """`role` is in effect, and `status` was read before `now`."""
-        # An ack renews the primary's lease too, and can have been sent for any newly received transaction.
-        if self._status is None or status.held_set != self._status.held_set:
+        # Whatever the receiver acknowledges, a heartbeat too, can renew the primary's lease.
+        if self._status is None or _get_receive_state(status) != _get_receive_state(self._status):
             self.grant_expires_at = now + GRANT_DURATION
         source = role.source if isinstance(role, ReplicaRole) else None
         if source != self.source:

@@ -3,6 +3,7 @@
 import asyncio
 
 from ackctl.agent.gate_policy import (
+    BLOCKED_MARKER_TIMEOUT,
     LEASE_DURATION,
     LEASE_RENEWAL_AGE,
     Closed,
@@ -21,6 +22,7 @@ from ackctl.agent.gate_policy import (
 from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.roles import close_gate, disable_semi_sync
 from ackctl.agent.state_file import AckGuarantee
+from ackctl.agent.tcp_table import list_responsive_peer_ports
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import EngineStatus
 from ackctl.protocol.configuration import PrimaryRole
@@ -91,6 +93,7 @@ class WriteGate:
         gate_status = GateStatus(
             engine=status,
             replicas=instance.host.leases.get_replica_progress(instance.name),
+            responsive_acker_count=await self._count_responsive_ackers(status),
             released_at=instance.state_file.current.released_at,
             has_barrier=self.barrier_set is not None,
             is_marker_pending=bool(self._current_markers) or self.barrier_set != self._committed_barrier_set,
@@ -109,6 +112,13 @@ class WriteGate:
         for action in actions:
             await self._run_action(action, role, status)
         return any(not isinstance(action, WriteMarker) for action in actions)
+
+    async def _count_responsive_ackers(self, status: EngineStatus) -> int:
+        """The kernel's table lists every connection of the host, so it is read only when it can matter."""
+        if not status.is_gate_open or (self._state.lease.overdue_seconds or 0.0) < BLOCKED_MARKER_TIMEOUT:
+            return 0
+        ports = await asyncio.to_thread(list_responsive_peer_ports, self._instance.engine.context.port)
+        return status.connected_acker_count - len(status.replica_ports - ports)
 
     async def _run_action(self, action: GateAction, role: PrimaryRole, status: EngineStatus) -> None:
         instance = self._instance

@@ -9,6 +9,8 @@ class CommitCounters(Struct, frozen=True, kw_only=True):
     commit_count: int
     log_position: int = 0
     """Bytes written to the instance's own log, since any fixed point."""
+    log_file_position: int = 0
+    """Where the current file starts, which bounds a commit that precedes the first read."""
     is_committing: bool = False
     """A client's transaction, or a marker, is between its commit call and the reply."""
     has_waiting_commits: bool
@@ -27,7 +29,7 @@ class CommitSampler:
     def create_samples(self, counters: CommitCounters) -> dict[ActivityKind, ActivitySample]:
         previous, self._previous = self._previous, counters
         if previous is None:
-            self._committed_position = counters.log_position
+            self._committed_position = counters.log_file_position
         elif counters.commit_count != previous.commit_count:
             # What was logged since the previous read can belong to a commit that is still running.
             self._committed_position = previous.log_position

@@ -99,6 +99,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     """Rises whenever semi-sync falls back, even if it resumes between two reads."""
     allowed_replicas: frozenset[str]
     connected_replicas: frozenset[str]
+    replica_ports: frozenset[int] = frozenset()
+    """The remote TCP ports of the sessions that receive the log."""
     connected_acker_count: int
     has_waiting_commits: bool
     ack_wait_count: int
@@ -113,6 +115,7 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     is_source_connected: bool
     received_position: int = 0
     """Changes with each received part of a transaction."""
+    heartbeat_count: int = 0
     is_acking: bool
     """The running receiver acks, or will when it connects."""
     is_applier_running: bool

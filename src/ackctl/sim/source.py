@@ -89,6 +89,7 @@ class ReplicaSession(PeerConnection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        self.peer_port: int = (transport.get_extra_info("peername") or ("", 0))[1]
         if previous_session := self._source.sessions.get(self._instance):
             previous_session.close_connection("the replica has reconnected")
         self._source.sessions[self._instance] = self

@@ -55,7 +55,7 @@ _VARIABLE_NAMES = (
 _STATUS_QUERIES = f"""
     SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync%';
     {UNLOCKED_USERS_QUERY};
-    SELECT id AS id, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
+    SELECT id AS id, host AS host, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
         WHERE {IS_DUMP_THREAD} OR (command = 'Connect' AND state = 'Waiting for acl cache lock');
     SHOW REPLICA STATUS;
     SELECT @@global.gtid_owned AS gtid_owned,
@@ -99,6 +99,11 @@ def _parse_owned_set(gtid_owned: str, server_uuid: str) -> GtidSet:
     """The server prints no separator between the entries of two UUIDs."""
     match = re.search(f"{server_uuid}(:[0-9]+#[0-9]+)+", gtid_owned)
     return GtidSet.parse(_OWNER_PATTERN.sub("", match[0]) if match else "")
+
+
+def _get_replica_ports(threads: list[Row]) -> frozenset[int]:
+    ports = (row["host"].rpartition(":")[2] for row in threads if row["is_dump_thread"])
+    return frozenset(int(port) for port in ports if port.isdecimal())
 
 
 def _get_replication_error(channel: Row) -> str | None:
@@ -195,6 +200,7 @@ class StatusReader:
             fallback_count=self._count_fallbacks(int(counters["source_no_times"])),
             allowed_replicas=self._get_instances(accounts),
             connected_replicas=connected_replicas,
+            replica_ports=_get_replica_ports(threads),
             connected_acker_count=min(int(counters["source_clients"]), len(connected_replicas)),
             has_waiting_commits=commit_counters.has_waiting_commits,
             ack_wait_count=int(counters["source_tx_waits"]),
@@ -208,6 +214,7 @@ class StatusReader:
             ),
             is_source_connected=commit_counters.is_source_connected,
             received_position=commit_counters.received_position,
+            heartbeat_count=commit_counters.heartbeat_count,
             is_acking=is_receiver_running
             and (counters["replica_status"] == "ON" or bool(variables["rpl_semi_sync_replica_enabled"])),
             is_applier_running=channel.get("Replica_SQL_Running") == "Yes",
