@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from asyncmy.errors import MySQLError
 
-from ackctl.engines.interface import EngineError
+from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.engines.mysql.no_ops import is_no_op_statement
 from ackctl.protocol.activity import ActivityKind, ActivitySample
 
@@ -142,9 +142,22 @@ async def test_relaxed_settings_are_restored_with_a_running_applier(mysql_cluste
         "COUNT(thread_id)) FROM performance_schema.replication_applier_status_by_worker"
     )
     for is_relaxed, expected in ((True, "0 2 0 8"), (False, "1 1 1 32")):
-        await replica.engine.limit_workers(is_limited=True)
+        await replica.engine.set_applier_mode(ApplierMode.FEW_WORKERS if is_relaxed else ApplierMode.ORDERED)
         await replica.engine.set_relaxed(is_relaxed=is_relaxed)
         assert await primary.write_row("key", expected)
         status = await replica.wait_until_applied(primary)
         assert (status.is_relaxed, status.unsafe_settings) == (is_relaxed, ())
         assert await replica.execute_as_root(query) == expected
+        assert status.is_applier_ordered != is_relaxed
+
+
+async def test_no_ops_are_proved_after_a_crash_and_in_versioned_comments(mysql_cluster):
+    (replica,) = await mysql_cluster.start_copies(1)
+    initial_set = (await replica.engine.read_status()).applied_set
+    await replica.execute_as_root("FLUSH SLOW LOGS; /*!50000 FLUSH STATUS */")
+    await replica.restart_process()
+    status = await replica.engine.read_status()
+    assert len(status.no_op_set) == 2 and status.no_op_set == status.applied_set - initial_set
+    await replica.execute_as_root("SET GLOBAL super_read_only = OFF")
+    await replica.execute_as_root("/*!99999 FLUSH */ TRUNCATE app.items")
+    assert (await replica.engine.read_status()).no_op_set == status.no_op_set

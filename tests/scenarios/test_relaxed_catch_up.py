@@ -11,6 +11,7 @@ def assert_syncs(scenario, name, sync_binlog, flush_log):
     """The subquery fails if it has two rows."""
     if scenario.engine == "mysql":
         condition = f"(@@sync_binlog, @@innodb_flush_log_at_trx_commit) != ({sync_binlog}, {flush_log})"
+        condition += " OR @@sync_binlog > @@replica_preserve_commit_order"
         scenario.run_as_root(name, f"SELECT (SELECT 1 UNION SELECT 2 WHERE {condition})")
 
 

@@ -8,7 +8,7 @@ import aiohttp
 
 from ackctl.agent.instance import Instance
 from ackctl.agent.worker_tuning import WorkerTuner
-from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineStatus, get_wall_time
+from ackctl.engines.interface import REPLICATION_TIMEOUT, ApplierMode, EngineStatus, get_wall_time
 from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.transport.client import get_base_url
@@ -56,13 +56,19 @@ class ReplicaMonitor:
 
     async def _tune_workers(self, status: EngineStatus, now: float) -> None:
         sample = status.activities.get(ActivityKind.APPLY)
-        if not status.is_relaxed or (sample and (sample.detail or sample.blocker)):
+        engine = self._instance.engine
+        if sample and (sample.detail or sample.blocker):
             # A long transaction would distort the rate, and delay the restart of the applier.
             self._worker_tuner = None
-            return
-        tuner = self._worker_tuner = self._worker_tuner or WorkerTuner(len(status.applied_set), now)
-        tuner.add_sample(len(status.applied_set), now)
-        await self._instance.engine.limit_workers(is_limited=tuner.is_limited)
+        elif status.is_relaxed:
+            tuner = self._worker_tuner = self._worker_tuner or WorkerTuner(len(status.applied_set), now)
+            tuner.add_sample(len(status.applied_set), now)
+            await engine.set_applier_mode(
+                ApplierMode.FEW_WORKERS if tuner.is_limited else ApplierMode.MANY_WORKERS
+            )
+        elif not status.is_applier_ordered:
+            self._worker_tuner = None
+            await engine.set_applier_mode(ApplierMode.ORDERED)
 
     async def _preempt_locks(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
         sample = status.activities.get(ActivityKind.APPLY)

@@ -9,7 +9,7 @@ from ackctl.agent.replica_monitor import end_blocking_sessions
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import MIN_POLL_INTERVAL
-from ackctl.engines.interface import EngineError, EngineStatus
+from ackctl.engines.interface import ApplierMode, EngineError, EngineStatus
 from ackctl.protocol.configuration import Peer, Predecessor, PrimaryRole, ReplicaRole, Role, WriteMode
 
 DRAIN_TIMEOUT = 0.05
@@ -33,9 +33,15 @@ def _is_relaxed(role: Role) -> bool:
     return isinstance(role, ReplicaRole) and role.relaxed
 
 
+def _has_clients(role: Role) -> bool:
+    return isinstance(role, PrimaryRole) or role.serving
+
+
 def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) -> list[str]:
     """Describe each effective value that prevents the confirmation of `role`."""
     values: dict[str, tuple[object, object]] = {"retains_logs": (status.retains_logs, True)}
+    if _has_clients(role):
+        values["commit_order"] = (status.is_applier_ordered, True)
     if status.is_relaxed is not None:
         values["relaxed"] = (status.is_relaxed, _is_relaxed(role))
     source_address = get_source_address(settings, role)
@@ -78,6 +84,10 @@ async def apply_role(instance: Instance, role: Role, status: EngineStatus) -> No
     """Never opens the gate of a writable engine: `WriteGate` does that."""
     if status.is_relaxed not in (None, _is_relaxed(role)):
         await instance.engine.set_relaxed(is_relaxed=_is_relaxed(role))
+    if _has_clients(role) and not status.is_applier_ordered:
+        await instance.engine.set_applier_mode(ApplierMode.ORDERED)
+        if not (await instance.engine.read_status()).is_applier_ordered:
+            raise EngineError("a long transaction keeps the applier from returning to commit order")
     if isinstance(role, PrimaryRole):
         await _apply_primary_role(instance, role, status)
     else:

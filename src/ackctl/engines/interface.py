@@ -67,6 +67,13 @@ class EngineWarning(Struct, frozen=True):
     message: str
 
 
+class ApplierMode(StrEnum):
+    ORDERED = "ordered"
+    """Transactions commit in the source's order. In the other modes a reader could see gaps."""
+    FEW_WORKERS = "few_workers"
+    MANY_WORKERS = "many_workers"
+
+
 class EngineStatus(Struct, frozen=True, kw_only=True):
     """Effective values, read from the running engine."""
 
@@ -78,7 +85,7 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     applied_set: GtidSet
     purged_set: GtidSet
     no_op_set: GtidSet = EMPTY_GTID_SET
-    """The transactions that this run has logged as a replica and that change no data."""
+    """The transactions that the instance has logged as a replica and that change no data."""
     data_size: int
     recovery_size: int = 0
     redo_rate: int = 0
@@ -123,10 +130,11 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     lag_seconds: float | None
     """This host's wall time minus the source's commit time of the oldest transaction that is not applied.
 
-    None without a connection to the source. Exactly 0 if no transaction is known to be pending.
+    None until the source sends something. Exactly 0 if no transaction is known to be pending.
     """
     is_draining: bool | None = None
     """None if the process cannot drain its readers."""
+    is_applier_ordered: bool = True
     is_relaxed: bool | None = None
     """Applied transactions may be unsynced. None if the process cannot omit fsyncs."""
 
@@ -268,8 +276,8 @@ class Engine(ABC):
     async def _set_syncs(self, *, is_relaxed: bool) -> None:
         raise EngineError(f"{type(self).__name__} cannot omit fsyncs")
 
-    async def limit_workers(self, *, is_limited: bool) -> None:
-        """Apply with few threads, until the end of `set_relaxed`. A serial applier ignores it."""
+    async def set_applier_mode(self, mode: ApplierMode) -> None:
+        """It has no effect on a serial applier, nor while a long transaction keeps the applier running."""
         return
 
     async def end_blocking_sessions(self) -> int:

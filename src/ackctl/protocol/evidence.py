@@ -125,9 +125,8 @@ class ClusterEvidence:
 
     def get_proved_no_ops(self, observation: Observation) -> GtidSet:
         """A primary's transactions are history, whatever they change."""
-        if self.record.primary is None or observation.incarnation == self.record.primary.incarnation:
-            return EMPTY_GTID_SET
-        return observation.no_op_set - observation.no_op_set.exclude_uuid(observation.incarnation or "")
+        primary = self.record.primary
+        return observation.no_op_set.exclude_uuid(primary.incarnation) if primary else EMPTY_GTID_SET
 
     def get_errant_set(self, observation: Observation) -> GtidSet:
         """Return what the instance holds outside the primary's history.

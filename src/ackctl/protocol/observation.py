@@ -105,7 +105,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     purged_set: GtidSet = EMPTY_GTID_SET
     """Applied, but not available from this instance's log."""
     no_op_set: GtidSet = EMPTY_GTID_SET
-    """The transactions of this incarnation whose log entries show that they change no data."""
+    """The transactions of this instance whose log entries show that they change no data."""
     data_size: int = 0
     recovery_size: int = 0
     """Bytes of log since the last checkpoint, which a clone of this instance copies and replays too."""

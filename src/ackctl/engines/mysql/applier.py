@@ -74,7 +74,7 @@ class ApplierReader:
             sample = await _sample_long_transaction(session, applied_count)
         elif has_backlog:
             sample = ActivitySample(position=(applied_count,))
-        return sample, lag if is_connected else None
+        return sample, lag if is_connected and any(times.values()) else None
 
 
 def _compute_lag(times: dict[str, float], now: float, *, has_backlog: bool) -> float:

@@ -9,6 +9,7 @@ import msgspec
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import (
+    ApplierMode,
     CloneStatus,
     Engine,
     EngineError,
@@ -306,9 +307,9 @@ class MysqlEngine(Engine):
                 relaxed.relax_syncs(session) if is_relaxed else relaxed.restore_syncs(session, self.context)
             )
 
-    async def limit_workers(self, *, is_limited: bool) -> None:
+    async def set_applier_mode(self, mode: ApplierMode) -> None:
         async with self._connection.control.acquire() as session:
-            await relaxed.limit_workers(session, self.context, is_limited=is_limited)
+            await relaxed.set_applier_mode(session, self.context, mode)
 
     async def end_blocking_sessions(self) -> int:
         async with self._connection.gate.acquire() as session:

@@ -40,6 +40,8 @@ SOCKET_NAME = "mysqld.sock"
 ERROR_LOG_NAME = "error.log"
 CERTIFICATE_NAME = "cluster.pem"
 KEY_NAME = "cluster.key"
+EARLIER_UUIDS_NAME = "earlier-uuids"
+EARLIER_UUID_COUNT = 3
 
 DEFAULT_OPTIONS = {
     # Workers commit in order, so their number bounds how many transactions share an fsync.
@@ -186,10 +188,23 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
     write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
 
 
+def read_earlier_uuids(context: InstanceContext) -> list[str]:
+    """Return the UUIDs of the last runs, which may have logged a no-op just before their end."""
+    path = context.runtime_directory / EARLIER_UUIDS_NAME
+    return path.read_text().split() if path.exists() else []
+
+
 def renew_server_uuid(context: InstanceContext) -> None:
     """Give the next start a new UUID. The server's own UUID would depend on the clock."""
+    if (path := context.data_directory / "auto.cnf").exists():
+        uuids = read_earlier_uuids(context) + re.findall(
+            r"server-uuid=(\S+)", path.read_text(errors="replace")
+        )
+        write_private_file(
+            context.runtime_directory / EARLIER_UUIDS_NAME, " ".join(uuids[-EARLIER_UUID_COUNT:])
+        )
     text = f"[auto]\nserver-uuid={uuid.uuid4()}\n"
-    write_private_file(context.data_directory / "auto.cnf", text, is_durable=True)
+    write_private_file(path, text, is_durable=True)
 
 
 def _get_fixed_options(context: InstanceContext) -> dict[str, object]:

@@ -15,9 +15,11 @@ GRANT_STATEMENT = f"GRANT SESSION_VARIABLES_ADMIN ON *.* TO {MARKER_USER}@localh
 SEARCH_CHUNK_SIZE = 1024**2
 
 _NO_OP_PATTERN = re.compile(
-    r"(?:use `(?:[^`]|``)*+`; )?(?>\s|/\*(?!!).*?\*/|(?:--\s|#)[^\n]*)*+(?:FLUSH|ANALYZE|OPTIMIZE|REPAIR)\b",
+    r"(?:use `(?:[^`]|``)*+`; )?(?>\s|/\*![0-9]*|/\*.*?\*/|(?:--\s|#)[^\n]*)*+"
+    r"(?:FLUSH|ANALYZE|OPTIMIZE|REPAIR)\b",
     re.IGNORECASE | re.DOTALL,
 )
+"""The server logs a versioned comment that it has skipped as an ordinary comment."""
 _GTID_EVENT_TYPE = 33
 _GTID_EVENT_PREFIX = struct.Struct("<4xB4xII3x")
 """The type, size and end position of an event. A GTID event continues with the UUID and the number."""
@@ -28,24 +30,26 @@ def is_no_op_statement(statement: str) -> bool:
 
 
 class NoOpReader:
-    """Finds the no-ops that a replica has logged under its own UUID. Valid for one run of the server."""
+    """Finds the no-ops that a replica has logged under its own UUIDs. Valid for one run of the server."""
 
-    def __init__(self) -> None:
+    def __init__(self, earlier_uuids: list[str]) -> None:
         self.no_op_set = EMPTY_GTID_SET
-        self._examined_number = 0
+        self._examined_numbers = dict.fromkeys(earlier_uuids, 0)
 
     async def examine_transactions(
-        self, session: Session, applied_set: GtidSet, server_uuid: str, index_path: Path
+        self, session: Session, logged_set: GtidSet, server_uuid: str, index_path: Path
     ) -> None:
         """Stop at the newest other transaction. It is errant, or from the server's time as a primary."""
-        last_number = max(
-            (last for origin, _, last in applied_set.iterate_intervals() if origin == server_uuid), default=0
-        )
-        for number in range(last_number, self._examined_number, -1):
-            if not await _is_no_op(session, index_path, (server_uuid, number)):
-                break
-            self.no_op_set |= GtidSet.from_intervals([(server_uuid, number, number)])
-        self._examined_number = last_number
+        self._examined_numbers.setdefault(server_uuid, 0)
+        for origin, intervals in logged_set.entries:
+            if origin not in self._examined_numbers:
+                continue
+            last_number = intervals[-1][1]
+            for number in range(last_number, self._examined_numbers[origin], -1):
+                if not await _is_no_op(session, index_path, (origin, number)):
+                    break
+                self.no_op_set |= GtidSet.from_intervals([(origin, number, number)])
+            self._examined_numbers[origin] = last_number
 
 
 async def _is_no_op(session: Session, index_path: Path, gtid: tuple[str, int]) -> bool:

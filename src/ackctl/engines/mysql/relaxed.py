@@ -5,7 +5,7 @@ import contextlib
 import os
 from pathlib import Path
 
-from ackctl.engines.interface import InstanceContext
+from ackctl.engines.interface import ApplierMode, InstanceContext
 from ackctl.engines.mysql.files import get_default_options, get_user_options
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.replication import read_channel
@@ -41,7 +41,6 @@ async def restore_syncs(session: Session, context: InstanceContext) -> None:
         await session.execute(f"SET GLOBAL {name} = {DURABILITY_OPTIONS[name]}")
     index_path = await session.read_value("FLUSH LOCAL ENGINE LOGS; SELECT @@global.log_bin_index")
     await asyncio.to_thread(_sync_binary_logs, Path(index_path))
-    await limit_workers(session, context, is_limited=False)
 
 
 def _sync_binary_logs(index_path: Path) -> None:
@@ -50,14 +49,30 @@ def _sync_binary_logs(index_path: Path) -> None:
             os.fdatasync(file.fileno())
 
 
-async def limit_workers(session: Session, context: InstanceContext, *, is_limited: bool) -> None:
+async def set_applier_mode(session: Session, context: InstanceContext, mode: ApplierMode) -> None:
+    """In commit order each worker must wake the next one, which limits the rate more than fsyncs do."""
     worker_count = int(_get_declared_value(context, "replica_parallel_workers"))
-    worker_count = min(worker_count, LIMITED_WORKER_COUNT) if is_limited else worker_count
-    if worker_count == await session.read_value("SELECT @@global.replica_parallel_workers"):
+    if mode is ApplierMode.FEW_WORKERS:
+        worker_count = min(worker_count, LIMITED_WORKER_COUNT)
+    values = (worker_count, int(mode is ApplierMode.ORDERED))
+    if await session.read_value(
+        "SELECT (@@global.replica_parallel_workers, @@global.replica_preserve_commit_order) = %s", values
+    ):
         return
-    await session.execute("SET GLOBAL replica_parallel_workers = %s", worker_count)
-    if (channel := await read_channel(session)) and channel["Replica_SQL_Running"] == "Yes":
+    if was_running := await _is_applier_running(session):
         await session.execute(
             f"SET GLOBAL rpl_stop_replica_timeout = {_STOP_TIMEOUT}; STOP REPLICA SQL_THREAD; "
-            "SET GLOBAL rpl_stop_replica_timeout = DEFAULT; START REPLICA SQL_THREAD"
+            "SET GLOBAL rpl_stop_replica_timeout = DEFAULT"
         )
+        if await _is_applier_running(session):
+            return
+    await session.execute(
+        "SET GLOBAL replica_parallel_workers = %s, GLOBAL replica_preserve_commit_order = %s", *values
+    )
+    if was_running:
+        await session.execute("START REPLICA SQL_THREAD")
+
+
+async def _is_applier_running(session: Session) -> bool:
+    channel = await read_channel(session)
+    return channel is not None and channel["Replica_SQL_Running"] == "Yes"

@@ -14,6 +14,7 @@ from ackctl.engines.mysql.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.applier import ApplierReader
 from ackctl.engines.mysql.credentials import get_replica_instance
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
+from ackctl.engines.mysql.files import read_earlier_uuids
 from ackctl.engines.mysql.no_ops import NoOpReader
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.readers import is_draining
@@ -43,6 +44,7 @@ _VARIABLE_NAMES = (
     "log_bin_index",
     "offline_mode",
     "init_connect",
+    "replica_preserve_commit_order",
     "read_only",
     "super_read_only",
     "binlog_expire_logs_auto_purge",
@@ -139,7 +141,7 @@ class StatusReader:
         self._fallback_count = 0
         self._thread_cache = ReplicaThreadCache()
         self._applier_reader = ApplierReader()
-        self._no_op_reader = NoOpReader()
+        self._no_op_reader = NoOpReader(read_earlier_uuids(context))
 
     async def read_status(self, session: Session) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
@@ -154,6 +156,7 @@ class StatusReader:
         is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
         is_semi_sync = variables["rpl_semi_sync_source_enabled"] and counters["source_status"] == "ON"
         applied_set = GtidSet.parse(variables["gtid_executed"])
+        purged_set = GtidSet.parse(variables["gtid_purged"])
         received_set = GtidSet.parse(channel.get("Retrieved_Gtid_Set", ""))
         held_set = applied_set | received_set
         if not variables["read_only"]:
@@ -172,7 +175,7 @@ class StatusReader:
         )
         if is_receiver_running or (variables["read_only"] and not is_semi_sync):
             await self._no_op_reader.examine_transactions(
-                session, applied_set, variables["server_uuid"], Path(variables["log_bin_index"])
+                session, applied_set - purged_set, variables["server_uuid"], Path(variables["log_bin_index"])
             )
         apply_sample, lag_seconds = await self._applier_reader.read_progress(
             session, channel, len(applied_set), has_backlog=not received_set <= applied_set
@@ -183,7 +186,7 @@ class StatusReader:
             engine_version=variables["version"].partition("-")[0],
             held_set=held_set,
             applied_set=applied_set,
-            purged_set=GtidSet.parse(variables["gtid_purged"]),
+            purged_set=purged_set,
             no_op_set=self._no_op_reader.no_op_set,
             data_size=self._data_size,
             activities=self._commit_sampler.create_samples(commit_counters)
@@ -196,6 +199,7 @@ class StatusReader:
             is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=_list_unsafe_settings(variables, is_relaxed=is_relaxed),
             is_relaxed=is_relaxed,
+            is_applier_ordered=bool(variables["replica_preserve_commit_order"]),
             ack_count=variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None,
             fallback_count=self._count_fallbacks(int(counters["source_no_times"])),
             allowed_replicas=self._get_instances(accounts),

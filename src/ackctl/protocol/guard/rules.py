@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.evidence import ClusterEvidence
-from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.guard.errors import UnsafeTransitionError, require
 from ackctl.protocol.guard.fields import STEP, check_changed_fields
 from ackctl.protocol.observation import Observation
@@ -144,12 +144,13 @@ def _check_ack_count(view: ClusterEvidence, after: ClusterRecord) -> None:
 
 
 def _check_no_ops(view: ClusterEvidence, after: ClusterRecord) -> None:
-    """Every rule ignores a no-op, so only the incarnation that logged a transaction may declare it one."""
+    """Every rule ignores a no-op, so only an agent that has read its log entry may declare one."""
     unproved_set = after.no_op_set - view.record.no_op_set
     for observation in view.observations.values() if unproved_set else ():
         unproved_set -= view.get_proved_no_ops(observation)
     if role := after.primary_role:
-        unproved_set |= role.no_op_set - after.no_op_set
+        previous_set = view.record.primary_role.no_op_set if view.record.primary_role else EMPTY_GTID_SET
+        unproved_set |= role.no_op_set - previous_set - after.no_op_set
     require(not unproved_set, f"rule 2: no replica has reported that {unproved_set} changes no data")
 
 
