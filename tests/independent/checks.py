@@ -90,6 +90,22 @@ def check_stale_reads(history: History) -> Iterator[str]:
             yield f"{read} missed {write}"
 
 
+def check_deposed_primaries(history: History) -> Iterator[str]:
+    """An isolated primary answers no read that is sent after its successor's first commit."""
+    for isolation, instance in history.lease_outages:
+        commit_times = [
+            write.end
+            for write in history.writes
+            if write.outcome == "acknowledged"
+            and write.instance != instance
+            and write.start >= isolation.start
+        ]
+        deposed_at = min(commit_times, default=isolation.end)
+        for read in history.reads:
+            if read.instance == instance and deposed_at < read.start and read.end <= isolation.end:
+                yield f"{read} was answered after a successor had committed at {deposed_at}"
+
+
 def check_removal_proofs(history: History) -> Iterator[str]:
     """A stop follows a barrier that covers all earlier commits and is on the primary and K others."""
     removal_times = {}
@@ -170,6 +186,7 @@ CHECKS = (
     check_quorum_outages,
     check_error_messages,
     check_stale_reads,
+    check_deposed_primaries,
     check_removal_proofs,
     check_availability,
     check_ack_count_limits,

@@ -132,6 +132,10 @@ class Experiment:
                 data_directory.mkdir()
         self.fleet.resume(*running_hosts)
 
+    def start_daemon(self, name: str) -> None:
+        self.killed_daemons.remove(name)
+        self.fleet.run_local("start", name)
+
     def heal(self) -> None:
         self.fleet.heal()
         while self.killed_daemons:

@@ -65,6 +65,8 @@ class History:
     quorum_outages: list[Interval] = field(default_factory=list)
     # (interval, instance): fewer replicas than its K could reach the instance.
     isolations: list[tuple[Interval, str]] = field(default_factory=list)
+    # (interval, instance): the primary was isolated, and its agent was running.
+    lease_outages: list[tuple[Interval, str]] = field(default_factory=list)
     # The primary and a quorum were healthy, so no write on the primary may fail.
     healthy_intervals: list[Interval] = field(default_factory=list)
     # (interval, K): only K replicas can have caught up.

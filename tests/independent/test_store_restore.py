@@ -1,4 +1,4 @@
-"""Restores of an outdated store backup, and `adopt`, under load."""
+"""Losses of the store, restores of an outdated backup, and `adopt`, under load."""
 
 import json
 import subprocess
@@ -21,8 +21,7 @@ def run_store_command(experiment: Experiment, action: str, *options: str) -> Non
 def restore_store(experiment: Experiment) -> None:
     """Restore the backup and start the killed controller. Other faults stay active."""
     run_store_command(experiment, "restore", "--overwrite")
-    experiment.killed_daemons.remove("controller-1")
-    experiment.fleet.run_local("start", "controller-1")
+    experiment.start_daemon("controller-1")
     experiment.wait_for_status(lambda status: status["reason_code"] == "adoption_required", "blocked")
 
 
@@ -172,3 +171,27 @@ def test_adoption_with_an_old_primary_disk_keeps_the_writes_of_a_newer_replica(
             experiment.wait_for_status(lambda status: status["reason_code"] == "failover_unsafe", "blocked")
         fleet.run_command("failover", CLUSTER, "--accept-data-loss")
         assert experiment.wait_until_ready()["primary"] == holder
+
+
+@pytest.mark.parametrize("is_primary_first", [True, False])
+def test_lost_store_fails_no_write_while_agents_return_singly(tmp_path, is_primary_first):
+    """The fleet file is outdated too, and `adopt` is tried before each agent returns."""
+    with run_experiment(tmp_path, "sim", replicas=2, ack_count=2, ack_floor=2) as experiment:
+        fleet, hosts = experiment.fleet, list_hosts(experiment)
+        primary, replicas = experiment.get_members()
+        members = [primary, *replicas] if is_primary_first else [*replicas, primary]
+        member_hosts = [get_host(experiment, name) for name in members]
+        with experiment.record_interval(experiment.history.healthy_intervals.append):
+            experiment.kill("controller-1", *member_hosts)
+            (fleet.directory / "store").rename(tmp_path / "lost_store")
+            experiment.start_daemon("controller-1")
+            apply_fleet_file(experiment, hosts, replicas=1, ack_count=1, ack_floor=1)
+            experiment.wait_for_status(lambda status: status["reason_code"] == "awaiting_hosts", "blocked")
+            for host in member_hosts:
+                assert host in fleet.run_command("adopt", CLUSTER, exit_code=2).stderr
+                experiment.start_daemon(host)
+            wait_until_adopted(experiment)
+            experiment.wait_until_ready()
+        processes = fleet.list_processes()
+        assert {name for name, entry in processes.items() if entry["kind"] == "instance"} == set(members)
+        experiment.wipe(primary)
