@@ -50,8 +50,10 @@ def run_crashing_controller(scenario, marker_directory):
                         process.kill()
                         return
             assert process.returncode == crashing_controller.CRASH_EXIT_CODE
-            with contextlib.suppress(faults.targets.NoTargetError):
+            try:
                 scenario.inject(faults.Kill(replica))
+            except faults.targets.NoTargetError:  # A shrink has removed it.
+                scenario.inject(faults.Kill("replica"))
 
     with scenario.inject(faults.Kill(node.name)), ThreadPoolExecutor(1) as executor:
         supervision = executor.submit(supervise_controller)
