@@ -17,6 +17,7 @@ from ackctl.lab.checker.evidence import (
 )
 from ackctl.lab.checker.promises import check_cluster
 from ackctl.lab.faults.fencing_gaps import find_fencing_gaps
+from ackctl.lab.faults.targets import Targets
 from ackctl.lab.load import ClusterLoad, Outcome
 from ackctl.lab.load.history import READ_DTYPE, Read
 from ackctl.lab.load.transfers import CORRUPT_WRITE_ID, NO_WRITE_ID, Row, compute_amount, compute_updated_keys
@@ -98,11 +99,19 @@ def test_read_is_judged_by_the_writes_to_its_key(engine, write_id, is_primary, s
         ([faults.Pause()], "other", 9, False),
         ([faults.Kill()], "host", 9, False),
         ([faults.Partition()], "host", 9, False),
+        ([faults.Kill(), faults.StallApplier()], "host", 9, False),
+        ([faults.Kill(), faults.Partition("other")], "host", 9, False),
+        ([faults.Kill(), faults.Pause("other")], "host", 9, False),
     ],
 )
 def test_stale_read_is_only_counted_while_nothing_can_fence_the_primary(injected, host, sent, is_excused):
-    targets = SimpleNamespace(nodes=[SimpleNamespace(kind="agent", host=host)], instances=["a"])
-    active = [SimpleNamespace(fault=fault, targets=targets, injected_at=3, healed_at=8) for fault in injected]
+    def activate_fault(fault):
+        name = "other" if fault.target == "other" else host
+        agent = SimpleNamespace(kind="agent", name=name, host=name)
+        targets = Targets((agent,), (SimpleNamespace(host=name),))
+        return SimpleNamespace(fault=fault, targets=targets, injected_at=3, healed_at=8)
+
+    active = [activate_fault(fault) for fault in injected]
     evidence = create_evidence("sim")
     evidence.fencing_gaps = list(find_fencing_gaps(active))
     reads = np.array([(0, 1, *Read(KEY, 1, True, sent, sent + 0.01))], READ_DTYPE)
