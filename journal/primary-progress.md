@@ -71,7 +71,8 @@ primary and one unreachable holder. The rule therefore needs every acker fenced,
 | `LOST_ACK_TIMEOUT` 0.09 s, `MAX_MARKER_INTERVAL` 2 s, `MAX_PENDING_MARKER_COUNT` 32, `BLOCKED_LOG_TIMEOUT` 2 s | They add markers, or release commits behind a gate that is closed already. | The same. |
 | `AGENT_RETURN_TIMEOUT` 9 s | An agent's start reads no table data. | A failover needs the agent to answer nobody for 11 s, or the engine not to answer it. |
 | `DISK_RETURN_TIMEOUT` 300 s | It applies only if a failover could cost a clone of 3 hours without writes. | No effect. |
-| `REMOTE_GATE_TIMEOUT` 2 s | One login and one variable. | Expiry is an event, and the promotion continues. |
+| `REMOTE_GATE_TIMEOUT` 2 s | One login and one variable. | The promotion continues, and the attempt is repeated. |
+| `UNLEASED_SOURCE_TIMEOUT` 1.5 s | A large transaction keeps the lease. | Readers are drained if the primary's agent answers but renews nothing for 3 s. |
 | `FAILURE_GRACE_PERIOD` 3 s, `ACK_RETRY_DELAYS` | They follow connections, not data. | They lower K only while the primary reports a closed gate. |
 | `FENCE_TIMEOUT` 1 s, `FAILOVER_TIMEOUT` 5 s, `HOST_RETURN_TIMEOUT` 10 s | They bound round trips. The limit of 300 s on a primary's recovery is removed. | None starts a failover or makes a promotion unsafe. |
 | `MAX_PREDECESSOR_COUNT` 8 | More restarts without a barrier block the failover, as before. | No effect. |

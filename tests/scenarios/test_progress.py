@@ -4,7 +4,7 @@ import time
 
 from ackctl.lab import faults
 from ackctl.lab.faults.base import repeat_in_background
-from ackctl.lab.routing import is_routed_as_primary
+from ackctl.lab.routing import is_routed_as_primary, passes_health_check
 from ackctl.lab.waiting import wait_until
 from tests.support.client_connection import ClientConnection
 from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT, assert_throughout
@@ -44,6 +44,34 @@ def test_primary_without_its_agent_is_fenced_by_its_successor(start_scenario):
         assert not connection.can_read()
         assert scenario.write(successor) == SUCCESS
         scenario.wait_for_writes()
+
+
+def test_isolated_primary_without_its_agent_is_fenced_when_the_partition_heals(start_scenario):
+    with start_scenario(rate=0.001) as scenario, ClientConnection(scenario, scenario.primary) as connection:
+        scenario.inject(faults.Kill(f"agent:{scenario.primary}"))
+        with scenario.inject(faults.Partition(scenario.primary)):
+            wait_for_routed_successor(scenario)
+            assert connection.can_read()
+        wait_until(lambda: not connection.can_read(), "the successor to close the gate", TIMEOUT)
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
+
+
+def test_replica_that_is_isolated_with_its_primary_stops_serving(start_scenario):
+    with start_scenario(rate=0.001, ack_count=2, ack_floor=2) as scenario:
+        replica = scenario.replicas[0]
+
+        def is_routed():
+            return passes_health_check(scenario.fleet, replica, "/replica")
+
+        with (
+            ClientConnection(scenario, replica) as connection,
+            scenario.inject(faults.Kill("controllers")),
+        ):
+            assert is_routed() and connection.can_read()
+            with scenario.inject(faults.Partition((scenario.primary, replica))):
+                wait_until(lambda: not is_routed() and not connection.can_read(), "the drain", TIMEOUT)
+            wait_until(is_routed, "the replica to serve again", TIMEOUT)
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
 
 
 def test_primary_keeps_its_lease_without_controllers_and_replica_agents(start_scenario):

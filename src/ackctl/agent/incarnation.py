@@ -11,6 +11,7 @@ from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance,
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_continuity import continue_log
 from ackctl.agent.no_op_writer import NoOpWriter
+from ackctl.agent.predecessor import PredecessorFence, find_predecessor
 from ackctl.agent.provisioning import abort_abandoned_clones
 from ackctl.agent.replica_monitor import ReplicaMonitor
 from ackctl.agent.roles import (
@@ -54,6 +55,7 @@ class IncarnationMonitor:
         self._settings = instance.host.settings
         self._gate = WriteGate(instance)
         self._grantor = LeaseGrantor(instance.name, instance.wake_up)
+        self._predecessor_fence = PredecessorFence(instance)
         self._catch_up_pacer = CatchUpPacer(instance)
         self._status: EngineStatus | None = None
         self._applied_configuration: Configuration | None = None
@@ -107,6 +109,7 @@ class IncarnationMonitor:
             self._cancel_unresponsive_timer()
             self._gate.cancel_markers()
             instance.host.leases.remove_instance(self._grantor)
+            self._predecessor_fence.set_predecessor(None)
             self._catch_up_pacer.close_proxy()
             self._no_op_writer.cancel_commits()
 
@@ -193,7 +196,9 @@ class IncarnationMonitor:
             self._no_op_writer.start_missing_commits(self._role, status)
         else:
             status = await self._repair_replication(self._role, status)
-            await self._replica_monitor.enforce_policy(self._role, status)
+            await self._replica_monitor.enforce_policy(
+                self._role, status, is_source_leased=self._grantor.is_source_leased
+            )
         self._error = None
         self._publish_status(status)
         return status
@@ -235,6 +240,7 @@ class IncarnationMonitor:
             if differences := find_differences(self._settings, role, status):
                 raise EngineError(f"the engine did not apply the configuration: {', '.join(differences)}")
         self._applied_configuration, self._role = configuration, role
+        self._predecessor_fence.set_predecessor(find_predecessor(configuration))
         self._role_changed_at = time.monotonic()
         self._replication_backoff.reset()
         return status
@@ -306,7 +312,10 @@ class IncarnationMonitor:
             instance.add_notice(warning.kind, warning.message)
         instance.last_held_set = status.held_set
         instance.is_serving_reads = (
-            isinstance(self._role, ReplicaRole) and self._role.serving and not self._role.draining
+            isinstance(self._role, ReplicaRole)
+            and self._role.serving
+            and not self._role.draining
+            and self._grantor.is_source_leased
         )
         instance.publish_observation(
             InstanceState.RUNNING,

@@ -31,6 +31,8 @@ EXCHANGE_TIMEOUT = 5.0
 GRANT_DURATION = LEASE_DURATION + 0.25
 """The margin covers different clock rates, and the time that the primary's agent needs to close the gate."""
 AGENT_LOSS_TIMEOUT = 1.5
+UNLEASED_SOURCE_TIMEOUT = 1.5
+"""Seconds after the expiry of a primary's lease at which its replicas stop serving: it may be deposed."""
 REPORT_RETENTION = 10.0
 
 log = structlog.get_logger()
@@ -58,6 +60,7 @@ class LeaseReply(Struct, frozen=True):
     timestamp: Timestamp
     waiting_sources: frozenset[str]
     """The primaries whose commits wait, and which therefore need current positions."""
+    unleased_sources: frozenset[str] = frozenset()
 
 
 class RoundTrip(Struct, frozen=True):
@@ -82,6 +85,7 @@ class LeaseGrantor:
         """When the source's agent last answered, or the source was set."""
         self.grant_expires_at = self.answered_at + GRANT_DURATION
         """The initial value covers what a previous agent or process has granted."""
+        self.is_source_leased = True
         self._is_acking = False
         self._status: EngineStatus | None = None
 
@@ -92,9 +96,15 @@ class LeaseGrantor:
             self.grant_expires_at = now + GRANT_DURATION
         source = role.source if isinstance(role, ReplicaRole) else None
         if source != self.source:
-            self.answered_at = now
+            self.answered_at, self.is_source_leased = now, True
         self.source, self._status = source, status
         self._is_acking = isinstance(role, ReplicaRole) and role.acking
+
+    def handle_reply(self, reply: LeaseReply) -> None:
+        source = self.source.instance if self.source else None
+        was_leased, self.is_source_leased = self.is_source_leased, source not in reply.unleased_sources
+        if source in reply.waiting_sources or was_leased != self.is_source_leased:
+            self.request_poll()
 
     def is_source_agent_lost(self, now: float) -> bool:
         return self.source is not None and now - self.answered_at >= AGENT_LOSS_TIMEOUT
@@ -130,6 +140,7 @@ class LeaseExchange:
         self._progress: dict[str, dict[str, tuple[float, ReplicaProgress]]] = {}
         """By source and replica, with the time of arrival."""
         self._waiting_sources: set[str] = set()
+        self._lease_expiries: dict[str, float] = {}
 
     def add_grantor(self, grantor: LeaseGrantor) -> None:
         """Idempotent. Call it after each change of `grantor.source`."""
@@ -144,6 +155,7 @@ class LeaseExchange:
     def remove_source(self, source: str) -> None:
         self._progress.pop(source, None)
         self._waiting_sources.discard(source)
+        self._lease_expiries.pop(source, None)
 
     async def close(self) -> None:
         tasks = list(self._tasks.values())
@@ -166,6 +178,10 @@ class LeaseExchange:
     def set_waiting(self, source: str, is_waiting: bool) -> None:
         (self._waiting_sources.add if is_waiting else self._waiting_sources.discard)(source)
 
+    def set_lease_expiry(self, source: str, expires_at: float) -> None:
+        """A primary that has had no lease yet counts as expired from the first call."""
+        self._lease_expiries[source] = max(expires_at, self._lease_expiries.get(source, time.monotonic()))
+
     def handle_request(self, request: LeaseRequest) -> LeaseReply:
         now = time.monotonic()
         for report in request.reports:
@@ -173,7 +189,12 @@ class LeaseExchange:
                 reports = self._progress[report.source]
                 delay = _get_answer_delay(*reports[report.replica], now) if report.replica in reports else 0.0
                 reports[report.replica] = (now, replace(report.progress, answer_delay=delay))
-        return LeaseReply(Timestamp(self._agent_run, now), frozenset(self._waiting_sources))
+        unleased_sources = frozenset(
+            source
+            for source, expires_at in self._lease_expiries.items()
+            if now - expires_at >= UNLEASED_SOURCE_TIMEOUT
+        )
+        return LeaseReply(Timestamp(self._agent_run, now), frozenset(self._waiting_sources), unleased_sources)
 
     def _list_grantors(self, address: str) -> list[LeaseGrantor]:
         return [item for item in self._grantors if item.source and item.source.agent_address == address]
@@ -193,8 +214,7 @@ class LeaseExchange:
                 else:
                     round_trip, last_error = RoundTrip(reply.timestamp, time.monotonic()), None
                     for grantor in grantors:
-                        if grantor.source and grantor.source.instance in reply.waiting_sources:
-                            grantor.request_poll()
+                        grantor.handle_reply(reply)
                 await asyncio.sleep(EXCHANGE_INTERVAL)
         finally:
             del self._tasks[address]

@@ -35,12 +35,14 @@ class ReplicaMonitor:
     def get_lag(self, status: EngineStatus) -> float | None:
         return status.lag_seconds and round(max(0.0, status.lag_seconds - self._clock_offset), 3)
 
-    async def enforce_policy(self, role: ReplicaRole, status: EngineStatus) -> None:
+    async def enforce_policy(
+        self, role: ReplicaRole, status: EngineStatus, *, is_source_leased: bool
+    ) -> None:
         engine, now = self._instance.engine, time.monotonic()
         if status.is_source_connected or not role.serving:
             self._connected_at = now
-        # Without its source a replica cannot bound its lag, and a controller may not reach it either.
-        is_draining = role.draining or now - self._connected_at > REPLICATION_TIMEOUT
+        # Without a leased source a replica cannot bound its lag, and a controller may not reach it either.
+        is_draining = role.draining or not is_source_leased or now - self._connected_at > REPLICATION_TIMEOUT
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)
         await self._preempt_locks(role, status, now)

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import time
 
-from ackctl.agent.instance import OPERATION_ERRORS, Instance
+from ackctl.agent.instance import Instance
+from ackctl.agent.predecessor import close_predecessor_gate
 from ackctl.agent.replica_monitor import end_blocking_sessions
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
@@ -15,7 +16,6 @@ from ackctl.protocol.configuration import Peer, Predecessor, PrimaryRole, Replic
 DRAIN_TIMEOUT = 0.05
 """How long waiting commits get to receive their acks before a change to read-only releases them."""
 READ_ONLY_TIMEOUT = 0.25
-REMOTE_GATE_TIMEOUT = 2.0
 
 
 class LocalPeer(Peer, frozen=True):
@@ -164,19 +164,14 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
             await instance.state_file.save(guarantee=AckGuarantee(role.ack_count, guarantee.fallback_count))
         await engine.set_ack_count(role.ack_count)
     if status.is_read_only and role.write_mode is not WriteMode.READ_ONLY:
-        if role.predecessor and status.ack_count is None:
-            await _close_predecessor_gate(instance, role.predecessor)
+        if role.predecessor and role.predecessor.may_be_reachable and status.ack_count is None:
+            await _fence_predecessor(instance, role.predecessor)
         await engine.set_read_only(is_read_only=False)
 
 
-async def _close_predecessor_gate(instance: Instance, predecessor: Predecessor) -> None:
+async def _fence_predecessor(instance: Instance, predecessor: Predecessor) -> None:
     """A failure does not prevent the promotion: the predecessor can no longer commit in any case."""
-    address = instance.host.settings.translate_address(predecessor.address)
-    try:
-        async with asyncio.timeout(REMOTE_GATE_TIMEOUT):
-            await instance.engine.close_remote_gate(predecessor.instance, address, predecessor.incarnation)
-    except OPERATION_ERRORS as error:
-        cause = str(error) or f"no answer within {REMOTE_GATE_TIMEOUT:g}s"
+    if cause := await close_predecessor_gate(instance, predecessor):
         instance.add_notice(
             "predecessor_not_fenced",
             f"if {predecessor.instance} runs without its agent, it can still serve stale reads: {cause}",

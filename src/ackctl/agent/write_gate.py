@@ -103,6 +103,7 @@ class WriteGate:
         self._state, actions = decide_gate(self._state, role, gate_status, read_at)
         self.late_replicas = get_late_replicas(self._state, role, gate_status)
         instance.lease_expires_at = self._state.lease.expires_at
+        instance.host.leases.set_lease_expiry(instance.name, instance.lease_expires_at)
         wait = self._state.ack_wait
         instance.host.leases.set_waiting(instance.name, wait is not None and wait.started_at < read_at)
         if may_only_close:

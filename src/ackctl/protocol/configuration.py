@@ -65,6 +65,8 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     instance: str
     incarnation: str
     address: str
+    may_be_reachable: bool = True
+    """The promotion waits for the first attempt to close its gate."""
 
 
 class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -81,7 +83,7 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     passed_barrier: Version = INITIAL_VERSION
     """After a local release of waiting commits, the gate stays closed until this exceeds `released_at`."""
     predecessor: Predecessor | None = None
-    """The agent closes its gate over the network before it makes this instance writable."""
+    """The agent closes its gate over the network, and retries until that succeeds."""
     no_op_set: GtidSet = EMPTY_GTID_SET
     """The agent commits an empty transaction for each of these GTIDs that the primary lacks."""
 

@@ -30,10 +30,12 @@ def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> Cluste
 
 
 def _find_unfenced_predecessor(record: ClusterRecord) -> Predecessor | None:
-    """Return the primary if it has no agent to fence it, and if the replicas may still reach it."""
+    """Return the primary if a failover has found no agent to fence it."""
     failover, primary = record.failover, record.primary
-    if primary and record.primary_role and failover and (failover.is_primary_running or failover.is_ordered):
-        return Predecessor(*primary, record.instances[primary.instance].peer_address)
+    if primary and record.primary_role and failover:
+        address = record.instances[primary.instance].peer_address
+        may_be_reachable = failover.is_primary_running or failover.is_ordered
+        return Predecessor(*primary, address, may_be_reachable) if address else None
     return None
 
 
