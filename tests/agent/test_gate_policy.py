@@ -197,3 +197,13 @@ def test_connections_renew_the_lease_only_while_the_workload_delays_markers(
     assert primary.run_until_closure() == (
         expected_duration and (ClosureCause.LEASE_EXPIRED, expected_duration)
     )
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_commits_that_block_the_log_are_released_unless_no_replica_reports(is_isolated):
+    primary = Primary()
+    primary.set_log(11, 10)
+    if is_isolated:
+        primary.grantors, primary.replicas = (), {}
+    actions = [action for _ in range(200) for action in primary.decide()]
+    assert any(isinstance(action, gate_policy.ReleaseCommits) for action in actions) != is_isolated

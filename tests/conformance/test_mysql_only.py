@@ -9,7 +9,6 @@ import pytest
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.markers import PRUNING_INTERVAL
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
 pytestmark = pytest.mark.mysql
@@ -153,11 +152,11 @@ async def test_flush_status_does_not_hide_a_reported_fallback(mysql_cluster):
     assert (await primary.engine.read_status()).fallback_count == 1
 
 
-async def test_marker_table_stays_small(mysql_cluster):
+async def test_markers_leave_no_row(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
-    for _ in range(PRUNING_INTERVAL + 1):
+    for _ in range(3):
         await primary.engine.write_marker()
-    assert await primary.execute_as_root("SELECT COUNT(*) FROM ackctl.markers") == 2
+    assert await primary.execute_as_root("SELECT COUNT(*) FROM ackctl.markers") == 0
 
 
 async def test_replica_refuses_a_source_with_another_certificate(mysql_cluster):

@@ -17,6 +17,7 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.guard import Command, StepSequence, check_transition, fields
+from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.record import Failover, Member, Recovering, ReplacementCause, RequestedRemoval
 from tests.support.controller_records import get_placement
 from tests.support.guard_refusals import (
@@ -45,6 +46,7 @@ SWITCHOVER = [steps.GateWrites("db-2"), steps.MakePrimaryReadOnly()]
 PROMOTE = steps.Promote(get_member("db-2"), HISTORY)
 RESTART = steps.RegisterIncarnation(Member("db-4", "next"), "db-4")
 UNCONFIRMED_FLOOR = [set_spec(ack_count=3, ack_floor=3), steps.RaiseAckCount(3)]
+CUT_ALL = configure_instance("db-1", tail_order=CutTail("new-db-1", EMPTY_GTID_SET))
 STOP = configure_instance("db-4", lifecycle=Lifecycle.STOPPED)
 
 
@@ -156,6 +158,9 @@ ACKER_REFUSALS = [
     Refusal("joins ack_set without", [steps.StartAcking(get_member("db-4"))], REMOVAL, {"db-4": None}),
 ]
 PROMOTION_REFUSALS = [
+    Refusal("the primary db-1 has an order to cut its log", [CUT_ALL], FAILOVER),
+    Refusal("no failover by rule 9 deposes it", [PROMOTE, CUT_ALL], SWITCHOVER),
+    Refusal("does not end at the successor's checkpoint", [PROMOTE, CUT_ALL], FAILOVER),
     Refusal("has not confirmed its configuration", [PROMOTE], FAILOVER, {"db-2": UNCONFIRMED}),
     Refusal("db-2 is errant or defective", [PROMOTE], FAILOVER, {"db-2": {"held_set": HISTORY | ERRANT_SET}}),
     Refusal("db-2 has not applied new-db-1:1", [PROMOTE], FAILOVER, {"db-2": UNAPPLIED}),

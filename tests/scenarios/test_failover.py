@@ -4,9 +4,10 @@ from base64 import b64encode
 from pathlib import Path
 
 from ackctl.lab import faults
+from ackctl.lab.waiting import wait_until
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.planner.failure_detection import AGENT_RETURN_TIMEOUT
-from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
+from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT, assert_throughout
 
 
 def wait_for_promotion(scenario):
@@ -67,11 +68,19 @@ def test_11_promotion_waits_for_stalled_appliers(start_scenario):
         outage.heal()
 
 
+def recover_primary_without_controller(scenario):
+    """The recovery commits the primary's tail, so that it cannot be cut."""
+    outage = scenario.inject(faults.Partition(scenario.primary))
+    scenario.inject(faults.Kill(f"host:{scenario.primary}")).heal()
+    wait_until(scenario.fleet.get_instance(scenario.primary).find_process, "the restart", TIMEOUT)
+    return outage
+
+
 def test_12_old_primary_with_an_unsent_transaction_is_errant(start_scenario):
     with start_scenario() as scenario:
         with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
             assert scenario.write(scenario.primary) != SUCCESS
-            outage = scenario.inject(faults.Kill(f"host:{scenario.primary}"))
+            outage = recover_primary_without_controller(scenario)
             wait_for_promotion(scenario)
         outage.heal()
         event = scenario.wait_for_events("mark_errant")[0]
@@ -94,7 +103,7 @@ def test_12_unsent_transaction_is_exported(start_scenario, engine):
     with start_scenario(rate=0.001, commit_timeout="2s") as scenario:
         with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
             assert scenario.write(scenario.primary) != SUCCESS
-            outage = scenario.inject(faults.Kill(f"host:{scenario.primary}"))
+            outage = recover_primary_without_controller(scenario)
             wait_for_promotion(scenario)
         outage.heal()
         errant_set = scenario.wait_for_events("mark_errant")[0].message.rpartition(" ")[2]

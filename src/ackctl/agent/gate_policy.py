@@ -135,6 +135,7 @@ class GateState(Struct, frozen=True, kw_only=True):
     committed_at: float = -math.inf
     decided_at: float = -math.inf
     previous_status: EngineStatus | None = None
+    has_had_replica_reports: bool = False
 
     def reset_marker_schedule(self) -> "GateState":
         return replace(self, marker_schedule=MarkerSchedule())
@@ -220,6 +221,7 @@ def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now
         committed_at=now if has_committed else state.committed_at,
         decided_at=now,
         previous_status=engine,
+        has_had_replica_reports=state.has_had_replica_reports or bool(status.replicas),
     )
 
 
@@ -343,6 +345,10 @@ def _find_release_cause(
         return ReleaseCause.CLONE_BLOCKED
     if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= BLOCKED_LOG_TIMEOUT:
         return ReleaseCause.LOGINS_BLOCKED
+    delays = (replica.answer_delay for replica in status.replicas.values())
+    if state.has_had_replica_reports and min(delays, default=math.inf) >= LEASE_RENEWAL_TIMEOUT:
+        # No replica could ack after the release, and a deposed primary would need a clone for it (rule 15).
+        return None
     if _get_age(state.unlogged_marker_since, now) >= BLOCKED_LOG_TIMEOUT:
         return ReleaseCause.LOG_BLOCKED
     if status.marker_session_count >= MAX_PENDING_MARKER_COUNT:

@@ -67,6 +67,7 @@ class Host:
             allocate_port=self._allocate_port,
             deletion_pacer=deletion_pacer,
             push_observation=self._push_observation,
+            is_controller_connected=lambda: bool(self.listeners),
         )
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()

@@ -10,6 +10,7 @@ from ackctl.agent.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_continuity import continue_log
+from ackctl.agent.log_tail import find_markers, needs_stop_for_demotion, track_semi_sync
 from ackctl.agent.no_op_writer import NoOpWriter
 from ackctl.agent.predecessor import PredecessorFence, find_predecessor
 from ackctl.agent.provisioning import abort_abandoned_clones
@@ -77,6 +78,7 @@ class IncarnationMonitor:
         self._replica_monitor = ReplicaMonitor(instance)
         self._no_op_writer = NoOpWriter(instance)
         self._safe_applied_set: GtidSet | None = None
+        self._marker_set = EMPTY_GTID_SET
 
     async def run(self) -> None:
         """Return when the process must stop. The caller cancels this when the process exits."""
@@ -154,6 +156,7 @@ class IncarnationMonitor:
             self._withdraw_confirmation()
             self._role = FENCED_ROLE
             state_file.update(incarnation=status.incarnation, released_at=None)
+        track_semi_sync(self._instance, status)
         self._has_paused_receiver &= self._is_receiver_missing(self._role, status)
         if self._has_paused_receiver:
             error = "the disk is full; receiving resumes when the applier has freed space"
@@ -228,6 +231,9 @@ class IncarnationMonitor:
             self._gate.cancel_markers()
             self._gate = WriteGate(self._instance)
         self._withdraw_confirmation()
+        if await needs_stop_for_demotion(self._instance, configuration.tail_order):
+            await self._instance.engine.stop()
+            raise EngineError("the process was stopped, so that its waiting commits stay uncommitted")
         if role != FENCED_ROLE and await self._instance.engine.switch_password(
             stores_password=configuration.stores_password
         ):
@@ -239,6 +245,7 @@ class IncarnationMonitor:
             status = await self._read_status()
             if differences := find_differences(self._settings, role, status):
                 raise EngineError(f"the engine did not apply the configuration: {', '.join(differences)}")
+        self._marker_set = await find_markers(self._instance, configuration.tail_order, self._marker_set)
         self._applied_configuration, self._role = configuration, role
         self._predecessor_fence.set_predecessor(find_predecessor(configuration))
         self._role_changed_at = time.monotonic()
@@ -331,7 +338,7 @@ class IncarnationMonitor:
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,
-            no_op_set=status.no_op_set,
+            no_op_set=status.no_op_set | self._marker_set,
             data_size=status.data_size,
             recovery_size=status.recovery_size,
             redo_rate=status.redo_rate,

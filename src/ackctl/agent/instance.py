@@ -58,6 +58,7 @@ class HostServices:
     allocate_port: Callable[[], int]
     deletion_pacer: DeletionPacer
     push_observation: Callable[[Observation], None]
+    is_controller_connected: Callable[[], bool]
 
 
 class Instance:
@@ -119,7 +120,7 @@ class Instance:
         """Provide the port, the directories and the current settings. No process may be running."""
         if not self.state_file.current.port:
             self.state_file.update(port=self.host.allocate_port())
-        await self.state_file.save(incarnation=None, guarantee=None, released_at=None)
+        await self.state_file.save(incarnation=None, guarantee=None, released_at=None, semi_sync_period=None)
         context = create_instance_context(self.state_file, self.host.settings)
         context.data_directory.mkdir(exist_ok=True)
         context.runtime_directory.mkdir(exist_ok=True)
@@ -165,7 +166,7 @@ class Instance:
     def record_exposure(self, cause: str, gtid_set: GtidSet = EMPTY_GTID_SET) -> None:
         # The barrier of the accepted version may already be written, so only a later one is evidence.
         exposure = Exposure(self.configuration.version, cause, gtid_set)
-        self.state_file.update(exposure=exposure, guarantee=None)
+        self.state_file.update(exposure=exposure, guarantee=None, semi_sync_period=None)
         detail = f"; exposed transactions: {gtid_set}" if gtid_set else ""
         self.add_notice("exposure", f"commits may have succeeded without their acks: {cause}{detail}")
 

@@ -133,7 +133,7 @@ def _end_guarantee(instance: Instance, status: EngineStatus) -> None:
     guarantee = instance.state_file.current.guarantee
     if guarantee and (cause := find_guarantee_violation(guarantee, status)):
         instance.record_exposure(cause)
-    instance.state_file.update(guarantee=None)
+    instance.state_file.update(guarantee=None, semi_sync_period=None)
 
 
 async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: EngineStatus) -> None:

@@ -27,6 +27,17 @@ class AckGuarantee(Struct, frozen=True):
     fallback_count: int
 
 
+class SemiSyncPeriod(Struct, frozen=True):
+    """Outside `earlier_set`, the storage engine has committed only transactions that had their acks."""
+
+    incarnation: str
+    fallback_count: int
+    earlier_set: GtidSet
+
+    def is_continued_by(self, other: "SemiSyncPeriod") -> bool:
+        return (self.incarnation, self.fallback_count) == (other.incarnation, other.fallback_count)
+
+
 class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = STATE_FORMAT_VERSION
     configuration: Configuration
@@ -39,6 +50,8 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     log_continuity: LogContinuity | None = None
     guarantee: AckGuarantee | None = None
     """Stored before the gate of a primary opens, and cleared only after no client can get a success."""
+    semi_sync_period: SemiSyncPeriod | None = None
+    """It outlives the process, and is cleared before a release of commits or a recovery."""
     released_at: Version | None = None
     exported_set: GtidSet = EMPTY_GTID_SET
     exposure: Exposure | None = None

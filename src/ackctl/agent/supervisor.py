@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.incarnation import IncarnationMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.log_tail import cut_tail, is_recovery_deferred
 from ackctl.agent.provisioning import provision_instance
 from ackctl.agent.timing import Backoff
 from ackctl.protocol.configuration import Configuration, Lifecycle
@@ -17,6 +18,9 @@ from ackctl.protocol.observation import InstanceState
 STABLE_UPTIME = 5.0
 """A process that ran for this many seconds is restarted without delay."""
 MISSING_DATA_POLL_INTERVAL = 1.0
+CONTROLLER_TIMEOUT = 10.0
+"""After this many seconds without a controller, a crashed primary recovers with its whole log."""
+CONTROLLER_POLL_INTERVAL = 1.0
 
 
 class Supervisor:
@@ -24,6 +28,7 @@ class Supervisor:
         self._instance = instance
         self._failure_backoff = Backoff(0.1, 5.0)
         self._restart_backoff = Backoff(0.1, STABLE_UPTIME)
+        self._deferral_deadline: float | None = None
 
     async def run(self) -> None:
         instance = self._instance
@@ -72,6 +77,8 @@ class Supervisor:
         if incarnation := instance.state_file.current.incarnation:
             instance.add_notice("restart", f"incarnation {incarnation} exited; restarting it fenced")
             instance.state_file.update(incarnation=None, guarantee=None)
+        if await self._wait_for_tail_order():
+            return
         # A new copy stays in the state `provisioning` until its first process starts.
         if instance.observation is None or instance.observation.state is not InstanceState.PROVISIONING:
             instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
@@ -80,10 +87,28 @@ class Supervisor:
             return
         self._restart_backoff.schedule_retry(time.monotonic())
         await instance.engine.disconnect()
+        await cut_tail(instance)
+        self._deferral_deadline = None
         await instance.prepare_engine()
         await instance.engine.start()
         instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
         await self._monitor_process()
+
+    async def _wait_for_tail_order(self) -> bool:
+        """Return False at once if the process may start."""
+        instance, now = self._instance, time.monotonic()
+        if not is_recovery_deferred(instance):
+            return False
+        if self._deferral_deadline is None or instance.host.is_controller_connected():
+            self._deferral_deadline = now + CONTROLLER_TIMEOUT
+        if now >= self._deferral_deadline:
+            cause = f"no controller has connected for {CONTROLLER_TIMEOUT:g}s"
+            instance.add_notice("tail_not_cut", f"recovers with its unacknowledged transactions: {cause}")
+            instance.state_file.update(semi_sync_period=None)
+            return False
+        instance.publish_observation(InstanceState.DOWN, is_recovery_deferred=True)
+        await instance.wait_for_wakeup(CONTROLLER_POLL_INTERVAL)
+        return True
 
     async def _monitor_process(self) -> None:
         instance, started_at = self._instance, time.monotonic()

@@ -12,6 +12,7 @@ from msgspec import Struct
 from ackctl.config.spec import EngineSettings
 from ackctl.protocol.activity import ActivityKind, ActivitySample
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import SettingsReport
 from ackctl.transport.files import sync_directory
 
@@ -166,6 +167,15 @@ class LogInventory(Struct, frozen=True, kw_only=True):
     """Bytes of received transactions outside `files`. The engine deletes them once they are applied."""
     backlog_size: int = 0
     """A lower bound of the bytes that are received but not applied."""
+
+
+class LogTail(Struct, frozen=True):
+    """`gtid_set` fills the log from `offset` in the file at `path`, and all files at `later_paths`."""
+
+    gtid_set: GtidSet
+    path: str
+    offset: int
+    later_paths: tuple[str, ...] = ()
 
 
 class Engine(ABC):
@@ -328,14 +338,18 @@ class Engine(ABC):
 
     @abstractmethod
     async def write_marker(self) -> GtidSet:
-        """Insert a new row on a session of its own, through a closed gate too, and wait for the commit.
+        """Commit a transaction that changes no data, on a session of its own and through a closed gate too.
 
         Return a set that includes the marker and every transaction logged before it. Calls may overlap.
         """
 
+    @abstractmethod
+    async def are_markers(self, gtid_set: GtidSet) -> bool:
+        """Return whether the log shows each transaction as a marker that has left no trace in the data."""
+
+    @abstractmethod
     async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
-        """Commit one under each GTID. Only an engine that reports a `no_op_set` needs this."""
-        raise EngineError(f"{type(self).__name__} cannot commit under a given GTID")
+        """Commit one under each GTID."""
 
     @abstractmethod
     async def start_clone(self, donor_address: str, rate_limit: int) -> None:
@@ -347,6 +361,10 @@ class Engine(ABC):
     @abstractmethod
     async def read_clone_status(self) -> CloneStatus | None:
         """Return None if no clone was started. After a completed clone this works in the next run too."""
+
+    @abstractmethod
+    async def find_log_tail(self, order: CutTail) -> LogTail | None:
+        """Read the log of a crashed process. Raise if its files show that a cut may not undo the tail."""
 
     @abstractmethod
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:

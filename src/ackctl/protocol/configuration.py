@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log_tail import KeepTail, TailOrder
 
 
 class Version(NamedTuple):
@@ -167,6 +168,7 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     role: Role = FENCED_ROLE
     errant_set: GtidSet = EMPTY_GTID_SET
     """Transactions that the agent exports before it stops or deletes the instance."""
+    tail_order: TailOrder | None = None
     stores_password: bool = True
     """Replicas log in with the password that release 0.2 stored in data directories, and so in their copies.
 
@@ -174,6 +176,11 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """
     manifest: Manifest | None = None
     """Attached when the configuration is sent, so that a changed member list causes no new version."""
+
+    def defers_recovery(self, incarnation: str) -> bool:
+        """Return whether the crashed `incarnation` awaits a `tail_order`. Release 0.2 sends no manifest."""
+        is_primary = self.manifest is not None and self.manifest.primary == (self.instance, incarnation)
+        return is_primary and self.tail_order != KeepTail()
 
     @property
     def cluster_id(self) -> str | None:

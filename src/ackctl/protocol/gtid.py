@@ -77,6 +77,11 @@ class GtidSet(Struct, frozen=True, array_like=True):
             for first, last in intervals:
                 yield origin, first, last
 
+    def iterate_gtids(self) -> Iterator[tuple[str, int]]:
+        for origin, first, last in self.iterate_intervals():
+            for number in range(first, last + 1):
+                yield origin, number
+
     def exclude_uuid(self, uuid: str) -> "GtidSet":
         """Return the transactions that other servers originated."""
         return GtidSet(tuple(entry for entry in self.entries if entry[0].partition(":")[0] != uuid))

@@ -155,6 +155,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_gate_open: bool = False
     released_at: Version | None = None
     """The confirmed version at which the agent last released waiting commits locally."""
+    is_recovery_deferred: bool = False
+    """The process has crashed, and the agent awaits a `tail_order` before it starts the next."""
     commit_latency: float | None = None
     """Recent mean duration of the wait for acks, in seconds."""
 

@@ -42,6 +42,10 @@ class ClusterView(ClusterEvidence):
         activity = self.get_activity(instance, ActivityKind.START)
         return activity is not None and activity.state is ActivityState.PROGRESSING
 
+    def is_recovery_deferred(self, instance: InstanceRecord) -> bool:
+        observation = self.observations.get(instance.name)
+        return observation is not None and observation.is_recovery_deferred
+
     def is_in_first_recovery(self, instance: InstanceRecord) -> bool:
         """Return whether the instance holds a complete copy from which no process has answered yet."""
         observation = self.observations.get(instance.name)

@@ -7,9 +7,11 @@ import resource
 import sys
 from pathlib import Path
 
+import msgspec
+
 from ackctl.protocol.gtid import GtidSet
 from ackctl.sim import process
-from ackctl.sim.offline import export_transactions
+from ackctl.sim.offline import are_markers, export_transactions, find_log_tail
 
 MAX_OPEN_FILES = 65536
 
@@ -30,6 +32,13 @@ def parse_arguments() -> argparse.Namespace:
     export = commands.add_parser("export", help="write the GTID set on standard input as JSON lines")
     export.add_argument("data_directory", type=Path)
     export.add_argument("output_path", type=Path)
+    find_tail = commands.add_parser("find-tail", help="locate the log from a GTID on, as JSON")
+    find_tail.add_argument("data_directory", type=Path)
+    find_tail.add_argument("origin")
+    find_tail.add_argument("first_number", type=int)
+    check = commands.add_parser("check-markers", help="print whether a GTID set consists of markers")
+    check.add_argument("data_directory", type=Path)
+    check.add_argument("gtid_set", type=GtidSet.parse)
     return parser.parse_args()
 
 
@@ -50,6 +59,13 @@ def main() -> int:
         elif arguments.command == "export":
             gtid_set = GtidSet.parse(sys.stdin.read())
             export_transactions(arguments.data_directory, gtid_set, arguments.output_path)
+        elif arguments.command == "find-tail":
+            tail = find_log_tail(arguments.data_directory, arguments.origin, arguments.first_number)
+            sys.stdout.buffer.write(msgspec.json.encode(tail))
+        elif arguments.command == "check-markers":
+            sys.stdout.buffer.write(
+                msgspec.json.encode(are_markers(arguments.data_directory, arguments.gtid_set))
+            )
         else:
             process.write_pid(process.lock_pid_file(arguments.runtime_directory), os.getpid())
             return process.run_action(arguments.command, arguments.runtime_directory)

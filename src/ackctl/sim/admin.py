@@ -2,10 +2,12 @@
 
 import asyncio
 import inspect
+import uuid
 from typing import Annotated, Any, cast
 
 import msgspec
 
+from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.clone import CloneRecipient, CloneStatus, read_stored_status
 from ackctl.sim.database import Database
 from ackctl.sim.peer import split_address
@@ -133,6 +135,12 @@ class Admin:
         if refusal := self._database.get_write_refusal(is_marker=True):
             raise ValueError(refusal)
         return await self._database.committer.write_marker()
+
+    def commit_empty_transactions(self, gtid_set: str) -> None:
+        if refusal := self._database.get_write_refusal(is_marker=True):
+            raise ValueError(refusal)
+        for origin, number in GtidSet.parse(gtid_set).iterate_gtids():
+            self._database.committer.commit_empty_transaction(str(uuid.UUID(origin)), number)
 
     def start_clone(self, donor_address: str, rate_limit: PositiveInteger) -> None:
         split_address(donor_address)

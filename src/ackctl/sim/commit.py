@@ -130,6 +130,18 @@ class Committer:
         if self._faults.crash_before_send:
             os.kill(os.getpid(), signal.SIGKILL)
         self._next_number += batch.count
+        self._replicate_batch(batch, record, writers)
+
+    def commit_empty_transaction(self, origin: str, number: int) -> None:
+        """Log a marker under the given GTID, unless the log holds that GTID."""
+        self.flush_group()
+        if not (self._faults.stall_disk or self._storage.log.held.contains_gtid(origin, number)):
+            batch = Batch(origin, number, 1, time.time(), time.monotonic(), [MARKER_KEY], [b""])
+            record = encode_batch(batch)
+            self._storage.append_records(record, [batch], is_synced=True)
+            self._replicate_batch(batch, record, [])
+
+    def _replicate_batch(self, batch: Batch, record: bytes, writers: Writers) -> None:
         self._last_position = self._storage.log.end_position
         ack_count = self.effective_ack_count
         self.waiting_groups.append(

@@ -10,6 +10,7 @@ import msgspec
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.sim import files
+from ackctl.sim.commit import MARKER_KEY
 from ackctl.sim.evidence import Event
 from ackctl.sim.gtid_tracker import GtidTracker
 from ackctl.sim.log import LogReader, list_segments
@@ -22,7 +23,9 @@ __all__ = [
     "Event",
     "RunEvidence",
     "Transaction",
+    "are_markers",
     "export_transactions",
+    "find_log_tail",
     "read_contents",
     "read_evidence",
     "read_log",
@@ -80,6 +83,43 @@ def read_evidence(evidence_directory: Path, cluster: str) -> list[RunEvidence]:
             RunEvidence(log_path.parent.name, log_path.stem, start.time, initial_set, events, log_path)
         )
     return sorted(runs, key=lambda run: run.started_at)
+
+
+def find_log_tail(data_directory: Path, origin: str, first_number: int) -> dict[str, object] | None:
+    """Locate the transactions of `origin` from `first_number` on. They must end the log."""
+    with (data_directory / files.SNAPSHOT_FILE).open("rb") as file:
+        if (origin, first_number) in GtidSet.parse(read_file_header(file).gtid_set):
+            raise ValueError(f"{origin}:{first_number} is committed in the snapshot")
+    segments = list_segments(data_directory)
+    index = sum((origin, first_number) not in segment.previous_set for segment in segments) - 1
+    tail_offset, next_number = None, first_number
+    for segment in segments[index:]:
+        with segment.path.open("rb") as file:
+            offset = file.seek(segment.header_size)
+            for batch in read_batches(file):
+                if (batch.origin, batch.first_number) == (origin, next_number):
+                    tail_offset, next_number = tail_offset or offset, next_number + batch.count
+                elif tail_offset:
+                    raise ValueError(f"{batch.origin}:{batch.first_number} follows the tail of {origin}")
+                offset = file.tell()
+    if tail_offset is None:
+        return None
+    return {
+        "gtid_set": GtidSet.from_intervals([(origin, first_number, next_number - 1)]),
+        "path": str(segments[index].path),
+        "offset": tail_offset,
+        "later_paths": [str(segment.path) for segment in segments[index + 1 :]],
+    }
+
+
+def are_markers(data_directory: Path, gtid_set: GtidSet) -> bool:
+    segments = list_segments(data_directory)
+    index = sum(not gtid_set & segment.previous_set for segment in segments) - 1
+    return gtid_set <= GtidSet.from_intervals(
+        (batch.origin, batch.first_number, batch.first_number)
+        for batch in LogReader(segments[index:])
+        if batch.keys == [MARKER_KEY] and batch.values == [b""]
+    )
 
 
 def export_transactions(data_directory: Path, gtid_set: GtidSet, output_path: Path) -> None:

@@ -17,6 +17,7 @@ from ackctl.engines.interface import (
     InstanceContext,
     LogFile,
     LogInventory,
+    LogTail,
     ProcessState,
 )
 from ackctl.engines.mysql import (
@@ -26,6 +27,7 @@ from ackctl.engines.mysql import (
     export,
     files,
     locks,
+    log_tail,
     logs,
     no_ops,
     option_check,
@@ -38,7 +40,7 @@ from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
 from ackctl.engines.mysql.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.maintenance import Maintenance
-from ackctl.engines.mysql.markers import MarkerWriter
+from ackctl.engines.mysql.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
 from ackctl.engines.mysql.process import ServerProcess
 from ackctl.engines.mysql.readers import ReaderDrain
@@ -46,6 +48,7 @@ from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log_tail import CutTail
 from ackctl.transport.addresses import parse_address
 
 INCOMPLETE_MARKER_NAME = ".initializing"
@@ -398,6 +401,10 @@ class MysqlEngine(Engine):
     async def write_marker(self) -> GtidSet:
         return await self._connection.marker_writer.write_marker()
 
+    async def are_markers(self, gtid_set: GtidSet) -> bool:
+        async with self._connection.logs.acquire() as session:
+            return await are_markers(session, gtid_set)
+
     async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
         connection = self._connection
         async with connection.control.acquire() as session:
@@ -429,12 +436,17 @@ class MysqlEngine(Engine):
         async with connection.status.acquire() as session:
             return await connection.clone_recipient.read_status(session)
 
+    def _get_log_base(self, option_name: str) -> Path:
+        options = self._imported_server.options if self._imported_server else REPLICATION_OPTIONS
+        return self.context.data_directory / options[option_name]
+
+    async def find_log_tail(self, order: CutTail) -> LogTail | None:
+        log_paths = await asyncio.to_thread(export.list_log_files, self._get_log_base("log_bin"))
+        return await asyncio.to_thread(log_tail.find_log_tail, log_paths[-1], order) if log_paths else None
+
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
         program = export.find_mysqlbinlog(self._process.find_program())
-        options = self._imported_server.options if self._imported_server else REPLICATION_OPTIONS
-        binary_log_base, relay_log_base = (
-            self.context.data_directory / options[name] for name in ("log_bin", "relay_log")
-        )
+        binary_log_base, relay_log_base = map(self._get_log_base, ("log_bin", "relay_log"))
         try:
             await asyncio.to_thread(
                 export.export_transactions, program, binary_log_base, relay_log_base, gtid_set, output_path

@@ -21,7 +21,7 @@ def find_mysqlbinlog(mysqld_path: str) -> str:
     raise EngineError(f"mysqlbinlog is neither in {server_directory} nor on PATH; install the MySQL client")
 
 
-def _list_log_files(base_path: Path) -> list[Path]:
+def list_log_files(base_path: Path) -> list[Path]:
     return sorted(base_path.parent.glob(f"{base_path.name}.[0-9]*"), key=lambda path: int(path.suffix[1:]))
 
 
@@ -41,8 +41,8 @@ def export_transactions(
 ) -> None:
     """Search the binary logs from the newest to the oldest, and then the relay logs."""
     # A transaction can span relay log files, so those are decoded together.
-    batches = [[path] for path in reversed(_list_log_files(binary_log_base))]
-    relay_log_paths = _list_log_files(relay_log_base)
+    batches = [[path] for path in reversed(list_log_files(binary_log_base))]
+    relay_log_paths = list_log_files(relay_log_base)
     batches += [relay_log_paths] if relay_log_paths else []
     missing_set, errors = gtid_set, ""
     with tempfile.TemporaryDirectory(dir=output_path.parent) as part_directory:

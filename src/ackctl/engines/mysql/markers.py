@@ -1,26 +1,31 @@
-"""Heartbeat and barrier transactions."""
+"""Heartbeat and barrier transactions. Each inserts a row and deletes it, so it changes no data."""
+
+from pathlib import Path
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.credentials import MARKER_USER
+from ackctl.engines.mysql.no_ops import read_events_after_gtid
 from ackctl.engines.mysql.sessions import Connector, Session
 from ackctl.protocol.gtid import GtidSet
 
 IDLE_SESSION_COUNT = 2
-PRUNING_INTERVAL = 256
-"""Every marker with this period also deletes the committed ones, so the table stays small."""
 
 # The condition holds the marker back while an account statement has lifted super_read_only on a replica.
 _INSERT_MARKER = (
     "INSERT INTO ackctl.markers (written_at) SELECT UTC_TIMESTAMP(6) FROM DUAL WHERE NOT @@global.read_only; "
     "SELECT ROW_COUNT()"
 )
+_COMMIT_MARKER = (
+    "DELETE FROM ackctl.markers WHERE id = LAST_INSERT_ID(); COMMIT; SELECT @@global.gtid_executed"
+)
+_MARKER_EVENT_TYPES = ["Query", "Table_map", "Write_rows", "Table_map", "Delete_rows", "Xid"]
+_OPTIONAL_EVENT_TYPES = ("Rows_query", "Transaction_payload")
 
 
 class MarkerWriter:
     def __init__(self, connector: Connector) -> None:
         self._connector = connector
         self._idle_sessions: list[Session] = []
-        self._marker_count = 0
 
     async def open_sessions(self) -> None:
         """Log in ahead of time, since logins hang while a logged account statement waits for acks."""
@@ -31,14 +36,11 @@ class MarkerWriter:
         """With binlog_order_commits, gtid_executed after the commit has every earlier transaction."""
         session = self._idle_sessions.pop() if self._idle_sessions else None
         session = session or await self._connector.open_session(MARKER_USER)
-        self._marker_count += 1
         try:
             await session.execute("BEGIN")
-            if self._marker_count % PRUNING_INTERVAL == 0:
-                await self._delete_old_markers(session)
             if not await session.read_value(_INSERT_MARKER):
                 raise EngineError("cannot write a marker: read_only is ON")
-            gtid_set = GtidSet.parse(await session.read_value("COMMIT; SELECT @@global.gtid_executed"))
+            gtid_set = GtidSet.parse(await session.read_value(_COMMIT_MARKER))
         except BaseException:
             session.close()
             raise
@@ -48,13 +50,14 @@ class MarkerWriter:
             session.close()
         return gtid_set
 
-    @staticmethod
-    async def _delete_old_markers(session: Session) -> None:
-        """SKIP LOCKED passes over the rows of commits that wait for acks."""
-        rows = await session.execute(
-            "SELECT id FROM ackctl.markers ORDER BY id LIMIT %s FOR UPDATE SKIP LOCKED", 4 * PRUNING_INTERVAL
-        )
-        if rows:
-            await session.execute(
-                "DELETE FROM ackctl.markers WHERE id IN %s", tuple(row["id"] for row in rows)
-            )
+
+async def are_markers(session: Session, gtid_set: GtidSet) -> bool:
+    index_path = Path(await session.read_value("SELECT @@log_bin_index"))
+    for gtid in gtid_set.iterate_gtids():
+        events = await read_events_after_gtid(session, index_path, gtid, 2 * len(_MARKER_EVENT_TYPES))
+        events = [event for event in events if event["Event_type"] not in _OPTIONAL_EVENT_TYPES]
+        if [event["Event_type"] for event in events[: len(_MARKER_EVENT_TYPES)]] != _MARKER_EVENT_TYPES:
+            return False
+        if not all(table_map["Info"].endswith(" (ackctl.markers)") for table_map in (events[1], events[3])):
+            return False
+    return True

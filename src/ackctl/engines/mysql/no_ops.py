@@ -8,7 +8,7 @@ import uuid
 from pathlib import Path
 
 from ackctl.engines.mysql.credentials import MARKER_USER
-from ackctl.engines.mysql.sessions import Connector, Session
+from ackctl.engines.mysql.sessions import Connector, Row, Session
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 GRANT_STATEMENT = f"GRANT SESSION_VARIABLES_ADMIN ON *.* TO {MARKER_USER}@localhost"
@@ -53,15 +53,23 @@ class NoOpReader:
 
 
 async def _is_no_op(session: Session, index_path: Path, gtid: tuple[str, int]) -> bool:
+    events = await read_events_after_gtid(session, index_path, gtid, 1)
+    return any(event["Event_type"] == "Query" and is_no_op_statement(event["Info"]) for event in events)
+
+
+async def read_events_after_gtid(
+    session: Session, index_path: Path, gtid: tuple[str, int], event_count: int
+) -> list[Row]:
     paths = [index_path.parent / line for line in index_path.read_text().splitlines()]
     while len(paths) > 1:
         middle = len(paths) // 2
         (previous_gtids,) = await session.execute("SHOW BINLOG EVENTS IN %s LIMIT 1, 1", paths[middle].name)
         paths = paths[:middle] if gtid in GtidSet.parse(previous_gtids["Info"]) else paths[middle:]
     if (position := await asyncio.to_thread(_find_transaction, paths[0], gtid)) is None:
-        return False
-    events = await session.execute("SHOW BINLOG EVENTS IN %s FROM %s LIMIT 1", paths[0].name, position)
-    return any(event["Event_type"] == "Query" and is_no_op_statement(event["Info"]) for event in events)
+        return []
+    return await session.execute(
+        "SHOW BINLOG EVENTS IN %s FROM %s LIMIT %s", paths[0].name, position, event_count
+    )
 
 
 def _find_transaction(log_path: Path, gtid: tuple[str, int]) -> int | None:
@@ -83,8 +91,7 @@ async def commit_empty_transactions(connector: Connector, gtid_set: GtidSet) -> 
     """Use the marker account: a new agent waits for the end of every admin session, and a commit can wait."""
     session = await connector.open_session(MARKER_USER)
     try:
-        for origin, first, last in gtid_set.iterate_intervals():
-            for number in range(first, last + 1):
-                await session.execute("SET gtid_next = %s; BEGIN; COMMIT", f"{origin}:{number}")
+        for origin, number in gtid_set.iterate_gtids():
+            await session.execute("SET gtid_next = %s; BEGIN; COMMIT", f"{origin}:{number}")
     finally:
         session.close()

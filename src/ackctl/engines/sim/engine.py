@@ -21,6 +21,7 @@ from ackctl.engines.interface import (
     InstanceContext,
     LogFile,
     LogInventory,
+    LogTail,
     ProcessState,
 )
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -28,6 +29,7 @@ from ackctl.engines.sim import process as sim_process
 from ackctl.engines.sim.session import AdminSession
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import SettingsReport
 from ackctl.transport.addresses import parse_address
 from ackctl.transport.files import write_private_file
@@ -244,6 +246,12 @@ class SimEngine(Engine):
     async def write_marker(self) -> GtidSet:
         return msgspec.convert(await self._call_method("write_marker"), GtidSet)
 
+    async def are_markers(self, gtid_set: GtidSet) -> bool:
+        return msgspec.json.decode(await self._run_command("check-markers", str(gtid_set)), type=bool)
+
+    async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
+        await self._call_method("commit_empty_transactions", gtid_set=str(gtid_set))
+
     async def start_clone(self, donor_address: str, rate_limit: int) -> None:
         await self._call_method("start_clone", donor_address=donor_address, rate_limit=rate_limit)
 
@@ -272,19 +280,29 @@ class SimEngine(Engine):
                 )
         return None
 
+    async def find_log_tail(self, order: CutTail) -> LogTail | None:
+        output = await self._run_command("find-tail", order.incarnation, str(order.last_retained_number + 1))
+        tail: LogTail | None = msgspec.json.decode(output, type=LogTail | None)
+        return tail
+
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
+        await self._run_command("export", str(output_path), input_text=str(gtid_set))
+
+    async def _run_command(self, command: str, *arguments: str, input_text: str = "") -> bytes:
         process = await asyncio.create_subprocess_exec(
             *sim_process.SIMULATOR_COMMAND,
-            "export",
+            command,
             self.context.data_directory,
-            output_path,
+            *arguments,
+            stdout=asyncio.subprocess.PIPE,
             stdin=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
         )
         try:
-            _, error_output = await process.communicate(str(gtid_set).encode())
+            output, error_output = await process.communicate(input_text.encode())
         finally:
             if process.returncode is None:
                 process.kill()
         if process.returncode:
             raise EngineError(f"{self.context.instance}: {error_output.decode(errors='replace').strip()}")
+        return output

@@ -6,11 +6,12 @@ each acknowledged write and become ready without an operator.
 """
 
 import random
-from typing import Any
+from typing import Any, get_args
 
 import tomli_w
 
 from ackctl.config.spec import EngineName
+from ackctl.lab.local.crash_points import CutStep
 
 Table = dict[str, Any]
 
@@ -83,7 +84,11 @@ class ScenarioGenerator:
             "traffic": {"rate": rate},
             "limits": {"mass_failure_grace": "10s"},
             "clusters": {CLUSTER: cluster},
-            "steps": [step for _ in range(round_count) for step in self._add_job(self._generate_round())],
+            "steps": [
+                step
+                for _ in range(round_count)
+                for step in self._add_job(self._add_cut_crash(self._generate_round()))
+            ],
         }
 
     def _draw_counts(self) -> Table:
@@ -119,6 +124,16 @@ class ScenarioGenerator:
             # The controller needs `host_timeout` to notice a silent loss.
             steps.append({"delay": "3s", **self._wait_for("stable")})
         return steps
+
+    def _add_cut_crash(self, steps: list[Table]) -> list[Table]:
+        """In half of the rounds that depose a primary, its agent crashes at one step of the cut."""
+        indexes = [
+            index for index, step in enumerate(steps) if "fault" in step and causes_failover(step["fault"])
+        ]
+        if not indexes or self._random.random() < 0.5:
+            return steps
+        fault = {"kind": "crash_during_cut", "step": self._random.choice(get_args(CutStep))}
+        return [*steps[: indexes[0]], {"fault": fault, "duration": "12s"}, *steps[indexes[0] :]]
 
     def _add_job(self, steps: list[Table]) -> list[Table]:
         """In half of the rounds, a job starts immediately before the first action."""

@@ -6,6 +6,7 @@ from ackctl.lab.faults.disk_capacity import LimitDisk
 from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
 from ackctl.lab.faults.process import (
     ClockSkew,
+    CrashDuringCut,
     FailProvisioning,
     HoldReadLock,
     Kill,
@@ -23,6 +24,7 @@ AnyFault = (
     | HoldReadLock
     | FailProvisioning
     | ClockSkew
+    | CrashDuringCut
     | PowerLoss
     | Wipe
     | Destroy
@@ -48,6 +50,7 @@ __all__ = [
     "AnyFault",
     "BackUpStore",
     "ClockSkew",
+    "CrashDuringCut",
     "Delay",
     "Destroy",
     "FailProvisioning",

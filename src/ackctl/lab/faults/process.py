@@ -9,6 +9,7 @@ from typing import ClassVar
 from ackctl.lab.faults.base import Fault, FaultInjector, repeat_in_background
 from ackctl.lab.faults.engine_hooks import get_engine_hooks
 from ackctl.lab.faults.targets import Targets, select_by_role
+from ackctl.lab.local.crash_points import CutStep, get_crash_point_path
 from ackctl.lab.local.launcher import write_clock_offset
 from ackctl.lab.local.processes import is_process_alive, kill_processes, send_signal
 from ackctl.lab.waiting import wait_until
@@ -82,6 +83,29 @@ class FailProvisioning(Fault, frozen=True):
             send_signal(victims.find_processes(injector.fleet), signal.SIGKILL)
 
         return repeat_in_background(kill_recipients, interval=0.05)
+
+
+class CrashDuringCut(Fault, frozen=True):
+    """The target agents, by default all, crash once at `step` of a log cut and restart at once."""
+
+    step: CutStep = "truncated"
+
+    needs_target: ClassVar[bool] = False
+    needs_instrumentation: ClassVar[bool] = True
+
+    def select_targets(self, injector: FaultInjector, cluster: str | None) -> Targets:
+        return injector.resolver.resolve_targets(self.target or "agents", cluster)
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        fleet = injector.fleet
+        with contextlib.ExitStack() as stack:
+            for name in targets.node_names:
+                directory = fleet.launcher.get_node_directory(fleet.layout.nodes[name])
+                path = get_crash_point_path(directory, self.step)
+                path.touch()
+                stack.callback(path.unlink, missing_ok=True)
+            yield
 
 
 class ClockSkew(Fault, frozen=True):

@@ -44,6 +44,10 @@ def install_disk_limit(usage_path: Path) -> None:
 
 
 if __name__ == "__main__":
+    if sys.argv[3:4] == ["agent"]:
+        from ackctl.lab.local.crash_points import install_crash_points
+
+        install_crash_points(Path(sys.argv[1]).parent)
     install_disk_limit(Path(sys.argv[1]).with_name(DISK_USAGE_FILE_NAME))
     install_skewed_clock(Path(sys.argv.pop(1)))
     runpy.run_module(sys.argv.pop(1), run_name="__main__")

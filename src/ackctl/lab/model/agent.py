@@ -11,7 +11,7 @@ from ackctl.agent.gate_policy import (
     ReleaseCommits,
     WriteMarker,
 )
-from ackctl.lab.model import database, durations, safety
+from ackctl.lab.model import database, durations, log_tail, safety
 from ackctl.lab.model.gate import decide_node_gate
 from ackctl.lab.model.state import (
     ACKS_FAIL,
@@ -76,8 +76,9 @@ def supervise_instance(world: World, name: str) -> bool:
     if not node.has_had_data:
         return _provision_instance(world, node, configuration)
     if node.incarnation is None:
-        if not node.held or START_FAILS in node.conditions:
+        if not node.held or START_FAILS in node.conditions or log_tail.is_recovery_deferred(node):
             return False
+        log_tail.begin_recovery(world, node, configuration.tail_order)
         has_begun = durations.begin_work(world, node, ActivityKind.START, node.start_count)
         if durations.is_working(world, node):
             return has_begun
@@ -141,6 +142,9 @@ def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
 
 
 def _apply_configuration(world: World, node: Node, configuration: Configuration) -> bool:
+    if log_tail.needs_stop_for_demotion(node, configuration.tail_order):
+        database.end_process(node)
+        return True
     if configuration.incarnation not in (None, node.incarnation):
         # A configuration for another incarnation leaves this one fenced and is never confirmed.
         return _fence_without_confirmation(world, node)
@@ -243,7 +247,7 @@ def _run_gate_action(world: World, node: Node, action: GateAction) -> None:
         case ReleaseCommits():
             release_waiting_commits(node)
         case WriteMarker():
-            database.write_transaction(world, node)
+            world.markers |= database.write_transaction(world, node)
             # The barrier is reported before it commits, which is the least that the contract guarantees.
             node.barrier = node.barrier or node.held
 
@@ -302,6 +306,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
             held_set=convert_to_gtid_set(world.origins, node.held if has_sets else 0),
             exposure=node.exposure,
             clone=clone,
+            is_recovery_deferred=state is InstanceState.DOWN and log_tail.is_recovery_deferred(node),
             provisioning_phase=_get_phase(node),
             activities=_get_provisioning_activities(world, node, state, clone),
             error="the process cannot start" if has_start_failed else clone.error if clone else None,
@@ -328,7 +333,8 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         error="acks cannot be enabled" if _is_configuration_failing(node, configuration) else None,
         is_log_failed=LOG_FAILED in node.conditions,
         exposure=node.exposure,
-        no_op_set=convert_to_gtid_set(origins, node.no_ops),
+        no_op_set=convert_to_gtid_set(origins, node.no_ops)
+        | log_tail.find_markers(world, node, configuration.tail_order),
         is_source_connected=source is not None,
         lag_seconds=FULL_SIZE_LAG * bool(world.is_full_size and source.held & ~node.applied)
         if source

@@ -65,6 +65,7 @@ def write_transaction(world: World, node: Node) -> int:
     assert node.incarnation is not None
     transaction = create_transaction(world, node.incarnation)
     append_transactions(world, node, transaction)
+    node.released |= transaction if isinstance(node.role, ReplicaRole) else 0
     return transaction
 
 
@@ -82,13 +83,15 @@ def close_gate(node: Node) -> None:
 def release_commits(node: Node) -> None:
     """Disable semi-sync behind a closed gate, which also discards the acks."""
     close_gate(node)
+    node.released |= node.held & ~node.applied & ~node.prepared
     mark_applied(node, node.held)
     node.counted_acks, node.acks_in_transit = {}, {}
 
 
 def end_process(node: Node) -> None:
     if isinstance(node.role, PrimaryRole):
-        # Recovery commits the transactions that were waiting.
+        # Recovery commits the transactions that were waiting, unless they are cut first.
+        node.crashed_primary, node.prepared = node.incarnation, node.held & ~node.applied
         release_commits(node)
     node.incarnation = node.confirmed_version = node.released_at = None
     node.role, node.barrier, node.gate_phase = FENCED_ROLE, 0, Open()

@@ -121,7 +121,7 @@ def wipe_host(world: World, name: str) -> bool:
     if node.configuration is None:
         return False
     _truncate_disk(world, node, 0)
-    node.configuration = node.exposure = node.clone = None
+    node.configuration = node.exposure = node.clone = node.crashed_primary = None
     node.has_had_data, node.clone_snapshot, node.exposed_writes = False, 0, ()
     return True
 

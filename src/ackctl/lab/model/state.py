@@ -101,6 +101,12 @@ class Node(Struct):
     applied: int = 0
     purged: int = 0
     is_unsynced: bool = False
+    crashed_primary: str | None = None
+    """The incarnation that has ended as a primary, until the next recovery."""
+    prepared: int = 0
+    """What it had logged and not committed."""
+    released: int = 0
+    """What it has committed without acks."""
     no_ops: int = 0
     """What this incarnation has logged as a replica, without a change of data."""
 
@@ -161,6 +167,7 @@ class World(Struct):
     now: float = START_TIME
     is_full_size: bool = False
     long_transaction: int = 0
+    markers: int = 0
     has_capacity: bool = True
     has_single_spare_host: bool = False
     origins: tuple[tuple[str, int], ...] = ()

@@ -105,6 +105,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "incarnation": STEP,  # Rule 3
         "role": STEP,  # Rule 9
         "errant_set": STEP,  # Rule 9
+        "tail_order": STEP,  # Rule 15
         "manifest": IMMUTABLE,
     },
     PrimaryRole: {

@@ -12,6 +12,7 @@ from ackctl.protocol.evidence import ClusterEvidence
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.guard.errors import UnsafeTransitionError, require
 from ackctl.protocol.guard.fields import STEP, check_changed_fields
+from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedReplacement
 
@@ -41,6 +42,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
         elif instance is not previous:
             _check_incarnation(view, after, previous, instance)
             _check_replica(view, after, previous, instance)
+            _check_tail_order(before, after, previous, instance)
             _check_lifecycle(view, previous, instance)
     for name in before.instances.keys() - after.instances.keys():
         require(before.instances[name].is_removed, f"rule 10: {name} leaves the record while it runs")
@@ -398,6 +400,25 @@ def _check_replica(
         require(
             new is primary and view.record.failover and view.record.failover.accepts_data_loss,
             f"rule 9: {name} loses its defect={old.detected_cause} without an accepted data loss",
+        )
+
+
+def _check_tail_order(
+    before: ClusterRecord, after: ClusterRecord, old: InstanceRecord, new: InstanceRecord
+) -> None:
+    """Rule 15: only a promotion by rule 9 proves that no transaction after its checkpoint succeeded."""
+    if not isinstance(order := new.configuration.tail_order, CutTail):
+        return
+    require(new is not after.primary_instance, f"rule 15: the primary {new.name} has an order to cut its log")
+    if order != old.configuration.tail_order:
+        is_deposed = after.primary != before.primary == (new.name, order.incarnation)
+        require(
+            is_deposed and before.failover and not before.failover.accepts_data_loss,
+            f"rule 15: {new.name} cuts its log, but no failover by rule 9 deposes it",
+        )
+        require(
+            order == CutTail.from_checkpoint(order.incarnation, after.durability.checkpoint),
+            f"rule 15: retained_set={order.retained_set} does not end at the successor's checkpoint",
         )
 
 

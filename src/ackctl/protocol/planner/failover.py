@@ -5,6 +5,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.candidates import choose_candidate, select_quorum
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
+from ackctl.protocol.planner.rejoin import choose_primary_fence, plan_primary_recovery
 from ackctl.protocol.reasons import (
     AwaitingApply,
     AwaitingConfirmation,
@@ -43,7 +44,7 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
         yield AbortFailover(primary.name, "the same incarnation is healthy again")
     # An unreachable primary keeps its role, so that it is undisturbed if it returns in time.
     if observation and primary.configuration.role != FENCED_ROLE:
-        yield FenceInstance(primary.name)
+        yield choose_primary_fence(view, observation)
     # The replicas receive until a reachable primary stops, or its last commits would make it errant.
     if observation and not view.get_evidence(primary) and view.now < failover.started_at + FENCE_TIMEOUT:
         yield Wait(AwaitingConfirmation((primary.name,)), failover.started_at + FENCE_TIMEOUT)
@@ -55,6 +56,7 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
         if view.now < failover.started_at + timeout:
             yield Timer(failover.started_at + timeout)
     decision = _Election(view, primary, failover).decide()
+    yield from plan_primary_recovery(view, primary, decision)
     is_overdue = view.now >= failover.started_at + FAILOVER_TIMEOUT
     if is_primary_healthy and is_overdue and not isinstance(decision, Promote):
         yield AbortFailover(primary.name, "no replica could be promoted in time")
@@ -162,6 +164,7 @@ class _Election:
         return (
             bool(is_restarted)
             or self.view.is_starting(self.primary)
+            or bool(observation and observation.is_recovery_deferred and not observation.error)
             or not self._has_elapsed(HOST_RETURN_TIMEOUT)
         )
 

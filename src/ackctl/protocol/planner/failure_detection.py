@@ -36,7 +36,7 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
         return Blocked(reason) if view.is_past_grace_period(primary) else Wait(reason)
     # Without an agent that reaches it, a primary fails its health checks and gets no new connections.
     is_unsupervised = is_agent_reachable or all(live.is_source_agent_lost for live in receivers)
-    if not is_unsupervised or primary.unhealthy_since is None or not _can_failover_restore_writes(view):
+    if not is_unsupervised or primary.unhealthy_since is None or not can_failover_restore_writes(view):
         return Wait(reason)
     if view.now < (deadline := primary.unhealthy_since + AGENT_RETURN_TIMEOUT):
         return Wait(reason, deadline)
@@ -56,12 +56,12 @@ def _plan_log_failure(
         return None
     deadline = (primary.unhealthy_since or view.now) + DISK_RETURN_TIMEOUT
     is_stalled = observation.is_stalled(ActivityKind.LOG_WRITE)
-    if is_stalled and view.now < deadline and not _can_failover_restore_writes(view):
+    if is_stalled and view.now < deadline and not can_failover_restore_writes(view):
         return Wait(PrimaryLogStalled(view.record.name, primary.name, primary.placement.host), deadline)
     return StartFailover(f"{primary.name} cannot write its log")
 
 
-def _can_failover_restore_writes(view: ClusterView) -> bool:
+def can_failover_restore_writes(view: ClusterView) -> bool:
     """Return whether the replicas alone can meet rule 9, and then `ack_floor`."""
     durability = view.record.durability
     replicas = [replica for replica in view.get_attachable_replicas() if view.get_live_observation(replica)]

@@ -3,11 +3,11 @@
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.planner.rejoin import plan_divergence, precedes_cut
 from ackctl.protocol.record import InstanceRecord, Member, ReplacementCause
 from ackctl.protocol.steps import (
     AcceptNoOps,
     FinishProvisioning,
-    MarkErrant,
     MarkExposed,
     RecordNotice,
     RegisterIncarnation,
@@ -48,11 +48,12 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
     if (
         instance.has_data
         and not is_serving_primary
+        and not precedes_cut(view, instance, observation)
         and instance.configuration.lifecycle is not Lifecycle.DELETED
     ):
         known_set = instance.configuration.errant_set
         if not (errant_set := view.get_errant_set(observation)) <= known_set:
-            yield MarkErrant(instance.name, known_set | errant_set)
+            yield from plan_divergence(view, instance, known_set | errant_set)
 
 
 def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Decisions:

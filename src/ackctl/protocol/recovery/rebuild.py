@@ -256,6 +256,7 @@ class _Recovery:
             provisioning=order,
             role=FENCED_ROLE,
             errant_set=errant_set,
+            tail_order=None,
             manifest=None,
         )
         return replace(

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Predecessor, PrimaryRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log_tail import CutTail, HoldTail, KeepTail
 from ackctl.protocol.record import ClusterRecord, Durability, Failover, Member, Switchover
 from ackctl.protocol.steps.base import Step
 
@@ -25,7 +26,7 @@ def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> Cluste
         retains_logs=True,
         passed_barrier=record.durability.passed_barrier,
     )
-    record = record_updates.configure_instance(record, name, role=role)
+    record = record_updates.configure_instance(record, name, role=role, tail_order=None)
     return replace(record, ack_count=ack_count, barrier_requested_at=now, failover=None, switchover=None)
 
 
@@ -37,6 +38,19 @@ def _find_unfenced_predecessor(record: ClusterRecord) -> Predecessor | None:
         may_be_reachable = failover.is_primary_running or failover.is_ordered
         return Predecessor(*primary, address, may_be_reachable) if address else None
     return None
+
+
+def _order_tail_cut(record: ClusterRecord, checkpoint: GtidSet) -> ClusterRecord:
+    """Rule 15. After an accepted data loss, the tail may hold acknowledged writes."""
+    failover, primary = record.failover, record.primary
+    if primary is None or failover is None or failover.accepts_data_loss:
+        return record
+    instance = record.instances[primary.instance]
+    is_released = record.primary_role is None and instance.configuration.tail_order != HoldTail()
+    if is_released or instance.member != primary:
+        return record
+    order = CutTail.from_checkpoint(primary.incarnation, checkpoint)
+    return record_updates.configure_instance(record, primary.instance, tail_order=order)
 
 
 class StartFailover(Step, frozen=True):
@@ -59,6 +73,25 @@ class FenceInstance(Step, frozen=True):
 
     def describe(self) -> str:
         return f"fence {self.instance}"
+
+
+class FenceIsolatedPrimary(FenceInstance, frozen=True):
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = super().apply(record, now)
+        return record_updates.configure_instance(record, self.instance, tail_order=HoldTail())
+
+    def describe(self) -> str:
+        return f"fence {self.instance} without committing the transactions that no replica holds"
+
+
+class RecoverPrimary(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(record, self.instance, tail_order=KeepTail())
+
+    def describe(self) -> str:
+        return f"the failover needs {self.instance}, so it recovers with its unacknowledged transactions"
 
 
 class AbortFailover(Step, frozen=True):
@@ -87,6 +120,7 @@ class Promote(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         predecessor = _find_unfenced_predecessor(record)
+        record = _order_tail_cut(record, self.held_set)
         if record.primary:
             record = record_updates.fence_instance(record, record.primary.instance)
         for name in record.instances:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log_tail import FindMarkers
 from ackctl.protocol.observation import Notice
 from ackctl.protocol.record import ClusterRecord, Member, ReplacementCause
 from ackctl.protocol.steps.base import Step
@@ -73,6 +74,20 @@ class MarkErrant(Step, frozen=True):
 
     def describe(self) -> str:
         return f"{self.instance} is errant: the primary does not hold {self.errant_set}"
+
+
+class ExamineTransactions(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    gtid_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.detach_instance(record, self.instance, now)
+        return record_updates.configure_instance(record, self.instance, tail_order=FindMarkers(self.gtid_set))
+
+    def describe(self) -> str:
+        return f"fence {self.instance} and check whether {self.gtid_set} are markers"
 
 
 class AcceptNoOps(Step, frozen=True):

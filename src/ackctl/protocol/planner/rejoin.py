@@ -1,0 +1,66 @@
+"""Rule 15: a failed primary's tail stays uncommitted during a failover, unless the failover needs its log."""
+
+from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log_tail import CutTail, FindMarkers, KeepTail
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.decisions import Decision, Decisions
+from ackctl.protocol.planner.failure_detection import can_failover_restore_writes
+from ackctl.protocol.reasons import AwaitingApply, AwaitingConfirmation, Blocked, Wait
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.steps import (
+    ExamineTransactions,
+    FenceInstance,
+    FenceIsolatedPrimary,
+    MarkErrant,
+    RecoverPrimary,
+)
+from ackctl.protocol.view import ClusterView
+
+MAX_MARKER_COUNT = 256
+"""An isolated primary writes one marker in 2 s. A longer tail is not examined."""
+
+
+def choose_primary_fence(view: ClusterView, primary: Observation) -> FenceInstance:
+    """An ordinary fence releases the waiting commits, which is harmless if the replicas receive them."""
+    is_isolated = not (primary.is_gate_open or primary.is_log_failed) and not any(
+        view.has_received(replica, primary.held_set) for replica in view.replicas
+    )
+    step_type = FenceIsolatedPrimary if is_isolated and can_failover_restore_writes(view) else FenceInstance
+    return step_type(primary.instance)
+
+
+def plan_primary_recovery(view: ClusterView, primary: InstanceRecord, election: Decision) -> Decisions:
+    if not isinstance(election, Wait | Blocked) or not view.is_recovery_deferred(primary):
+        return
+    reason = election.reason
+    is_promotion_expected = isinstance(reason, AwaitingConfirmation) or (
+        isinstance(reason, AwaitingApply) and not view.observations[reason.instance].is_applier_failed
+    )
+    if not is_promotion_expected and primary.configuration.tail_order != KeepTail():
+        yield RecoverPrimary(primary.name)
+
+
+def precedes_cut(view: ClusterView, instance: InstanceRecord, observation: Observation) -> bool:
+    """Return whether `observation` may show a tail that is to be cut. No such observation is evidence."""
+    configuration = instance.configuration
+    order = configuration.tail_order
+    if not isinstance(order, CutTail) or observation.incarnation != order.incarnation:
+        return False
+    is_fence_pending = configuration.role == FENCED_ROLE and view.get_evidence(instance) is None
+    return is_fence_pending or configuration.incarnation != order.incarnation
+
+
+def plan_divergence(view: ClusterView, instance: InstanceRecord, errant_set: GtidSet) -> Decisions:
+    """Mark the instance errant, unless its agent finds only markers of deposed primaries in `errant_set`."""
+    primary_origins = dict(view.record.durability.checkpoint.entries).keys()
+    may_be_markers = (
+        len(errant_set) <= MAX_MARKER_COUNT and dict(errant_set.entries).keys() <= primary_origins
+    )
+    order = instance.configuration.tail_order
+    if instance.is_defective or instance.is_removed or not may_be_markers:
+        yield MarkErrant(instance.name, errant_set)
+    elif not (isinstance(order, FindMarkers) and errant_set <= order.gtid_set):
+        yield ExamineTransactions(instance.name, errant_set)
+    elif view.get_evidence(instance):
+        yield MarkErrant(instance.name, errant_set)
