@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.config.spec import SimSettings
+from ackctl.protocol import commands
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
@@ -18,6 +19,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import Managed, Member, Recovering
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
+from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster
 from ackctl.protocol.recovery.orphans import review_host
 from ackctl.protocol.recovery.rebuild import SKIPPED_NAME_COUNT, recover_cluster
 from tests.support.controller_records import create_placed_record, get_placement
@@ -72,6 +74,28 @@ def test_unreachable_acker_counts_for_failover_until_a_barrier_passes():
     assert record.instances.keys() == {"pay-1", "pay-2", "pay-4"}
     assert record.last_instance_number > 4
     assert all(instance.configuration.version.epoch > 1 for instance in record.instances.values())
+
+
+def test_wrong_engine_is_refused_until_the_fleet_file_is_corrected():
+    inventory = Inventory(PLACEMENTS, create_primary(1, [2]) | create_acker(2, source=1))
+    record = declare_new_cluster("pay", replace(RECORD.spec, engine="mysql"), "new", inventory)
+    with pytest.raises(CommandError, match="engine=mysql, but pay-1 runs engine=sim"):
+        recover_cluster(record, inventory, now=100.0)
+    assert recover_cluster(declare_stored_cluster(record, RECORD.spec), inventory, now=100.0).is_managed
+
+
+@pytest.mark.parametrize(
+    "run_command",
+    [
+        lambda record: commands.order_failover(record, True, 0),
+        lambda record: commands.request_switchover(record, None, 0),
+        lambda record: commands.request_replacement(record, "pay-2"),
+        lambda record: commands.request_removal(record, "pay-2"),
+    ],
+)
+def test_command_that_a_recovery_would_drop_is_refused(run_command):
+    with pytest.raises(CommandError, match="not managed yet"):
+        run_command(replace(RECORD, primary=Member("pay-1", "run1")))
 
 
 def test_former_primary_that_missed_its_fence_is_fenced():

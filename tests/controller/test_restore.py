@@ -105,7 +105,7 @@ def test_only_lost_host_gives_up_a_host_that_may_hide_a_successor(start_fleet, t
     for lost_hosts, expected_text in (
         ([], f"on {', '.join(hosts)} the agent does not answer"),
         (hosts[:1], f"on {hosts[1]} the agent does not answer"),
-        (["host-99"], f"on {', '.join(hosts)} the agent does not answer"),
+        (["host-99"], "no host matches 'host-99'"),
     ):
         options = (f"--lost-host={host}" for host in lost_hosts)
         assert expected_text in fleet.run_command("adopt", "pay", *options, check=False).stderr
@@ -136,6 +136,32 @@ def test_cluster_that_the_backup_lacks_is_not_created_while_a_host_may_hold_it(
     assert f"on {spare_host} the agent" in fleet.run_command("adopt", "*", check=False).stderr
     fleet.run_command("adopt", "*", f"--lost-host={spare_host}")
     fleet.wait_until_ready()
+
+
+def test_incomplete_fleet_file_and_retired_hosts_create_no_second_cluster(start_fleet):
+    fleet = start_fleet(FLEET_FILE.replace("replicas = 2", "replicas = 1"), host_count=4)
+    status, host_specs = fleet.get_status("pay"), fleet.layout.get_host_specs()
+    member_hosts = sorted(instance.host for instance in status.instances)
+    spare_host = min(host_specs.keys() - member_hosts)
+    kill_controllers(fleet)
+    fleet.kill_nodes([fleet.layout.get_node(host) for host in member_hosts])
+    shutil.rmtree(fleet.launcher.sqlite_path.parent)
+    fleet.start_process("controller-1")
+
+    fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec}))
+    assert "no host is registered" in fleet.run_command("adopt", "pay", check=False).stderr
+    fleet.client.call(api.APPLY, api.ApplyRequest(hosts={spare_host: host_specs[spare_host]}))
+    fleet.wait_for_status("pay", lambda status: status.primary)
+    fleet.client.call(api.APPLY, api.ApplyRequest(hosts=host_specs))
+    fleet.wait_for_status("pay", lambda status: status.reason_code == "awaiting_hosts")
+    fleet.run_command("cordon", *member_hosts)
+    for command in ("drain", "retire"):
+        assert "may run pay" in fleet.run_command(command, *member_hosts, check=False).stderr
+    assert len(fleet.get_status("pay").instances) == 1
+
+    fleet.run_command("adopt", "pay", *(f"--lost-host={host}" for host in member_hosts))
+    fleet.wait_until_ready()
+    fleet.run_command("retire", *member_hosts)
 
 
 def test_restore_is_refused_while_a_controller_runs(start_fleet, tmp_path):

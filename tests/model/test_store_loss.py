@@ -1,6 +1,9 @@
 """Losses and restores of the store, as schedules that do not depend on a seed."""
 
+from unittest import mock
+
 import pytest
+from msgspec.structs import replace
 
 from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution
@@ -84,6 +87,36 @@ def test_forced_promotion_that_a_recovery_missed_waits_for_an_operator(history_i
 
     assert restore.choose_history(world, history_index)
     assert liveness.check_completion(Execution(world)) == "ready"
+    assert world.record.primary.instance == expected_primary
+
+
+@pytest.mark.parametrize(("history_index", "expected_primary"), [(0, "db-3"), (1, "db-1")])
+def test_primary_that_outlives_a_forced_failover_after_a_recovery_waits_for_an_operator(
+    history_index, expected_primary
+):
+    world = liveness.create_ready_world(3, 1, 1)
+    world.has_capacity = False
+    names = ("db-1", "db-2")
+    faults.split_cluster(world, names, names)
+    restore.restore_store(world, None, names)
+    restore.apply_fleet_file(world)
+    inventory = replace(restore._read_inventory(world), lost_hosts=names)
+    with mock.patch.object(restore, "_read_inventory", return_value=inventory):
+        assert restore.recover_cluster(world)
+    run_until_idle(world)
+    assert world.controllers[0].outcome.reason.discontinuous_instances == ()
+    commands.order_failover(world, True)
+    run_until_idle(world)
+    configurations = [world.nodes[name].configuration for name in names]
+
+    heal_nodes(world)
+    run_rounds(world)
+    assert restore.review_hosts(world) and not apply_and_recover(world)
+    assert [history.primary for history in world.store.record.mode.conflicting_histories] == ["db-3", "db-1"]
+    assert [world.nodes[name].configuration for name in names] == configurations
+
+    assert restore.choose_history(world, history_index)
+    assert liveness.check_completion(Execution(world)).startswith("ready")
     assert world.record.primary.instance == expected_primary
 
 

@@ -4,9 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.controller.capacity.resources import RecordingResources
+from ackctl.protocol import steps
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import InstanceState
-from ackctl.protocol.planner import advance_record
+from ackctl.protocol.planner import advance_record, tracking
 from tests.support.planned_cluster import PlannedCluster
 
 LOST_AGENT = {"is_source_agent_lost": True}
@@ -48,5 +49,20 @@ def test_reports_lead_to_the_expected_steps(ack_floor, duration, changes, expect
     record, kinds = cluster.record, set()
     for now in (100, 100 + duration):
         progress = advance_record(record, observations, now, RecordingResources(cluster.resources, now))
+        assert not progress.refusals
         record, kinds = progress.record, kinds | {step.kind for step in progress.steps}
     assert kinds & (FAILOVER | DEGRADATION) == expected_kinds
+
+
+def test_refused_step_is_reported_and_does_not_hold_up_a_failover(monkeypatch):
+    cluster, plan_tracking = PlannedCluster(), tracking.plan_tracking
+    monkeypatch.setattr(
+        tracking, "plan_tracking", lambda view: [steps.RaiseAckCount(8), *plan_tracking(view)]
+    )
+    cluster.unreachable = {"db-1"}
+    for now in range(100, 105):
+        progress = advance_record(cluster.record, cluster.get_observations(), now, cluster.resources)
+        cluster.record = progress.record
+        assert progress.outcome.reason.code == "planner_failed"
+    assert cluster.record.ack_count == 1
+    assert cluster.get_observations()[cluster.record.primary.instance].is_gate_open

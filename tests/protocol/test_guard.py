@@ -85,6 +85,7 @@ RECORD_REFUSALS = [
         "only a command orders",
         [set_record(failover=Failover(started_at=0, cause="", accepts_data_loss=True))],
     ),
+    Refusal("forced_epoch=0", [set_record(forced_epoch=0)], [set_record(forced_epoch=1)]),
     Refusal("rule R1: the term", [set_record(term=FUTURE_VERSION)]),
     Refusal("other:1 changes no data", [steps.AcceptNoOps("db-2", ERRANT_SET)]),
     Refusal(
@@ -241,6 +242,8 @@ COMMAND_REFUSALS = [
     Refusal("generation=1 does not follow generation=1", [set_spec(replicas=2)], check=check_command),
     Refusal("a command raises established", [set_record(established_ack_count=3)], check=check_command),
     Refusal("a command sets mode=Recovering", [set_record(mode=Recovering())], check=check_command),
+    Refusal("would drop a command", FAILOVER[:1], [set_record(mode=Recovering())], check=check_command),
+    Refusal("engine=mysql is not", [set_spec(engine="mysql")], check=check_command),
     Refusal("a command ends a failover", [set_record(failover=None)], FAILOVER, check=check_command),
     Refusal("whose gate is closed", [set_record(switchover=None)], SWITCHOVER, check=check_command),
     Refusal(

@@ -43,6 +43,7 @@ class PlannedCluster:
         while self.now < deadline:
             resources = RecordingResources(self.resources, self.now)
             progress = advance_record(self.record, self.get_observations(), self.now, resources)
+            assert not progress.refusals
             self.record, self.outcome = progress.record, progress.outcome
             self.resources.put_record(self.record)
             self.resources.set_queued_clones(self.record.name, resources.get_queued_clones(self.record))

@@ -20,7 +20,7 @@ def test_upgrade_erases_and_revokes_the_stored_passwords(start_old_scenario, mys
     host, port = parse_address(scenario.addresses[scenario.primary])
 
     def read_stored_logins():
-        logins = (scenario.run_as_root(name, LOGIN_QUERY)[0] for name in scenario.replicas)
+        logins = (row for name in scenario.replicas for row in scenario.run_as_root(name, LOGIN_QUERY))
         return [(user, password) for user, password in logins if password]
 
     def can_log_in(user, password):

@@ -75,6 +75,7 @@ def test_upgrade_during_a_resize_fails_no_write(start_old_scenario, old_release,
     scenario.declare(max_clone_rate="200MB/s")
     status = scenario.wait_until_ready()
     assert (status.ack_count, len(status.instances), get_pids(scenario)) == (2, 5, pids)
+    assert all(instance.configuration.manifest for instance in fleet.list_instances())
     scenario.resize(remove=scenario.replicas)
     scenario.wait_for_events("delete_instance", 2)
     assert_no_repair(scenario)

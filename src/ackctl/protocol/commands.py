@@ -9,6 +9,7 @@ from ackctl.protocol.record import (
     Durability,
     Failover,
     InstanceRecord,
+    Recovering,
     RequestedRemoval,
     RequestedReplacement,
     Switchover,
@@ -43,6 +44,8 @@ def _start_generation(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord
 def declare_spec(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
     """Supersede the current spec. An equal spec changes nothing."""
     if spec.engine != record.spec.engine:
+        if isinstance(record.mode, Recovering) and not record.instances:
+            return replace(_start_generation(record, spec), previous_spec=None)
         raise CommandError(
             f"{record.name}: engine cannot change from {record.spec.engine} to {spec.engine}; "
             f"create a new cluster"
@@ -50,7 +53,16 @@ def declare_spec(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
     return record if spec == record.spec else _start_generation(record, spec)
 
 
+def _require_managed(record: ClusterRecord) -> None:
+    """A recovery rebuilds the instances, the failover and the switchover, and would drop the command."""
+    if not record.is_managed:
+        raise CommandError(
+            f"{record.name}: the cluster is not managed yet; see `ackctl status {record.name}`"
+        )
+
+
 def _get_instance(record: ClusterRecord, name: str) -> InstanceRecord:
+    _require_managed(record)
     instance = record.instances.get(name)
     if instance is None or instance.is_removed:
         names = ", ".join(other.name for other in record.instances.values() if not other.is_removed)
@@ -106,6 +118,8 @@ def cancel_resize(record: ClusterRecord) -> ClusterRecord:
         raise CommandError(
             f"{record.name}: no resize is in progress; declare a new spec with `ackctl resize`"
         )
+    if record.instances:
+        _require_managed(record)
     previous_spec = record.previous_spec
     for name, instance in record.instances.items():
         if instance.request and not instance.is_removed:
@@ -120,6 +134,7 @@ def set_paused(record: ClusterRecord, is_paused: bool) -> ClusterRecord:
 
 
 def _require_primary(record: ClusterRecord) -> InstanceRecord:
+    _require_managed(record)
     if record.primary_instance is None:
         raise CommandError(f"{record.name}: the cluster has no primary yet; wait until it is created")
     return record.primary_instance

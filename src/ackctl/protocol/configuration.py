@@ -133,6 +133,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The record's version, which is at least the configuration's."""
     term: Version = INITIAL_VERSION
     earlier_terms: tuple[Version, ...] = ()
+    forced_epoch: int = 0
     abandoned_cluster_ids: tuple[str, ...] = ()
     primary: tuple[str, str] | None
     """The instance and incarnation."""
@@ -141,6 +142,10 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     replica_count: int
     last_instance_number: int
     members: tuple[tuple[str, ManifestMember], ...]
+
+    def has_forked_from(self, configuration: "Configuration") -> bool:
+        """Return whether its instance stayed attached through a recovery and then a forced promotion."""
+        return configuration.version.epoch < self.forced_epoch and configuration.role != FENCED_ROLE
 
     def includes_term(self, term: Version) -> bool:
         """Return whether the promotion `term` of an older manifest is part of this history."""

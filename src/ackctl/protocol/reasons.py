@@ -71,6 +71,13 @@ class ConflictingHistories(Reason, frozen=True):
     histories: tuple[str, ...]
 
 
+class PlannerFailed(Reason, frozen=True):
+    message_template = "the safety guard refused the step '{step}': {error}"
+    action_template = "keep the controller's log and report it; other steps continue, but nothing is deleted"
+    step: str
+    error: str
+
+
 class AgentOutdated(Reason, frozen=True):
     message_template = "the agents on {hosts} are older than the controller, which ignores their reports"
     action_template = "upgrade the agents on {hosts}"

@@ -19,6 +19,8 @@ from ackctl.protocol.configuration import (
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 FIRST_EPOCH = 1
+UNREPORTED_INCARNATION = "unreported"
+"""Of a member that a recovery did not find. An agent that lacks its data reports the instance as wiped."""
 UNKNOWN_INCARNATION = "unknown"
 
 
@@ -240,6 +242,10 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """The version at which `primary` was promoted."""
     earlier_terms: tuple[Version, ...] = ()
     """The highest term of each earlier epoch that this history continues or an operator has abandoned."""
+    forced_epoch: int = 0
+    """The epoch of the last promotion with accepted data loss, until an operator chooses a history."""
+    given_up_hosts: tuple[str, ...] = ()
+    """The hosts without whose answer an operator has let the cluster be created."""
     promoted_at: float = 0.0
     ack_count: int
     """K in the primary's recorded configuration."""

@@ -35,6 +35,9 @@ class Resources(Protocol):
 
     def is_draining(self, host: str) -> bool: ...
 
+    def get_unchecked_hosts(self) -> set[str]:
+        """Return the registered hosts whose instances have never been compared with the records."""
+
     def is_host_registered(self, host: str) -> bool: ...
 
     def get_rebuild_hold(self, host: str) -> float | None:

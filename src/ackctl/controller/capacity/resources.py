@@ -35,6 +35,7 @@ class FleetResources:
 
     def __init__(self) -> None:
         self.hosts: dict[str, StoredHost] = {}
+        self.unchecked_hosts: set[str] = set()
         self.limits = FleetLimits()
         self.unreachable_since: dict[str, float] = {}
         self._recovery_deadlines: dict[str, float] = {}
@@ -52,6 +53,7 @@ class FleetResources:
         copy.hosts, copy.limits = dict(self.hosts), self.limits
         copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
         copy.mysqld_versions = dict(self.mysqld_versions)
+        copy.unchecked_hosts = set(self.unchecked_hosts)
         copy.space = self.space.copy_ledger()
         return copy
 
@@ -214,6 +216,9 @@ class FleetResources:
     def is_draining(self, host: str) -> bool:
         return host in self.hosts and self.hosts[host].is_draining
 
+    def get_unchecked_hosts(self) -> set[str]:
+        return self.unchecked_hosts
+
     def is_host_registered(self, host: str) -> bool:
         return host in self.hosts
 
@@ -290,6 +295,7 @@ class RecordingResources:
         self.was_host_refused = False
         self.is_draining = resources.is_draining
         self.is_host_registered = resources.is_host_registered
+        self.get_unchecked_hosts = resources.get_unchecked_hosts
         self.get_rebuild_hold = resources.get_rebuild_hold
         self.find_disk_shortage = resources.find_disk_shortage
         self.get_mysqld_version = resources.get_mysqld_version

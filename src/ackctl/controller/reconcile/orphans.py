@@ -68,7 +68,7 @@ class OrphanScanner:
             await self._check_cluster(stream, name, inventory.get_inventory(name).list_instances())
             for name in (inventory.cluster_names | clusters_with_orphans) & cache.clusters.values.keys()
         ]
-        return await self._store_agent_id(stream.host, inventory.agent_ids[stream.host]) and all(results)
+        return all(results) and await self._store_agent_id(stream.host, inventory.agent_ids[stream.host])
 
     async def _store_agent_id(self, name: str, agent_id: str | None) -> bool:
         hosts, key = self._context.cache.hosts, HOST_PREFIX + name

@@ -30,7 +30,7 @@ from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.configuration import INITIAL_VERSION
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import Progress, advance_record
-from ackctl.protocol.reasons import AgentOutdated, Blocked
+from ackctl.protocol.reasons import AgentOutdated, AwaitingHosts, Blocked
 from ackctl.protocol.record import Member
 from ackctl.protocol.view import ClusterView
 from ackctl.store.interface import StoreError
@@ -199,7 +199,7 @@ class Reconciler:
             self.schedule_pass(RESEND_INTERVAL)
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
-        self.awaits_host = resources.was_host_refused
+        self.awaits_host = resources.was_host_refused or isinstance(progress.outcome.reason, AwaitingHosts)
         self.ready_primary, self.max_replica_lag = None, record.spec.max_replica_lag
         if resources.has_requested_host and context.has_pending_host():
             # A host of unknown reachability would either get an instance or distort the zone spread.
@@ -226,6 +226,8 @@ class Reconciler:
             events,
         ):
             self._committed_at = time.monotonic()
+            for refusal in progress.refusals:
+                logger.error(refusal.reason.describe(), cluster=self.name, exc_info=refusal.error)
             for event in events:
                 logger.info(event.message, cluster=self.name, kind=event.kind)
         else:

@@ -122,8 +122,11 @@ class Supervisor:
 
     def _handle_host_change(self, name: str) -> None:
         previous = self.resources.hosts.pop(name, None)
+        self.resources.unchecked_hosts.discard(name)
         if host := self._cache.hosts.values.get(name):
             self.resources.hosts[name] = host
+            if host.agent_id is None:
+                self.resources.unchecked_hosts.add(name)
         if previous and (host is None or host.spec.address != previous.spec.address):
             self._stream_tasks.pop(name).cancel()
             del self.streams[name]

@@ -76,7 +76,10 @@ class StoredHost(StoredValue, frozen=True, kw_only=True):
     is_cordoned: bool = False
     is_draining: bool = False
     agent_id: str | None = None
-    """The agent that last answered at the address. No other host name may use it."""
+    """The agent that last answered at the address. No other host name may use it.
+
+    None until the instances of the host have been compared with the records.
+    """
 
 
 class StoredLimits(StoredValue, frozen=True, kw_only=True):

@@ -64,6 +64,9 @@ class ModelResources:
     def is_draining(self, host: str) -> bool:
         return host in self._world.nodes and self._world.nodes[host].is_draining
 
+    def get_unchecked_hosts(self) -> set[str]:
+        return set()
+
     def is_host_registered(self, host: str) -> bool:
         return True
 
@@ -99,6 +102,8 @@ def run_planner(world: World, controller_index: int) -> planner.Progress | None:
         progress = planner.advance_record(world.record, controller.observations, now, ModelResources(world))
     except UnsafeTransitionError as error:
         raise ViolationError("guard", str(error)) from error
+    if progress.refusals:
+        raise ViolationError("guard", progress.refusals[0].reason.describe())
     if progress.outcome.until is not None and progress.outcome.until <= now:
         raise ViolationError("liveness", f"the planner waits until {progress.outcome.until}, at now={now}")
     safety.record_reported_exposure(world, controller.observations)

@@ -21,6 +21,16 @@ class Command:
         _check_spec(after)
         changed_names = sorted(before.instances.keys() ^ after.instances.keys())
         require(not changed_names, f"a command adds or drops the instances {changed_names}")
+        require(
+            before.is_managed
+            or (after.instances, after.failover, after.switchover)
+            == (before.instances, before.failover, before.switchover),
+            f"rule R3: a recovery would drop a command in mode={before.mode}",
+        )
+        require(
+            after.spec.engine == before.spec.engine or not before.instances,
+            f"engine={after.spec.engine} is not that of the instances",
+        )
         is_declaration = after.spec != before.spec or after.instances != before.instances
         require(
             after.generation >= before.generation + is_declaration,

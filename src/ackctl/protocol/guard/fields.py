@@ -44,6 +44,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "primary": STEP | REBUILD,  # Rules 9 and 11
         "term": STEP | REBUILD,  # Rule R1
         "earlier_terms": REBUILD,
+        "forced_epoch": STEP | REBUILD,  # Rule R1
+        "given_up_hosts": REBUILD,
         "promoted_at": STEP,  # Policy
         "ack_count": STEP | REBUILD,  # Rules 6, 7 and 12
         "established_ack_count": STEP | COMMAND | REBUILD,  # Rule 6

@@ -65,6 +65,11 @@ def _check_term(before: ClusterRecord, after: ClusterRecord) -> None:
     is_promotion = after.primary != before.primary
     is_valid = before.version < after.term <= after.version if is_promotion else after.term == before.term
     require(is_valid, "rule R1: the term must be the version of the last promotion")
+    if after.forced_epoch != before.forced_epoch:
+        require(
+            is_promotion and after.forced_epoch == after.version.epoch,
+            f"rule R1: forced_epoch={after.forced_epoch} is not the epoch of a promotion",
+        )
 
 
 def check_record(record: ClusterRecord) -> None:

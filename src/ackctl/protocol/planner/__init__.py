@@ -4,7 +4,7 @@ Each operation is a generator of decisions. The first step in the order of `_ite
 no generator resumes after it. One operation that waits therefore does not hold back the others.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
@@ -29,20 +29,22 @@ from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import (
     AwaitingBarrier,
     AwaitingConfirmation,
+    AwaitingHosts,
     Blocked,
     CatchingUp,
     Converged,
     GateClosed,
     InstanceUnhealthy,
     Paused,
+    PlannerFailed,
     Provisioning,
     Recovering,
     Wait,
 )
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
-from ackctl.protocol.recovery.modes import find_unmanaged_reason
+from ackctl.protocol.recovery.modes import find_awaited_hosts, find_unmanaged_reason
 from ackctl.protocol.resources import Resources
-from ackctl.protocol.steps import CompleteResize, DeleteInstance, DiscardInstance, Promote, Step
+from ackctl.protocol.steps import CompleteResize, DeleteInstance, DiscardInstance, MarkExposed, Promote, Step
 from ackctl.protocol.view import ClusterView
 
 __all__ = ["Blocked", "Progress", "Step", "Wait", "advance_record", "plan_next_step"]
@@ -50,11 +52,22 @@ __all__ = ["Blocked", "Progress", "Step", "Wait", "advance_record", "plan_next_s
 MAX_STEPS_PER_ADVANCE = 1000
 
 
+class Refusal(Struct, frozen=True):
+    step: Step
+    error: UnsafeTransitionError
+
+    @property
+    def reason(self) -> PlannerFailed:
+        return PlannerFailed(self.step.describe(), str(self.error))
+
+
 class Progress(Struct, frozen=True):
     record: ClusterRecord
     steps: tuple[Step, ...]
     outcome: Wait | Blocked
     transition: StepSequence
+    refusals: tuple[Refusal, ...]
+    """Each is a defect of the planner or of the guard."""
 
 
 def advance_record(
@@ -63,34 +76,44 @@ def advance_record(
     """Plan, guard and apply steps until the planner needs new evidence.
 
     The steps can share one compare-and-swap, because no observation confirms a version before it is stored.
+    A step that the guard refuses is skipped, so that it cannot hold up a failover.
     """
     steps: list[Step] = []
+    refusals: list[Refusal] = []
     transition = StepSequence(record, observations)
-    while isinstance(decision := plan_next_step(record, observations, now, resources), Step):
+    while isinstance(decision := plan_next_step(record, observations, now, resources, refusals), Step):
         successor = decision.apply(record, now)
         try:
             transition.add_step(successor)
         except UnsafeTransitionError as error:
-            raise UnsafeTransitionError(f"{record.name}: refused to {decision.describe()}: {error}") from None
-        record = successor
-        steps.append(decision)
-        if len(steps) > MAX_STEPS_PER_ADVANCE:
+            if isinstance(decision, MarkExposed):
+                raise  # The guard would accept a failover without the primary's log.
+            refusals.append(Refusal(decision, error))
+        else:
+            record = successor
+            steps.append(decision)
+        if len(steps) + len(refusals) > MAX_STEPS_PER_ADVANCE:
             raise UnsafeTransitionError(
                 f"{record.name}: the planner repeats {[step.kind for step in steps[-6:]]}"
             )
-    return Progress(record, tuple(steps), decision, transition)
+    return Progress(record, tuple(steps), decision, transition, tuple(refusals))
 
 
 def plan_next_step(
-    record: ClusterRecord, observations: Mapping[str, Observation], now: float, resources: Resources
+    record: ClusterRecord,
+    observations: Mapping[str, Observation],
+    now: float,
+    resources: Resources,
+    refusals: Sequence[Refusal] = (),
 ) -> Step | Wait | Blocked:
     """`observations` maps instance names to their latest reports, and omits unreachable instances."""
-    outcome: Wait | Blocked | None = None
+    outcome: Wait | Blocked | None = Blocked(refusals[0].reason) if refusals else None
     deadlines = []
     view = ClusterView(record, observations, now)
     for decision in _iterate_decisions(view, resources):
         if isinstance(decision, Step):
-            if not (isinstance(decision, DeleteInstance) and isinstance(outcome, Blocked)):
+            is_held = isinstance(decision, DeleteInstance) and isinstance(outcome, Blocked)
+            if not is_held and all(refusal.step != decision for refusal in refusals):
                 return decision
             continue
         if decision.until is not None:
@@ -107,6 +130,9 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
     record, primary = view.record, view.primary
     if reason := find_unmanaged_reason(record, view.observations.values()):
         yield Blocked(reason)
+        return
+    if hosts := find_awaited_hosts(record, resources.get_unchecked_hosts()):
+        yield Blocked(AwaitingHosts(record.name, hosts))
         return
     yield from tracking.plan_tracking(view)
     yield from relaxation.plan_durability(view)

@@ -17,7 +17,7 @@ from ackctl.protocol.reasons import (
     FailoverUnsafe,
     Wait,
 )
-from ackctl.protocol.record import Failover, InstanceRecord, Member
+from ackctl.protocol.record import UNKNOWN_INCARNATION, Failover, InstanceRecord, Member
 from ackctl.protocol.steps import (
     AbortFailover,
     FenceInstance,
@@ -227,9 +227,9 @@ class _Election:
         return Wait(AwaitingApply(evidence.instance, len(backlog))) if backlog else None
 
     def _get_discontinuous_instances(self) -> tuple[str, ...]:
-        return tuple(
-            sorted({member.instance for member in self.view.get_unaccounted_members()} & self.fenced.keys())
-        )
+        members = self.view.get_unaccounted_members()
+        names = {member.instance for member in members if member.incarnation != UNKNOWN_INCARNATION}
+        return tuple(sorted(names & self.fenced.keys()))
 
     def _get_missing_instances(self) -> tuple[str, ...]:
         missing = {member.instance for member in self.view.get_unaccounted_members()}

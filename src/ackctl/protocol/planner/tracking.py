@@ -4,10 +4,11 @@ from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.rejoin import plan_divergence, precedes_cut
-from ackctl.protocol.record import InstanceRecord, Member, ReplacementCause
+from ackctl.protocol.record import UNREPORTED_INCARNATION, InstanceRecord, Member, ReplacementCause
 from ackctl.protocol.steps import (
     AcceptNoOps,
     FinishProvisioning,
+    IdentifyIncarnation,
     MarkExposed,
     RecordNotice,
     RegisterIncarnation,
@@ -66,4 +67,6 @@ def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Dec
         instance.configuration.incarnation,
     ):
         step_type = RegisterIncarnation if instance.has_data else FinishProvisioning
+        if instance.configuration.incarnation == UNREPORTED_INCARNATION:
+            step_type = IdentifyIncarnation
         yield step_type(Member(instance.name, str(incarnation)), observation.peer_address)

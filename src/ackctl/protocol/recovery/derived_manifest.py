@@ -16,6 +16,8 @@ from ackctl.protocol.recovery.identity import create_manifest_member
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
 from ackctl.protocol.recovery.serving import has_ack_quorum
 
+UNKNOWN_HOST_PREFIX = "host-of-"
+
 
 def derive_manifest(record: ClusterRecord, history: History, inventory: Inventory) -> Manifest:
     """Read the primary and the members from roles, and the checkpoint from the GTID sets."""
@@ -98,7 +100,7 @@ def _collect_members(
                 addresses[source.instance] = source.agent_address
     for name, address in addresses.items():
         placement = placements.get(address)
-        host, zone = (placement.host, placement.zone) if placement else (f"host-of-{name}", "")
+        host, zone = (placement.host, placement.zone) if placement else (UNKNOWN_HOST_PREFIX + name, "")
         members.setdefault(
             name, ManifestMember(instance_id="", host=host, zone=zone, agent_address=address, has_data=True)
         )

@@ -25,6 +25,10 @@ class History(Struct, frozen=True):
         return derive_id(self.cluster_id, f"{self.version.epoch}/{tuple(term)}")[:8]
 
     def is_successor_of(self, older: "History") -> bool:
+        if self.manifest and any(
+            self.manifest.has_forked_from(item.configuration) for item in older.instances
+        ):
+            return False
         return self.cluster_id == older.cluster_id and (
             self.manifest is None
             or older.manifest is None

@@ -24,6 +24,7 @@ def create_manifest(record: ClusterRecord) -> Manifest:
         version=record.version,
         term=record.term,
         earlier_terms=record.earlier_terms,
+        forced_epoch=record.forced_epoch,
         abandoned_cluster_ids=record.abandoned_cluster_ids,
         primary=record.primary,
         checkpoint=record.durability.checkpoint,
@@ -54,6 +55,8 @@ def find_identity_conflict(stored: Configuration, received: Configuration) -> st
         return f"cluster_id={received.cluster_id} differs from the stored {stored.cluster_id}"
     if not is_same_instance(received.instance_id, stored.instance_id):
         return f"instance_id={received.instance_id} differs from the stored {stored.instance_id}"
+    if received.manifest and received.manifest.has_forked_from(stored):
+        return f"forced_epoch={received.manifest.forced_epoch} is above the stored epoch"
     if stored.manifest and received.manifest and not received.manifest.includes_term(stored.manifest.term):
         return f"its history lacks the stored term={tuple(stored.manifest.term)}"
     return None

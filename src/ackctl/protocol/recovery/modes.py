@@ -1,6 +1,6 @@
 """Rule R2: when a cluster may be created, and why a record is not managed."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
@@ -54,6 +54,13 @@ def choose_next_mode(record: ClusterRecord, inventory: Inventory) -> Mode:
         (summary.history_id, summary.hosts) for summary in record.mode.conflicting_histories
     ]
     return record.mode if is_unchanged else replace(record.mode, conflicting_histories=summaries)
+
+
+def find_awaited_hosts(record: ClusterRecord, unchecked_hosts: Set[str]) -> tuple[str, ...]:
+    """Until a new cluster can commit, R2 also covers the hosts that are registered after its creation."""
+    if record.established_ack_count or len(record.durability.ack_set) >= record.ack_count:
+        return ()
+    return tuple(sorted(unchecked_hosts - set(record.given_up_hosts)))
 
 
 def find_unmanaged_reason(record: ClusterRecord, observations: Iterable[Observation]) -> Reason | None:

@@ -27,6 +27,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.reasons import ConflictingHistories, ImportIncomplete, Reason
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
+    UNREPORTED_INCARNATION,
     ClusterRecord,
     Durability,
     Failover,
@@ -44,19 +45,24 @@ from ackctl.protocol.recovery.derived_manifest import derive_manifest
 from ackctl.protocol.recovery.histories import History, collect_terms, find_histories, get_record_history
 from ackctl.protocol.recovery.identity import is_same_instance
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
-from ackctl.protocol.recovery.modes import is_newer_than_record
+from ackctl.protocol.recovery.modes import find_awaited_hosts, is_newer_than_record
 from ackctl.protocol.recovery.orphans import contradicts_record
 
 SKIPPED_NAME_COUNT = 1000
 """The lost record can have instances that no manifest lists. Their names are not reused."""
-UNREPORTED_INCARNATION = "unreported"
-"""An agent that lacks the data of an addressed incarnation reports the instance as wiped."""
 
 
 def is_recovery_required(record: ClusterRecord, inventory: Inventory) -> bool:
-    return not record.is_managed or any(
-        contradicts_record(record, instance) or is_newer_than_record(record, instance.observation)
-        for instance in inventory.list_instances()
+    gives_up_awaited_host = bool(
+        find_awaited_hosts(record, inventory.unreachable_hosts & set(inventory.lost_hosts))
+    )
+    return (
+        not record.is_managed
+        or gives_up_awaited_host
+        or any(
+            contradicts_record(record, instance) or is_newer_than_record(record, instance.observation)
+            for instance in inventory.list_instances()
+        )
     )
 
 
@@ -66,14 +72,19 @@ def recover_cluster(
     """Return the managed record, or raise `CommandError` with what the operator must provide."""
     if isinstance(record.mode, Importing):
         raise _create_error(record, ImportIncomplete(record.name, record.mode.hosts))
+    if not inventory.placements:
+        raise CommandError(f"{record.name}: no host is registered; apply the fleet file with all its hosts")
     histories = find_histories(record, inventory) or [get_record_history(record)]
     history = choose_history(record, histories, kept_history_id)
     manifest = history.manifest or derive_manifest(record, history, inventory)
     recovery = _Recovery(record, inventory, history, manifest, now)
     recovery.require_highest_term()
+    recovery.require_declared_engine()
     cluster_ids = {*manifest.abandoned_cluster_ids, *(other.cluster_id for other in histories)}
     return replace(
         recovery.create_record(),
+        forced_epoch=manifest.forced_epoch if kept_history_id is None else 0,
+        given_up_hosts=() if manifest.primary else tuple(sorted(inventory.lost_hosts)),
         earlier_terms=collect_terms(history.cluster_id, histories),
         abandoned_cluster_ids=tuple(sorted(cluster_ids - {history.cluster_id})),
     )
@@ -169,6 +180,15 @@ class _Recovery:
             instance.configuration.cluster_secret for instance in self.found_members.values()
         ):
             raise CommandError(f"{self.record.name}: no reachable agent has a copy of this cluster")
+
+    def require_declared_engine(self) -> None:
+        for name, instance in self.found_members.items():
+            engine = instance.configuration.engine_settings.__struct_config__.tag
+            if engine != self.record.spec.engine:
+                raise CommandError(
+                    f"{self.record.name}: the spec has engine={self.record.spec.engine}, but {name} runs "
+                    f"engine={engine}; correct the fleet file, apply it, then adopt again"
+                )
 
     def _list_followers(self) -> list[FoundInstance]:
         return [instance for instance in self.found_members.values() if instance in self.history.instances]

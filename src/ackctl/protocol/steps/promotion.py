@@ -165,7 +165,7 @@ class PromoteWithDataLoss(Promote, frozen=True):
         if record.instances[name := self.member.instance].is_defective:
             record = record_updates.update_instance(record, name, detected_cause=None)
             record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
-        return super().apply(record, now)
+        return super().apply(replace(record, forced_epoch=record.version.epoch), now)
 
     def describe(self) -> str:
         return (

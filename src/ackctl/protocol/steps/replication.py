@@ -47,6 +47,13 @@ class RegisterIncarnation(Step, frozen=True):
         return f"{self.member.instance} has restarted fenced, as incarnation {self.member.incarnation}"
 
 
+class IdentifyIncarnation(RegisterIncarnation, frozen=True):
+    def describe(self) -> str:
+        return (
+            f"{self.member.instance} missed the recovery, and runs as incarnation {self.member.incarnation}"
+        )
+
+
 class FinishProvisioning(RegisterIncarnation, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = record_updates.update_instance(

@@ -65,6 +65,13 @@ def _validate_request(cache: StoreCache, request: api.ApplyRequest) -> None:
 
 
 def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> list[Edit]:
+    # The orphan scan checks the hosts that hold an instance of a stored cluster.
+    checked_hosts = set(inventory.answering_hosts) - {
+        instance.placement.host
+        for name in inventory.cluster_names & cache.clusters.values.keys()
+        for instance in inventory.get_inventory(name).list_instances()
+    }
+
     def declare_cluster(name: str, spec: ClusterSpec) -> tuple[StoredCluster, NewEvent]:
         cluster = cache.clusters.values.get(name)
         check_generation(name, cluster, request.expected_generations.get(name))
@@ -86,6 +93,8 @@ def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: Fleet
             )
         message = f"host {name}: address={spec.address}, zone={spec.zone}, slots={spec.slots}"
         agent_id = host.agent_id if host.spec.address == spec.address else None
+        if agent_id is None and name in checked_hosts:
+            agent_id = inventory.agent_ids[name]
         return replace(host, spec=spec, agent_id=agent_id), NewEvent("apply", message, {"host": name})
 
     edits = [

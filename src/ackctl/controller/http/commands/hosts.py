@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.config.validation import ValidationError
+from ackctl.controller.agents.client import INVENTORY_TIMEOUT
 from ackctl.controller.http.commands.common import (
     CommandContext,
     find_instances,
@@ -14,6 +15,7 @@ from ackctl.controller.http.commands.common import (
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts
 from ackctl.controller.state.schema import NewEvent, StoredHost
+from ackctl.protocol.recovery.modes import find_awaited_hosts
 
 HostChange = Callable[[str, StoredHost], StoredHost | None]
 
@@ -29,6 +31,7 @@ async def handle_uncordon(context: CommandContext, request: api.UncordonRequest)
 
 
 async def handle_drain(context: CommandContext, request: api.DrainRequest) -> list[Edit]:
+    await _refuse_awaited_hosts(context, request)
     return _create_host_edits(
         context, "drain", request, lambda _, host: replace(host, is_cordoned=True, is_draining=True)
     )
@@ -41,7 +44,28 @@ async def handle_retire(context: CommandContext, request: api.RetireRequest) -> 
         ):
             raise ValidationError(f"host {name} is in use; run `ackctl drain {name} --wait` first")
 
+    await _refuse_awaited_hosts(context, request)
     return _create_host_edits(context, "retire", request, retire_host)
+
+
+async def _refuse_awaited_hosts(context: CommandContext, request: api.HostsRequest) -> None:
+    """While a cluster awaits hosts or a recovery, the store does not know what an unreachable host runs."""
+    cache = context.cache
+    require_known_hosts(request.hosts, cache.hosts.values)
+    hosts = {name: cache.hosts.values[name] for name in request.hosts}
+    unchecked_hosts = {name for name, host in hosts.items() if host.agent_id is None}
+    cluster_names = [
+        name
+        for name, cluster in cache.clusters.values.items()
+        if not cluster.record.is_managed or find_awaited_hosts(cluster.record, unchecked_hosts)
+    ]
+    if cluster_names:
+        inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
+        if unreachable_hosts := sorted(hosts.keys() - inventory.answering_hosts):
+            raise ValidationError(
+                f"the agents on {', '.join(unreachable_hosts)} do not answer and may run {cluster_names[0]}; "
+                f"start them, or give them up first with `ackctl adopt {cluster_names[0]} --lost-host HOST`"
+            )
 
 
 def _create_host_edits(

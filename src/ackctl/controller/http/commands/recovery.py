@@ -2,13 +2,18 @@
 
 import dataclasses
 import time
+from collections.abc import Iterable
 
 from ackctl.api import types as api
+from ackctl.controller.agents.client import FleetInventory
 from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits
 from ackctl.controller.http.idempotency import Edit
-from ackctl.controller.http.selection import select_clusters
+from ackctl.controller.http.selection import require_known_hosts, select_clusters
+from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.guard.recovery import Rebuild
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.recovery.derived_manifest import UNKNOWN_HOST_PREFIX
+from ackctl.protocol.recovery.identity import create_manifest
 from ackctl.protocol.recovery.orphans import request_orphan_deletion
 from ackctl.protocol.recovery.rebuild import is_recovery_required, recover_cluster
 
@@ -18,6 +23,7 @@ async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> li
     cache = context.cache
     names = select_clusters(cache.clusters.values, request.clusters, request.labels)
     inventory = await context.agents.wait_for_inventory(dict(cache.hosts.values), names, request.lost_hosts)
+    _require_known_lost_hosts(cache, inventory, request.lost_hosts)
 
     def recover_if_required(record: ClusterRecord) -> ClusterRecord:
         cluster_inventory = inventory.get_inventory(record.name, request.lost_hosts)
@@ -34,6 +40,20 @@ async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> li
         )
         for edit in create_cluster_edits(cache, "adopt", request, recover_if_required)
     ]
+
+
+def _require_known_lost_hosts(
+    cache: StoreCache, inventory: FleetInventory, lost_hosts: Iterable[str]
+) -> None:
+    if names := [name for name in lost_hosts if not name.startswith(UNKNOWN_HOST_PREFIX)]:
+        manifests = [create_manifest(cluster.record) for cluster in cache.clusters.values.values()] + [
+            instance.configuration.manifest
+            for cluster_name in inventory.cluster_names
+            for instance in inventory.get_inventory(cluster_name).list_instances()
+            if instance.configuration.manifest
+        ]
+        member_hosts = {member.host for manifest in manifests for _, member in manifest.members}
+        require_known_hosts([name for name in names if name not in member_hosts], cache.hosts.values)
 
 
 async def handle_delete_orphan(context: CommandContext, request: api.DeleteOrphanRequest) -> list[Edit]:
