@@ -1,1 +1,1 @@
-"""A relay clone against waves. journal/relay-clone.md has the results."""
+"""Measures growth through a clone chain, and compares control laws: `python -m benchmarks.relay`."""

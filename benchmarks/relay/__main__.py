@@ -1,88 +1,70 @@
-"""Grow from 2 to 8 replicas under load with each design, and print one line per run."""
+"""Grow a cluster under load in each scenario with each law, and print one line for each run.
+
+On MySQL the links are kernel queues, so prefix the command with `unshare -rn`.
+"""
 
 import argparse
-import asyncio
-import functools
 import itertools
+import os
 import sys
-import time
+from pathlib import Path
+from unittest import mock
 
-from benchmarks.deployment import MIB
-from benchmarks.engine_cluster import (
-    LATENCY_COLUMNS,
-    UNLIMITED_RATE,
-    format_latency,
-    format_verdict,
-    start_cluster,
-)
-from benchmarks.relay.designs import Growth, grow_by_relay, grow_in_waves
+import msgspec
+from msgspec.structs import replace
 
-INITIAL_REPLICA_COUNT = 2
-FINAL_REPLICA_COUNT = 8
-CLONE_RATE = 20 * MIB
-WRITE_RATES = {"sim": 1000, "mysql": 500}
-WARM_UP_DURATION = 1.0
-DESIGNS = {
-    "waves": grow_in_waves,
-    "relay": functools.partial(grow_by_relay, staging_rate=CLONE_RATE),
-    "relay-unpaced-staging": functools.partial(grow_by_relay, staging_rate=UNLIMITED_RATE),
-}
-FAULTS = ("none", "slow-host", "killed-recipient")
+from ackctl.api import types as api
+from ackctl.api.client import Client
+from ackctl.controller.http.fingerprint import _convert_to_v1
+from ackctl.lab.local import nodes
+from benchmarks.deployment import Parameters
+from benchmarks.relay.laws import LAWS, get_command
+from benchmarks.relay.links import prepare_loopback
+from benchmarks.relay.measurement import COLUMNS, SCENARIOS, measure_growth
 
 
-async def measure_growth(arguments: argparse.Namespace, design: str, fault: str) -> bool:
-    async with start_cluster(
-        arguments.engine,
-        replicas=INITIAL_REPLICA_COUNT,
-        ack_count=1,
-        write_rate=WRITE_RATES[arguments.engine],
-        data_size=int(arguments.clone_duration * CLONE_RATE),
-    ) as cluster:
-        await asyncio.sleep(WARM_UP_DURATION + arguments.baseline_duration)
-        donors = cluster.members[1:]
-        clone_duration = (await donors[0].engine.read_status()).data_size / CLONE_RATE
-        start = time.monotonic()
-        cluster.declare_spec(FINAL_REPLICA_COUNT, 1)
-        recipients = [cluster.add_member() for _ in range(FINAL_REPLICA_COUNT - INITIAL_REPLICA_COUNT)]
-        await cluster.allow_all_replicas()
-        growth = Growth(
-            cluster=cluster,
-            donors=donors,
-            recipients=recipients,
-            clone_rate=CLONE_RATE,
-            slow_member=recipients[1] if fault == "slow-host" else None,
-            failing_member=recipients[1] if fault == "killed-recipient" else None,
-            failure_delay=clone_duration / 2,
-        )
-        await DESIGNS[design](growth)
-        end = time.monotonic()
-        history, report = await cluster.check_history()
-    print(
-        f"{arguments.engine} {fault} {design} {clone_duration:.1f}",
-        ",".join(f"{(ready_time - start) / clone_duration:.2f}" for ready_time in growth.ready_times),
-        f"{growth.staging_duration:.1f} {growth.staging_size / MIB:.0f}",
-        format_latency(history, (start - arguments.baseline_duration, start), (start, end)),
-        format_verdict(report),
-        flush=True,
+def omit_new_request_fields() -> None:
+    """Release 0.2 rejects the fields that it does not know, also at their defaults."""
+    call = Client.call
+    Client.call = lambda client, route, request, **options: call(
+        client,
+        route,
+        replace(request, clusters=_convert_to_v1(request.clusters)) if route is api.APPLY else request,
+        **options,
     )
-    return report.is_ok
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.relay", description=__doc__)
-    parser.add_argument("--engine", choices=WRITE_RATES, default="sim")
-    parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=["waves", "relay"])
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=["none"])
-    parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--clone-duration", type=float, default=20.0, help="T in seconds")
-    parser.add_argument("--baseline-duration", type=float, default=10.0, help="in seconds")
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument("--laws", nargs="+", choices=LAWS, default=LAWS[:1])
+    parser.add_argument("--release", type=Path, help="run the src directory of release 0.2")
+    parser.add_argument("--to", type=int, help="the final replica count, instead of the scenario's")
+    parser.add_argument("--congestion-control", choices=("cubic", "bbr"), default="cubic")
+    parser.add_argument(
+        "--set", nargs="+", default=[], metavar="NAME=VALUE", help="see deployment.Parameters"
+    )
+    parser.add_argument("--timeline", action="store_true", help="also print the p99 of each second")
     arguments = parser.parse_args()
-    print(f"engine fault design T_s ready_times/T staging_s staging_MiB {LATENCY_COLUMNS} checker")
-    verdicts = [
-        asyncio.run(measure_growth(arguments, design, fault))
-        for fault, _, design in itertools.product(arguments.faults, range(arguments.runs), arguments.designs)
-    ]
-    return 0 if all(verdicts) else 1
+    parameters = msgspec.convert(dict(item.split("=") for item in arguments.set), Parameters, strict=False)
+    if parameters.engine == "mysql":
+        prepare_loopback(arguments.congestion_control)
+    os.environ["PYTHONPATH"] = str(Path(__file__).parents[2])
+    commands = {law: get_command(law, "ackctl") for law in arguments.laws}
+    if arguments.release:
+        omit_new_request_fields()
+        commands = {
+            "release": ("/usr/bin/env", f"PYTHONPATH={arguments.release.resolve()}", *nodes.ACKCTL_COMMAND)
+        }
+    print("scenario law", COLUMNS)
+    failure_count = 0
+    for name, law in itertools.product(arguments.scenarios, commands):
+        scenario = SCENARIOS[name]._replace(final_replicas=arguments.to or SCENARIOS[name].final_replicas)
+        with mock.patch.object(nodes, "ACKCTL_COMMAND", commands[law]):
+            figures, is_correct = measure_growth(scenario, parameters, arguments.timeline)
+        print(name, law, figures, flush=True)
+        failure_count += not is_correct
+    return 1 if failure_count else 0
 
 
 if __name__ == "__main__":

@@ -12,10 +12,12 @@ from ackctl.protocol.messages import Configure
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, AgentHarness
 
-SLOW_RATE = 8 * 1024
+SLOW_RATE = 256 * 1024
 
 
 async def start_slow_clone(agent, **changes):
+    # Smaller data would fit the socket buffers between the donor and its relay.
+    agent.engine_settings = replace(agent.engine_settings, data_size=32 * SLOW_RATE)
     await agent.bootstrap_primary()
     await agent.send_configuration(
         REPLICA, provisioning=agent.create_clone_order(max_rate=SLOW_RATE, **changes)

@@ -92,12 +92,16 @@ async def test_recovery_is_stalled_only_without_progress_and_failed_only_after_r
 
 
 @pytest.mark.parametrize("stage", ["copying", "copied", "recovering"])
-async def test_clone_of_format_version_1_continues(agent, stage):
+async def test_clone_of_format_version_1_continues(agent, stage, monkeypatch):
     await agent.bootstrap_primary()
     agent.engine_settings = replace(agent.engine_settings, recovery_time=2.0)
     order = agent.create_clone_order(max_rate=8 * 1024, stall_timeout=0.5)
-    await agent.send_configuration(REPLICA, provisioning=order)
-    await agent.wait_until(REPLICA, lambda seen: seen.clone and seen.clone.copied_bytes)
+    with monkeypatch.context() as patch:
+        # That release cloned without a relay.
+        patch.setattr(SimEngine, "get_clone_endpoint", lambda engine: None)
+        patch.setattr("ackctl.agent.provisioning.UNLIMITED_RATE", order.max_rate)
+        await agent.send_configuration(REPLICA, provisioning=order)
+        await agent.wait_until(REPLICA, lambda seen: seen.clone and seen.clone.copied_bytes)
     await agent.stop_agent()
     directory, engine = agent.get_directory(REPLICA), agent.host.instances[REPLICA].engine
     attempt = {"number": 1, "is_initialized": True, "error": None}

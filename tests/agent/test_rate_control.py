@@ -1,66 +1,90 @@
-"""The throttle's law against a fluid model of a link with a bounded FIFO queue. No clock is read."""
+"""The primary's verdicts and the transfers that follow them, against a model of a disk. No clock is read."""
 
 import random
 import statistics
 
 import pytest
 
-from ackctl.agent.transfer.latency import AckWaitSample, compute_latency_threshold
-from ackctl.agent.transfer.rate_control import MIN_SHARE, REFERENCE_INTERVAL, RateController
+from ackctl.agent.transfer.latency import (
+    AckWaitHistory,
+    AckWaitSample,
+    LatencyState,
+    LatencyVerdict,
+    compute_latency_threshold,
+)
+from ackctl.agent.transfer.rate_control import MIN_SHARE, RateController
 
 BASE_LATENCY = 0.001
-THRESHOLD = 0.0015
+WINDOWS_PER_SECOND = 10
+INTERVAL = 1 / WINDOWS_PER_SECOND
 MAX_QUEUE_DELAY = 0.1
-WINDOWS_PER_SECOND = round(1 / REFERENCE_INTERVAL)
+START_SHARE = 1 / 8
 
 
-def simulate_clone(get_capacity, get_base_latency=lambda now: BASE_LATENCY, duration=30, threshold=THRESHOLD):
-    """Return the share and the queue delay of each window. A capacity is a share of the cap."""
-    controller, queue_delay = RateController(REFERENCE_INTERVAL), 0.0
-    shares, queue_delays = [], []
-    for index in range(duration * WINDOWS_PER_SECOND):
-        now, previous_delay = index * REFERENCE_INTERVAL, queue_delay
-        queue_delay += (controller.share / get_capacity(now) - 1) * REFERENCE_INTERVAL
-        queue_delay = min(MAX_QUEUE_DELAY, max(0.0, queue_delay))
-        shares.append(controller.share)
-        queue_delays.append(queue_delay)
-        latency = get_base_latency(now) + (previous_delay + queue_delay) / 2
-        controller.update_share(latency, threshold, REFERENCE_INTERVAL)
+def simulate_transfers(
+    get_capacity, get_base_latency=lambda now: BASE_LATENCY, duration=30, baseline_duration=5, count=1
+):
+    """Return the total share and the queue's delay in each window. A capacity is a share of the cap."""
+    history, controllers = AckWaitHistory(), [RateController(START_SHARE) for _ in range(count)]
+    shares, queue_delays, wait_seconds = [], [0.0], 0.0
+    for index in range(-baseline_duration * WINDOWS_PER_SECOND, duration * WINDOWS_PER_SECOND):
+        now = index * INTERVAL
+        if index >= 0:
+            for controller in controllers:
+                controller.update_share({"orders": history.request_verdict(now)}, 1.0, INTERVAL)
+            shares.append(sum(MIN_SHARE if item.is_paused else item.share for item in controllers))
+            queue_delay = queue_delays[-1] + (shares[-1] / get_capacity(now) - 1) * INTERVAL
+            queue_delays.append(min(MAX_QUEUE_DELAY, max(0.0, queue_delay)))
+        wait_seconds += 100 * (get_base_latency(now) + statistics.mean(queue_delays[-2:]))
+        history.add_sample(AckWaitSample(now + INTERVAL, 100 * index, wait_seconds))
     return shares, queue_delays
 
 
-def test_whole_cap_is_used_when_the_link_has_headroom():
-    shares, _ = simulate_clone(lambda now: 2.0)
-    assert set(shares[2 * WINDOWS_PER_SECOND :]) == {1.0}
+def test_whole_cap_is_used_with_headroom():
+    shares, _ = simulate_transfers(lambda now: 2.0, duration=300)
+    assert statistics.mean(shares[2 * WINDOWS_PER_SECOND :]) > 0.99
 
 
-@pytest.mark.parametrize("capacity", [0.05, 0.3, 0.7, 0.97])
-def test_share_settles_below_the_capacity_with_a_short_queue(capacity):
-    shares, queue_delays = simulate_clone(lambda now: capacity, duration=120)
+@pytest.mark.parametrize(("capacity", "count"), [(0.05, 1), (0.3, 1), (0.7, 1), (0.97, 1), (0.7, 6)])
+def test_transfers_never_learn_their_own_queue_as_the_baseline(capacity, count):
+    shares, queue_delays = simulate_transfers(lambda now: capacity, duration=1800, count=count)
     settled = slice(60 * WINDOWS_PER_SECOND, None)
     assert statistics.mean(shares[settled]) > 0.85 * capacity
     assert max(queue_delays[settled]) < 0.005
 
 
 def test_share_backs_off_within_a_second_and_recovers():
-    shares, queue_delays = simulate_clone(lambda now: 0.4 if 10 <= now < 20 else 2.0)
+    shares, queue_delays = simulate_transfers(lambda now: 0.4 if 10 <= now < 20 else 2.0)
     assert min(shares[10 * WINDOWS_PER_SECOND : 11 * WINDOWS_PER_SECOND]) < 0.4
     assert statistics.mean(queue_delays[11 * WINDOWS_PER_SECOND : 20 * WINDOWS_PER_SECOND]) < 0.005
     assert shares[-1] == 1.0
 
 
-@pytest.mark.parametrize("threshold", [THRESHOLD, None])
-def test_clone_continues_when_latency_rises_for_another_reason(threshold):
-    shares, _ = simulate_clone(
-        lambda now: 2.0, lambda now: BASE_LATENCY * (20 if now > 5 else 1), threshold=threshold
+@pytest.mark.parametrize("baseline_duration", [5, 0])
+def test_clone_continues_when_latency_rises_for_another_reason(baseline_duration):
+    shares, _ = simulate_transfers(
+        lambda now: 2.0,
+        lambda now: BASE_LATENCY * (20 if now > 5 else 1),
+        baseline_duration=baseline_duration,
     )
     assert statistics.mean(shares) > 0.8
+
+
+def test_baseline_follows_the_traffic_up_and_down_over_three_hours():
+    def get_base_latency(now):
+        return BASE_LATENCY * (10 - 9 * abs(now / 5400 - 1))
+
+    shares, queue_delays = simulate_transfers(
+        lambda now: 2.0 if now < 10_500 else 0.5, get_base_latency, 10_800
+    )
+    assert statistics.mean(shares) > 0.95
+    assert max(queue_delays[-100 * WINDOWS_PER_SECOND :]) < 0.005
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_noise_does_not_starve_the_clone(seed):
     generator = random.Random(seed)
-    shares, _ = simulate_clone(lambda now: 2.0, lambda now: BASE_LATENCY * generator.lognormvariate(0, 1))
+    shares, _ = simulate_transfers(lambda now: 2.0, lambda now: BASE_LATENCY * generator.lognormvariate(0, 1))
     assert statistics.mean(shares) > 0.6
 
 
@@ -68,30 +92,21 @@ def test_spikes_with_another_cause_do_not_lead_to_a_long_queue():
     def get_base_latency(now):
         return BASE_LATENCY * (0.6 if now % 4 < 3.8 else 20)
 
-    _, queue_delays = simulate_clone(lambda now: 0.6, get_base_latency, duration=120)
+    _, queue_delays = simulate_transfers(lambda now: 0.6, get_base_latency, duration=120)
     assert max(queue_delays) < 0.012
 
 
 def test_share_has_a_minimum_and_leaves_it_without_feedback():
-    controller = RateController(REFERENCE_INTERVAL)
-    for _ in range(20):
-        controller.update_share(10.0, THRESHOLD, REFERENCE_INTERVAL)
+    controller = RateController(START_SHARE)
+    for count in range(20):
+        slow = LatencyVerdict(state=LatencyState.SLOW, back_off_count=count)
+        controller.update_share({"idle": LatencyVerdict(), "busy": slow}, 1.0, INTERVAL)
     assert controller.share == MIN_SHARE
-    controller.hold_share()
-    assert controller.share == RateController(REFERENCE_INTERVAL).share
-
-
-def test_commit_that_waits_through_a_window_is_its_latency():
-    first, second = (
-        AckWaitSample(
-            incarnation="a", sampled_at=now, wait_count=7, wait_seconds=1.0, has_waiting_clients=True
-        )
-        for now in (1.0, 1.5)
-    )
-    assert second.compute_mean_latency(first) == 0.5
+    controller.update_share({}, 1.0, INTERVAL)
+    assert controller.share == START_SHARE
 
 
 def test_threshold_needs_several_windows_and_covers_their_spread():
-    assert compute_latency_threshold([0.001] * 3) is None
-    assert compute_latency_threshold([0.002] * 20) == pytest.approx(0.003)
+    assert compute_latency_threshold([0.001] * 3) == 0
+    assert compute_latency_threshold([0.002] * 20) == pytest.approx(0.0026)
     assert compute_latency_threshold([0.002] * 15 + [0.01] * 5) > 0.01

@@ -1,14 +1,15 @@
-"""The relay prototype stays runnable: each design finishes, and the checker passes."""
+"""The growth benchmark stays runnable with an alternative law, and its checker passes."""
 
-import argparse
+from pathlib import Path
 
-import pytest
+from benchmarks.deployment import MIB, Parameters
+from benchmarks.relay.laws import get_command
+from benchmarks.relay.measurement import COLUMNS, SCENARIOS, measure_growth
 
-from benchmarks.relay.__main__ import measure_growth
 
-
-@pytest.mark.parametrize("design", ["waves", "relay"])
-async def test_growth_survives_a_killed_recipient(design, monkeypatch):
-    monkeypatch.setattr("benchmarks.relay.__main__.WRITE_RATES", {"sim": 200})
-    arguments = argparse.Namespace(engine="sim", clone_duration=1.0, baseline_duration=0.2)
-    assert await measure_growth(arguments, design, "killed-recipient")
+def test_growth_is_measured_with_another_law(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    monkeypatch.setattr("ackctl.lab.local.nodes.ACKCTL_COMMAND", get_command("aimd", "ackctl"))
+    parameters = Parameters(write_rate=100, link_bandwidth=2 * MIB, clone_duration=2, baseline_duration=0.5)
+    figures, is_correct = measure_growth(SCENARIOS["full-link"], parameters)
+    assert is_correct and len(figures.split()) == len(COLUMNS.split())

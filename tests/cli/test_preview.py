@@ -52,10 +52,10 @@ def test_unchanged_cluster_has_no_step():
     assert (plan.steps, plan.estimated_seconds, plan.blocked_reason, plan.warnings) == ((), 0, None, ())
 
 
-@pytest.mark.parametrize(("replicas", "wave_count"), [(3, 1), (4, 1), (5, 2), (8, 2)])
-def test_growth_takes_one_clone_time_for_each_wave_and_raises_ack_count_last(replicas, wave_count):
+@pytest.mark.parametrize("replicas", [3, 4, 5, 8])
+def test_growth_takes_one_clone_time_and_raises_ack_count_last(replicas):
     (plan,) = ModeledFleet("pay").preview_resize("pay", replicas=replicas, ack_count=2).clusters
-    assert plan.estimated_seconds == pytest.approx(wave_count * CLONE_SECONDS, rel=0.01)
+    assert plan.estimated_seconds == pytest.approx(CLONE_SECONDS, rel=0.01)
     assert get_kinds(plan)[-2:] == ["raise_ack_count", "complete_resize"]
     assert plan.clone_count == len(set(plan.hosts)) == replicas - 2
     assert "pay-1" not in plan.donors

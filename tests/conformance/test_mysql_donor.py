@@ -26,7 +26,7 @@ async def wait_for_thread(instance, condition, *, exists=True):
 
 async def wait_for_obstacle(instance, text):
     async def get_obstacle():
-        return str(instance.engine.get_clone_obstacle(instance.address))
+        return str(instance.engine.get_clone_obstacle())
 
     await wait_until(get_obstacle, lambda obstacle: text in obstacle)
 
@@ -85,7 +85,6 @@ async def test_donor_names_what_no_clone_can_copy(mysql_cluster, tmp_path, monke
     external_directory.mkdir()
     monkeypatch.setitem(files.DEFAULT_OPTIONS, "innodb_directories", str(external_directory))
     (donor,) = await mysql_cluster.start_members(0, ack_count=None)
-    assert "IPv6" in donor.engine.get_clone_obstacle("[::1]:3306")
 
     await donor.execute_as_root("SET GLOBAL max_allowed_packet = 1048576")
     await wait_for_obstacle(donor, "max_allowed_packet=1048576")

@@ -130,8 +130,10 @@ def test_relaxed_replica_is_flushed_when_commits_need_it():
 
 def test_relaxed_replica_is_no_donor():
     cluster = start_relaxed_catch_up()
-    cluster.declare(replicas=6)
-    clones = [step for step in cluster.run_for(0.1) if step.kind == "start_clone"]
+    clones = []
+    for replicas in (4, 5, 6):
+        cluster.declare(replicas=replicas)
+        clones += [step for step in cluster.run_for(0.1) if step.kind == "start_clone"]
     assert {step.order.donor.instance for step in clones} == {"db-2", "db-3"}
 
 

@@ -1,5 +1,7 @@
 """A state in, the step sequence out. Modeled agents confirm every configuration at once."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -52,13 +54,15 @@ def test_all_members_are_replaced_through_one_spare_host():
     assert list(cluster.record.instances) == ["db-4", "db-5", "db-6"]
 
 
-def test_copies_double_in_each_wave_without_the_primary():
+def test_one_chain_serves_all_new_replicas_and_enters_each_zone_once():
     cluster = PlannedCluster()
     cluster.declare(replicas=8)
     clones = [step for step in cluster.run_for(4) if isinstance(step, steps.StartClone)]
-    donors = [step.order.donor.instance for step in clones]
-    assert sorted(donors[:2]) == ["db-2", "db-3"]
-    assert sorted(donors[2:]) == ["db-2", "db-3", "db-4", "db-5"]
+    [order] = {step.order for step in clones}
+    names = [member.instance for member in order.chain.members]
+    assert order.donor.instance != "db-1" and [step.instance for step in clones] == names and len(names) == 6
+    zones = [cluster.record.instances[name].placement.zone for name in (order.donor.instance, *names)]
+    assert sorted(zone for zone, _ in itertools.groupby(zones)) == ["a", "b", "c"]
 
 
 def test_cross_zone_acks_exclude_the_zone_of_the_primary():

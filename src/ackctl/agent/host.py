@@ -22,6 +22,7 @@ from ackctl.agent.program_version import MysqldVersion
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile, StoredState
 from ackctl.agent.supervisor import Supervisor
+from ackctl.agent.transfer.donor import CloneSources
 from ackctl.engines.interface import Engine, InstanceContext
 from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration
@@ -65,6 +66,7 @@ class Host:
             leases=self.leases,
             create_engine=engine_factory,
             allocate_port=self._allocate_port,
+            list_instances=lambda: self.instances.values(),
             deletion_pacer=deletion_pacer,
             push_observation=self._push_observation,
             is_controller_connected=lambda: bool(self.listeners),
@@ -72,7 +74,8 @@ class Host:
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()
         self._instance_tasks: dict[str, list[asyncio.Task[None]]] = {}
-        self.instances = {
+        self.clone_sources: dict[str, CloneSources] = {}
+        self.instances: dict[str, Instance] = {
             path.parent.name: Instance(StateFile.load(path), self._services)
             for path in self._directory.glob(f"*/{STATE_FILE_NAME}")
         }
@@ -159,14 +162,16 @@ class Host:
         instance.amend_observation(accepted_version=instance.configuration.version)
 
     def _supervise_instance(self, instance: Instance) -> None:
+        self.clone_sources[instance.name] = sources = CloneSources(instance)
         self._instance_tasks[instance.name] = [
+            self._start_task(sources.throttle_forever()),
             self._start_task(Supervisor(instance).run()),
             self._start_task(self.disk.monitor_instance(instance)),
         ]
 
     def _drop_excess_tombstones(self, deleted: Instance) -> None:
         for instance in tombstones.find_excess_tombstones(self.instances.values(), deleted.configuration):
-            del self.instances[instance.name]
+            del self.instances[instance.name], self.clone_sources[instance.name]
             for task in self._instance_tasks.pop(instance.name):
                 task.cancel()
             self._start_task(asyncio.to_thread(tombstones.delete_tombstone, instance))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,7 @@ from ackctl.agent.start_tracker import StartTracker
 from ackctl.agent.state_file import StateFile
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.latency import AckWaitHistory
+from ackctl.agent.transfer.relay_process import stop_relays
 from ackctl.agent.watches import WatchList
 from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
 from ackctl.protocol import provisioning
@@ -56,6 +57,7 @@ class HostServices:
     leases: LeaseExchange
     create_engine: Callable[[InstanceContext], Engine]
     allocate_port: Callable[[], int]
+    list_instances: Callable[[], Iterable["Instance"]]
     deletion_pacer: DeletionPacer
     push_observation: Callable[[Observation], None]
     is_controller_connected: Callable[[], bool]
@@ -148,6 +150,7 @@ class Instance:
         self.detect_unordered_shutdown()
         if self.has_process():
             await self.engine.stop()
+        await stop_relays(self.engine.context.runtime_directory)
         await self.engine.disconnect()
         await self.state_file.save(incarnation=None, guarantee=None)
 
@@ -198,9 +201,7 @@ class Instance:
             notices=stored.notices,
             exposure=stored.exposure,
             released_at=stored.released_at,
-            clone_obstacle=self.engine.get_clone_obstacle(settings.translate_address(address))
-            if state is InstanceState.RUNNING
-            else None,
+            clone_obstacle=self.engine.get_clone_obstacle() if state is InstanceState.RUNNING else None,
             provisioning_phase=stored.provisioning.phase,
             clone_timing=stored.clone_timing,
             **fields,

@@ -1,6 +1,7 @@
 """Gives an instance its data, by bootstrap or by clone. Each call resumes from the stored phase."""
 
 import asyncio
+import math
 import time
 
 from msgspec.structs import replace
@@ -8,7 +9,10 @@ from msgspec.structs import replace
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.timing import RateMeter, get_wait_poll_interval
 from ackctl.agent.transfer.clone_timer import CloneTimer
-from ackctl.agent.transfer.throttle import Throttle
+from ackctl.agent.transfer.recipient import ChainMembership
+from ackctl.agent.transfer.relay.tasks import run_until_first_exit
+from ackctl.agent.transfer.relay_process import stop_relays
+from ackctl.agent.transfer.throttle import CLONE_START_SHARE, Throttle
 from ackctl.engines.interface import CloneStatus, EngineError, ProcessState
 from ackctl.protocol.activity import (
     Activity,
@@ -30,6 +34,8 @@ from ackctl.protocol.provisioning import (
 
 CLONE_POLL_INTERVAL = 0.1
 MAX_RECIPIENT_START_COUNT = 3
+UNLIMITED_RATE = 2**40
+"""The engine's own limit. The source relay paces the stream."""
 
 
 async def provision_instance(instance: Instance) -> None:
@@ -40,6 +46,7 @@ async def provision_instance(instance: Instance) -> None:
     elif state.phase is ProvisioningPhase.COPYING and _is_copy_complete(instance):
         if instance.engine.get_process_state() is ProcessState.SHUTTING_DOWN:
             await instance.stop_process()
+        await stop_relays(instance.engine.context.runtime_directory)
         await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
     elif isinstance(order, Bootstrap):
         instance.publish_observation(InstanceState.PROVISIONING, error=_get_last_error(instance))
@@ -104,8 +111,9 @@ class CloneAttempt:
     def __init__(self, instance: Instance, order: CloneOrder) -> None:
         self._instance = instance
         self._order = order
-        self._throttle = Throttle(instance, order.primary, instance.engine.clone_rate_delay)
-        self._rate_limit: int | None = None
+        self._throttle = Throttle(instance, CLONE_START_SHARE)
+        self._chain = ChainMembership(instance, order)
+        self._rate_limit = 0.0
         self._rate_meter = RateMeter()
         self._status = CloneStatus(copied_bytes=0, total_bytes=0)
         self._progress: ActivityProgress | None = None
@@ -126,34 +134,41 @@ class CloneAttempt:
             )
             await _initialize_data(instance, self._order.attempt, is_first_copy=False)
             await _store_event(instance, ProvisioningEvent.INITIALIZED)
-        throttle_task = asyncio.create_task(self._throttle.run(instance.wake_up))
-        try:
-            await self._supervise_clone()
-        finally:
-            throttle_task.cancel()
+        await run_until_first_exit(
+            self._supervise_clone(), self._throttle.run(), self._chain.request_source_forever()
+        )
 
     async def _supervise_clone(self) -> None:
         """A stall is only reported: the planner decides whether another clone would be ready sooner."""
         instance, started_at = self._instance, time.monotonic()
         while self._refresh_order() and not _is_copy_complete(instance):
+            await self._chain.update_relay(self._throttle.get_share())
             if not instance.has_process():
+                if _is_copy_complete(instance):
+                    return
                 await self._start_process()
             try:
                 async with asyncio.timeout(OPERATION_TIMEOUT):
                     self._status = status = await self._poll_clone()
             except OPERATION_ERRORS as error:
                 self._is_connected = False
+                self._raise_for_failure(self._chain.status.error)
                 self._publish_progress(self._create_unanswered_sample(error))
                 timeout = min(CLONE_POLL_INTERVAL, get_wait_poll_interval(time.monotonic() - started_at))
             else:
-                if status.error:
-                    raise EngineError(f"the clone from {self._order.donor.instance} failed: {status.error}")
+                if not status.is_complete:
+                    self._raise_for_failure(self._chain.get_error(), status.error)
                 self._publish_progress(status.activity or ActivitySample(position=(status.copied_bytes,)))
                 if status.is_complete:
                     await self._complete_clone()
                     return
                 timeout = CLONE_POLL_INTERVAL
             await instance.wait_for_wakeup(timeout)
+
+    def _raise_for_failure(self, relay_error: str | None, engine_error: str | None = None) -> None:
+        if engine_error or (relay_error and not self._instance.engine.has_complete_clone()):
+            cause = relay_error or engine_error
+            raise EngineError(f"the clone from {self._order.donor.instance} failed: {cause}")
 
     def _create_unanswered_sample(self, error: Exception) -> ActivitySample:
         return self._instance.engine.read_start_sample() or ActivitySample(
@@ -169,7 +184,8 @@ class CloneAttempt:
             and isinstance(order, CloneOrder)
             and order.attempt == self._order.attempt
         ):
-            self._order, self._throttle.primary = order, order.primary
+            self._order = order
+            self._chain.set_order(order)
             return True
         return False
 
@@ -188,18 +204,30 @@ class CloneAttempt:
             await engine.disconnect()
             await engine.connect()
             self._is_connected = True
-        status = await engine.read_clone_status()
-        rate_limit = max(1, int(self._order.max_rate * self._throttle.get_share()))
-        if status is None:
-            self._has_run_clone = True
-            donor_address = self._instance.host.settings.translate_address(self._order.donor.address)
-            self._rate_limit = rate_limit
-            await engine.start_clone(donor_address, rate_limit)
-            return CloneStatus(copied_bytes=0, total_bytes=0)
-        if rate_limit != self._rate_limit and not (status.is_complete or status.error):
-            await engine.set_clone_rate(rate_limit)
-            self._rate_limit = rate_limit
+        if (status := await engine.read_clone_status()) is None:
+            return await self._start_clone()
+        if self._chain.has_relay():
+            self._rate_limit = self._chain.status.rate_limit
+            self._throttle.used_share = self._rate_limit / self._order.max_rate
+        elif not (status.is_complete or status.error):
+            # An agent of release 0.2 started this clone directly from the donor.
+            self._throttle.primary = self._order.primary
+            self._rate_limit = self._order.max_rate * self._throttle.get_share()
+            await engine.set_clone_rate(math.ceil(self._rate_limit))
         return status
+
+    async def _start_clone(self) -> CloneStatus:
+        engine = self._instance.engine
+        if self._chain.is_stream_consumed():
+            return CloneStatus(copied_bytes=0, total_bytes=0, error="the recipient's process exited")
+        if (
+            address := self._chain.ensure_relay()
+            if engine.get_clone_endpoint()
+            else self._order.donor.address
+        ):
+            self._has_run_clone = True
+            await engine.start_clone(address, UNLIMITED_RATE)
+        return CloneStatus(copied_bytes=0, total_bytes=0)
 
     def _publish_progress(self, sample: ActivitySample) -> None:
         status, now = self._status, time.monotonic()
@@ -216,7 +244,7 @@ class CloneAttempt:
             total_bytes=status.total_bytes,
             recovery_size=status.recovery_size,
             rate=self._rate_meter.rate,
-            rate_limit=float(self._rate_limit or 0),
+            rate_limit=self._rate_limit,
         )
         self._instance.publish_observation(
             InstanceState.PROVISIONING, clone=progress, activities={ActivityKind.CLONE: activity}

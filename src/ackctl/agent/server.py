@@ -1,7 +1,6 @@
 """The agent's HTTP routes."""
 
 import functools
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -15,9 +14,9 @@ from ackctl.agent.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.leases import LEASE_PATH, LeaseRequest
 from ackctl.agent.option_routes import check_options
 from ackctl.agent.replica_monitor import CLOCK_PATH
-from ackctl.agent.shielding import shield_operation
 from ackctl.agent.stream import ControllerStream
-from ackctl.agent.transfer.throttle import ACK_WAITS_PATH
+from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest
+from ackctl.agent.transfer.throttle import VERDICT_PATH, get_local_verdict
 from ackctl.engines.interface import get_wall_time
 from ackctl.engines.mysql.options import OPTION_CHECK_PATH
 from ackctl.protocol.recovery.inventory import InventoryEntry
@@ -49,17 +48,25 @@ class AgentRoutes:
             body=msgspec.json.encode(entries), content_type="application/json", headers=self._id_headers
         )
 
-    async def read_ack_waits(self, request: web.Request) -> web.Response:
+    async def read_latency_verdict(self, request: web.Request) -> web.Response:
         name = request.match_info["instance"]
         if (instance := self._host.instances.get(name)) is None:
             return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
+        verdict = get_local_verdict(instance)
+        return web.Response(body=msgspec.json.encode(verdict), content_type="application/json")
+
+    async def ensure_clone_source(self, request: web.Request) -> web.Response:
+        """The status 404 is left to agents that lack this route."""
+        name = request.match_info["instance"]
+        if (sources := self._host.clone_sources.get(name)) is None:
+            return web.json_response({"error": f"instance={name} is not on this host"}, status=409)
         try:
-            # The caller may disconnect, and a cancelled read would end the session.
-            status = await shield_operation(instance.engine.read_status())
+            source_request = msgspec.json.decode(await request.read(), type=SourceRequest)
+            return web.json_response(await sources.ensure_relay(source_request))
+        except msgspec.DecodeError as error:
+            return web.json_response({"error": f"invalid source request: {error}"}, status=400)
         except OPERATION_ERRORS as error:
-            return web.json_response({"error": describe_error(error)}, status=503)
-        sample = instance.ack_waits.create_sample_for_clone(status, time.monotonic())
-        return web.Response(body=msgspec.json.encode(sample), content_type="application/json")
+            return web.json_response({"error": describe_error(error)}, status=409)
 
     async def accept_leases(self, request: web.Request) -> web.Response:
         try:
@@ -99,7 +106,8 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_post(LEASE_PATH, routes.accept_leases)
     application.router.add_get(CLOCK_PATH, routes.read_clock)
-    application.router.add_get(ACK_WAITS_PATH, routes.read_ack_waits)
+    application.router.add_get(VERDICT_PATH, routes.read_latency_verdict)
+    application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)
     ImportRoutes(host).add_routes(application)
     await host.start_supervisors()
     server = await start_server(application, host.settings.listen_address, security)

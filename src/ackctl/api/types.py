@@ -177,6 +177,8 @@ class AdoptServersRequest(Request, frozen=True, kw_only=True):
 class CloneStatus(Struct, frozen=True, kw_only=True):
     donor: str | None = None
     """None while the clone is queued."""
+    chain: tuple[str, ...] = ()
+    """The recipients that share the donor's stream, in the order in which it passes them."""
     queue_position: int | None = None
     queue_budget: str | None = None
     """The exhausted budget for which a queued clone waits."""

@@ -101,11 +101,12 @@ def format_headline(cluster: ClusterStatus) -> str:
     return f"{cluster.name} is {format_state(cluster.state)}{reason}"
 
 
-def format_clone(clone: CloneStatus) -> str:
+def format_clone(instance: str, clone: CloneStatus) -> str:
     if clone.donor is None:
         position = f" at position {clone.queue_position}" if clone.queue_position else ""
         return f"clone queued{position}" + (f" for {clone.queue_budget}" if clone.queue_budget else "")
-    terms = [f"cloning from {clone.donor}"]
+    index = clone.chain.index(instance) if instance in clone.chain else 0
+    terms = [f"cloning from {clone.donor}" + (f" through {clone.chain[index - 1]}" if index else "")]
     if clone.total_bytes:
         percentage = min(100, 100 * clone.copied_bytes // clone.total_bytes)
         terms.append(f"{percentage}% of {format_size(clone.total_bytes)} at {format_rate(clone.rate)}")
@@ -148,7 +149,7 @@ def _format_cluster(cluster: ClusterStatus) -> str:
 def _format_instance(instance: InstanceStatus) -> Sequence[str]:
     disk = instance.disk
     details = (
-        format_clone(instance.clone) if instance.clone else None,
+        format_clone(instance.name, instance.clone) if instance.clone else None,
         f"being replaced ({instance.replacement_cause})" if instance.replacement_cause else None,
         "refuses readers" if instance.is_draining else None,
         instance.busy_with,

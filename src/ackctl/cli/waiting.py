@@ -107,7 +107,7 @@ def _format_progress(clusters: Sequence[ClusterStatus], pending: Sequence[Cluste
     for cluster in render.sort_by_urgency(pending)[: render.MAX_DETAILED_CLUSTERS]:
         lines.append(render.format_headline(cluster))
         lines += (
-            f"  {instance.name}: {render.format_clone(instance.clone)}"
+            f"  {instance.name}: {render.format_clone(instance.name, instance.clone)}"
             for instance in cluster.instances
             if instance.clone
         )

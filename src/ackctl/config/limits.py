@@ -8,7 +8,7 @@ PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000)]
 
 
 class FleetLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The `[limits]` table of the fleet file. A clone counts at its donor and at its recipient."""
+    """The `[limits]` table of the fleet file. Each hop of a clone counts at its sender and its receiver."""
 
     clones_per_host: PositiveInt = 2
     clones_per_zone: PositiveInt = 64

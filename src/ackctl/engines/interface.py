@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
+from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.protocol.activity import ActivityKind, ActivitySample
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log_tail import CutTail
@@ -187,8 +188,6 @@ class Engine(ABC):
     called concurrently with any operation.
     """
 
-    clone_rate_delay: float = 0.0
-    """Seconds that a clone needs to follow `set_clone_rate`."""
     needs_catch_up_pacing: bool = False
     """A source sends its log to a replica that is behind as fast as the connection accepts it."""
 
@@ -225,8 +224,12 @@ class Engine(ABC):
         """Return whether the files hold a whole clone. It holds at least until that clone first answers."""
         return False
 
-    def get_clone_obstacle(self, address: str) -> str | None:
-        """Return why no new instance can clone this one at `address`, with the remedy."""
+    def get_clone_endpoint(self) -> CloneEndpoint | None:
+        """Return None only if a clone transfers no bytes, and so needs no relay."""
+        return None
+
+    def get_clone_obstacle(self) -> str | None:
+        """Return why no new instance can clone this one, with the remedy."""
         return None
 
     async def abort_donor_sessions(self) -> None:

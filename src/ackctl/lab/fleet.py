@@ -192,6 +192,7 @@ class LocalFleet:
         while True:
             instances = [instance for instance in self.list_instances() if instance.host in hosts]
             processes += [process for instance in instances if (process := instance.find_process())]
+            processes += [process for instance in instances for process in instance.find_relay_processes()]
             if not processes:
                 return
             kill_processes(processes)

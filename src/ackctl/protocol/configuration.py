@@ -40,6 +40,22 @@ class Bootstrap(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Create the first copy of a new cluster."""
 
 
+class ChainMember(NamedTuple):
+    instance: str
+    attempt: int
+
+
+class CloneChain(Struct, frozen=True, forbid_unknown_fields=True):
+    """The recipients of one clone stream, in the order in which it passes them. None is added later."""
+
+    chain_id: str
+    members: tuple[ChainMember, ...]
+
+    @classmethod
+    def from_members(cls, members: tuple[ChainMember, ...]) -> "CloneChain":
+        return cls(f"{members[0].instance}.{members[0].attempt}", members)
+
+
 class CloneOrder(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Copy `donor`. A higher `attempt` discards the partial copy; other changes leave the clone running."""
 
@@ -49,6 +65,8 @@ class CloneOrder(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """The instance whose commit latency paces the clone."""
     max_rate: int
     stall_timeout: float
+    chain: CloneChain | None = None
+    """None, as from release 0.2, stands for a chain of one."""
 
 
 class WriteMode(StrEnum):

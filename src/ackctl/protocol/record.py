@@ -279,6 +279,19 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     def primary_instance(self) -> InstanceRecord | None:
         return self.instances[self.primary.instance] if self.primary else None
 
+    def get_clone_sender(self, recipient: InstanceRecord) -> InstanceRecord | None:
+        """Return the instance whose host sends the clone: the previous member of the chain, or the donor."""
+        if (order := recipient.clone_order) is None:
+            return None
+        sender = self.instances.get(order.donor.instance)
+        for name, attempt in order.chain.members if order.chain else ():
+            if name == recipient.name:
+                break
+            member = self.instances.get(name)
+            if member and member.clone_order and member.clone_order.attempt == attempt:
+                sender = member
+        return sender
+
     @property
     def primary_role(self) -> PrimaryRole | None:
         """None before the first promotion, and while a failover has fenced the primary."""

@@ -44,9 +44,14 @@ class Resources(Protocol):
         """Return the time before which a mass failure that includes `host` must cause no rebuild."""
 
     def get_clone_queue_position(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
+        self,
+        record: ClusterRecord,
+        recipient: InstanceRecord,
+        sender: InstanceRecord,
+        is_urgent: bool = False,
     ) -> int:
         """Return 0 if the budgets admit this clone beside those in `record`, else a position from 1.
 
+        `sender` is the donor, or the previous member of the chain: the budgets count each hop.
         `is_urgent` means that the cluster refuses writes for lack of this copy.
         """

@@ -129,7 +129,7 @@ class Admin:
         await storage.purge_log(storage.log.get_segment(first_retained_path).start_position)
 
     def set_link_bandwidth(self, bandwidth: PositiveInteger) -> None:
-        self._database.link.bandwidth = bandwidth
+        self._database.link.set_bandwidth(bandwidth)
 
     async def write_marker(self) -> object:
         if refusal := self._database.get_write_refusal(is_marker=True):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import shutil
+import socket
 from pathlib import Path
 from time import monotonic
 from typing import BinaryIO
@@ -21,6 +22,9 @@ from ackctl.sim.storage import Storage
 from ackctl.sim.switches import Faults
 
 CLONE_ACCOUNT = "clone"
+RELAY_RATE = 2**63 - 1
+"""The rate in a relay's login. It reads on the donor's host, and then sends over the link by itself."""
+RELAY_CHUNK_SIZE = 64 * 1024
 MIN_CHUNK_SIZE = 1024
 MAX_CHUNK_SIZE = 256 * 1024
 MAX_BURST_DURATION = 0.01
@@ -59,7 +63,17 @@ class DonorSession(PeerConnection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        if self._rate == RELAY_RATE:
+            transport.get_extra_info("socket").setsockopt(
+                socket.SOL_SOCKET, socket.SO_SNDBUF, RELAY_CHUNK_SIZE
+            )
         self._task = asyncio.create_task(self._send_clone())
+
+    def send_frame(self, frame: bytes) -> None:
+        if self._rate != RELAY_RATE:
+            super().send_frame(frame)
+        elif not self.transport.is_closing():
+            self.transport.write(frame)
 
     def close_connection(self, reason: str) -> None:
         super().close_connection(reason)
@@ -96,6 +110,8 @@ class DonorSession(PeerConnection):
 
     def _get_chunk_size(self) -> int:
         """One timer tick of data, so that a clone below the link's bandwidth builds no queue."""
+        if self._rate == RELAY_RATE:
+            return RELAY_CHUNK_SIZE
         size = int(min(self._rate, 2 * self.link.bandwidth) * TIMER_RESOLUTION)
         return max(MIN_CHUNK_SIZE, min(MAX_CHUNK_SIZE, size))
 

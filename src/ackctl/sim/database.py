@@ -16,7 +16,7 @@ HEARTBEATS_PER_TIMEOUT = 6
 class Database:
     """Starts fenced, with a new UUID: gate closed, read-only, no receiver and an empty allow list."""
 
-    def __init__(self, options: Options) -> None:
+    def __init__(self, options: Options, link: Link) -> None:
         self.options = options
         self.incarnation = str(uuid.uuid4())
         self.is_gate_open = False
@@ -24,7 +24,7 @@ class Database:
         self.is_draining = False
         self._read_only_request: object | None = None
         self.faults = Faults()
-        self.link = Link(options.link_bandwidth)
+        self.link = link
         self.storage = Storage(options, self.incarnation)
         self.committer = Committer(self.storage, self.faults, self.incarnation, options.ack_timeout)
         heartbeat_interval = options.replication_timeout / HEARTBEATS_PER_TIMEOUT

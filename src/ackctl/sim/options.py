@@ -9,6 +9,7 @@ import msgspec
 OPTIONS_FILE = "sim.json"
 PID_FILE = "sim.pid"
 ERROR_LOG_FILE = "sim.log"
+LINK_FILE = "sim.link"
 STARTING_FILE = "sim.starting"
 """Exists from the start of a process until it listens."""
 SHUTDOWN_FILE = "sim.shutdown"

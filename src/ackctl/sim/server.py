@@ -11,7 +11,8 @@ from ackctl.sim import files
 from ackctl.sim.admin import Admin
 from ackctl.sim.client import ClientConnection
 from ackctl.sim.database import Database
-from ackctl.sim.options import SHUTDOWN_FILE, STARTING_FILE, read_options
+from ackctl.sim.link import Link
+from ackctl.sim.options import LINK_FILE, SHUTDOWN_FILE, STARTING_FILE, read_options
 
 LISTEN_BACKLOG = 1024
 START_STEP_DURATION = 0.05
@@ -22,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 async def serve_instance(runtime_directory: Path) -> None:
     options = read_options(runtime_directory)
-    database = Database(options)
+    database = Database(options, Link(options.link_bandwidth, runtime_directory / LINK_FILE))
     has_data = bool(database.storage.table.applied.get_set())
     _simulate_start(runtime_directory, options.start_time + options.recovery_time * has_data)
     admin = Admin(database)

@@ -68,6 +68,27 @@ def issue_certificate(
     )
 
 
+def create_pinned_certificate(seed: bytes) -> tuple[str, str]:
+    """Return a self-signed PEM certificate and its key, which depend only on the 32 bytes of `seed`."""
+    # 248 bits are always below the order of the curve.
+    scalar = int.from_bytes(seed[:31]) + 1
+    key = ec.derive_private_key(scalar, ec.SECP256R1())
+    name = _create_subject("ackctl cluster")
+    certificate = (
+        x509.CertificateBuilder()
+        .subject_name(name)
+        .issuer_name(name)
+        .public_key(key.public_key())
+        .serial_number(1)
+        .not_valid_before(datetime(2020, 1, 1, tzinfo=UTC))
+        .not_valid_after(datetime(2120, 1, 1, tzinfo=UTC))
+        .sign(key, hashes.SHA256(), ecdsa_deterministic=True)
+    )
+    encoding = serialization.Encoding.PEM
+    key_pem = key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    return certificate.public_bytes(encoding).decode(), key_pem.decode()
+
+
 def _create_subject(common_name: str) -> x509.Name:
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
 

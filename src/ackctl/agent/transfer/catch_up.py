@@ -2,14 +2,44 @@
 
 import asyncio
 import contextlib
+import time
 
 from msgspec.structs import replace
 
 from ackctl.agent.instance import Instance
 from ackctl.agent.roles import LocalPeer
-from ackctl.agent.transfer.throttle import Throttle
+from ackctl.agent.timing import RateMeter
+from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.transfer.throttle import POLL_INTERVAL, Throttle
 from ackctl.agent.transfer.window_proxy import WindowProxy
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
+
+START_SHARE = 1 / 32
+MIN_BACKLOG_DURATION = 1.0
+"""Seconds of commits. A receiver with less is current, within the age of the two positions."""
+MIN_RECEIVE_RATE_FACTOR = 1.25
+
+
+class CatchUpThrottle(Throttle):
+    """Keeps the receiver faster than the primary's commits, whatever their latency, so that it finishes."""
+
+    def __init__(self, instance: Instance) -> None:
+        super().__init__(instance, START_SHARE)
+        self.is_paused = False
+        self._receive_meter = RateMeter()
+
+    def _apply_verdicts(self, verdicts: dict[str, LatencyVerdict]) -> None:
+        controller, previous_share = self._controller, self._controller.share
+        super()._apply_verdicts(verdicts)
+        verdict, held_count = verdicts.get(self._instance.cluster), len(self._instance.last_held_set)
+        self._receive_meter.add_sample(time.monotonic(), held_count)
+        if verdict and verdict.state is not LatencyState.IDLE:
+            if verdict.transaction_count - held_count < MIN_BACKLOG_DURATION * verdict.commit_rate:
+                controller.share, controller.is_paused = previous_share, False
+            elif self._receive_meter.rate < MIN_RECEIVE_RATE_FACTOR * verdict.commit_rate:
+                controller.share = previous_share
+                controller.raise_share(POLL_INTERVAL)
+        self.is_paused = controller.is_paused
 
 
 class CatchUpPacer:
@@ -40,10 +70,9 @@ class CatchUpPacer:
         self._exit_stack.close()
 
     async def _start_proxy(self, source: Peer) -> LocalPeer:
-        throttle = Throttle(self._instance, source)
-        proxy = WindowProxy(
-            self._instance.host.settings.translate_address(source.address), throttle.get_share
-        )
+        throttle = CatchUpThrottle(self._instance)
+        upstream_address = self._instance.host.settings.translate_address(source.address)
+        proxy = WindowProxy(upstream_address, throttle.get_share, lambda: throttle.is_paused)
         address = await proxy.start_listening()
         self._exit_stack.callback(proxy.close)
         self._exit_stack.callback(asyncio.create_task(throttle.run()).cancel)

@@ -1,93 +1,154 @@
-"""A primary's ack-wait latency, as its agent measures it and as a clone's recipient reads it."""
+"""Judges, on a primary's agent and without I/O, whether transfers slow its commits.
+
+All transfers that affect a cluster follow one verdict. So they can pause together, and only latency from
+such pauses, or from before any transfer, becomes the baseline. It follows the traffic, but never a transfer.
+"""
 
 import math
 import statistics
 from collections import deque
 from collections.abc import Collection
+from enum import StrEnum
+from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ackctl.agent.timing import RateMeter
 from ackctl.engines.interface import EngineStatus
 
-BASELINE_WINDOW_COUNT = 200
-MIN_BASELINE_WINDOW_COUNT = 8
-CLONE_SETTLING_TIME = 1.5
-"""Seconds after a recipient's last request during which latency may still include its clone."""
-MEDIAN_FACTOR = 1.5
-TAIL_FACTOR = 1.25
-MIN_LATENCY_MARGIN = 0.0005
+WINDOW_DURATION = 0.09
+MAX_WINDOW_DURATION = 0.5
+MIN_WINDOW_WAIT_COUNT = 5
+BASELINE_WINDOW_COUNT = 30
+MEDIAN_FACTOR = 1.3
+TAIL_FACTOR = 1.2
+MIN_LATENCY_MARGIN = 0.0004
+SURGE_FACTOR = 3.0
+"""One window at this multiple of the threshold causes a back-off. A lower excess needs two in sequence."""
+TRANSFER_TIMEOUT = 1.5
+"""Seconds after a transfer's last request during which latency may still include it."""
+BACK_OFFS_PER_PAUSE = 4
+MIN_PAUSE_INTERVAL = 3.0
+MAX_PAUSE_INTERVAL = 60.0
+SETTLING_WINDOW_COUNT = 1
+PAUSE_WINDOW_COUNT = 5
 
 
-class AckWaitSample(Struct, frozen=True, kw_only=True):
+class LatencyState(StrEnum):
+    IDLE = "idle"
+    """Too few clients commit for a transfer to matter."""
+    NORMAL = "normal"
+    SLOW = "slow"
+    MEASURING_BASELINE = "measuring_baseline"
+
+
+class LatencyVerdict(Struct, frozen=True, kw_only=True):
+    state: LatencyState = LatencyState.IDLE
+    back_off_count: int = 0
+    refutation_count: int = 0
+    """Rises when latency was as high in a pause as before it, so that the last back-offs were unnecessary."""
+    transaction_count: int = 0
+    commit_rate: float = 0.0
+
+
+class AckWaitSample(NamedTuple):
     """Cumulative counters, so that any two samples of one incarnation delimit a window."""
 
-    incarnation: str
     sampled_at: float
-    """From the monotonic clock of the primary's host."""
     wait_count: int
     wait_seconds: float
-    has_waiting_clients: bool
-    latency_threshold: float | None = None
-    """A window with a higher mean is slower than the primary was without clones."""
-
-    @classmethod
-    def from_status(cls, status: EngineStatus, now: float, threshold: float | None = None) -> "AckWaitSample":
-        return cls(
-            incarnation=status.incarnation,
-            sampled_at=now,
-            wait_count=status.ack_wait_count,
-            wait_seconds=status.ack_wait_seconds,
-            has_waiting_clients=status.has_waiting_commits and status.is_gate_open,
-            latency_threshold=threshold,
-        )
-
-    def compute_mean_latency(self, previous: "AckWaitSample") -> float | None:
-        """Return the mean ack wait since `previous`, or None if nothing waited."""
-        if self.incarnation != previous.incarnation:
-            return None
-        if self.wait_count > previous.wait_count:
-            return (self.wait_seconds - previous.wait_seconds) / (self.wait_count - previous.wait_count)
-        if self.has_waiting_clients and previous.has_waiting_clients:
-            return self.sampled_at - previous.sampled_at
-        return None
+    has_waiting_commits: bool = False
 
 
-def compute_latency_threshold(latencies: Collection[float]) -> float | None:
-    """Return a latency that windows like `latencies` rarely exceed, or None for too few of them."""
-    if len(latencies) < MIN_BASELINE_WINDOW_COUNT:
-        return None
+def compute_latency_threshold(latencies: Collection[float]) -> float:
+    """Return a latency that windows like `latencies` rarely exceed."""
+    if len(latencies) < PAUSE_WINDOW_COUNT - SETTLING_WINDOW_COUNT:
+        return 0.0
     median = statistics.median(latencies)
     ninetieth_percentile = statistics.quantiles(latencies, n=10, method="inclusive")[-1]
     return max(median * MEDIAN_FACTOR, median + MIN_LATENCY_MARGIN, ninetieth_percentile * TAIL_FACTOR)
 
 
 class AckWaitHistory:
-    """Keeps the baseline: the latest windows during which no clone was running."""
-
     def __init__(self) -> None:
-        self._count_meter = RateMeter()
-        self._seconds_meter = RateMeter()
-        self._previous_sample: AckWaitSample | None = None
+        self._count_meter, self._seconds_meter, self._commit_meter = RateMeter(), RateMeter(), RateMeter()
+        self._transaction_count = 0
+        self._verdict = LatencyVerdict()
+        self._window_start: AckWaitSample | None = None
         self._baseline: deque[float] = deque(maxlen=BASELINE_WINDOW_COUNT)
-        self._threshold: float | None = None
-        self._requested_at = -math.inf
+        self._back_off_latencies: deque[float] = deque(maxlen=BACK_OFFS_PER_PAUSE)
+        self._pause_latencies: list[float] = []
+        self._requested_at = self._paused_at = self._measured_at = -math.inf
 
     def add_status(self, status: EngineStatus, now: float) -> None:
+        self._transaction_count = len(status.applied_set)
+        self._commit_meter.add_sample(now, self._transaction_count)
         self._count_meter.add_sample(now, status.ack_wait_count)
         self._seconds_meter.add_sample(now, status.ack_wait_seconds)
-        sample = AckWaitSample.from_status(status, now)
-        previous, self._previous_sample = self._previous_sample, sample
-        # Behind a closed gate, a wait measures an outage.
-        is_baseline = status.is_gate_open and now - self._requested_at > CLONE_SETTLING_TIME
-        if previous and is_baseline and (latency := sample.compute_mean_latency(previous)) is not None:
-            self._baseline.append(latency)
-            self._threshold = None
+        if status.is_gate_open:
+            self.add_sample(
+                AckWaitSample(now, status.ack_wait_count, status.ack_wait_seconds, status.has_waiting_commits)
+            )
+        else:
+            # Behind a closed gate, a wait measures an outage.
+            self._window_start, self._verdict = None, replace(self._verdict, state=LatencyState.IDLE)
 
     def get_recent_latency(self) -> float | None:
         return self._seconds_meter.rate / self._count_meter.rate if self._count_meter.rate else None
 
-    def create_sample_for_clone(self, status: EngineStatus, now: float) -> AckWaitSample:
+    def request_verdict(self, now: float) -> LatencyVerdict:
         self._requested_at = now
-        self._threshold = self._threshold or compute_latency_threshold(self._baseline)
-        return AckWaitSample.from_status(status, now, self._threshold)
+        return replace(
+            self._verdict, transaction_count=self._transaction_count, commit_rate=self._commit_meter.rate
+        )
+
+    def add_sample(self, sample: AckWaitSample) -> None:
+        start = self._window_start = self._window_start or sample
+        duration, wait_count = sample.sampled_at - start.sampled_at, sample.wait_count - start.wait_count
+        if duration < (WINDOW_DURATION if wait_count >= MIN_WINDOW_WAIT_COUNT else MAX_WINDOW_DURATION):
+            return
+        self._window_start = sample
+        if wait_count >= MIN_WINDOW_WAIT_COUNT:
+            state = self._judge_window(
+                (sample.wait_seconds - start.wait_seconds) / wait_count, sample.sampled_at
+            )
+        elif sample.has_waiting_commits and start.has_waiting_commits:
+            state = self._judge_window(duration / max(1, wait_count), sample.sampled_at)
+        else:
+            state = LatencyState.IDLE
+        self._verdict = replace(self._verdict, state=state)
+
+    def _judge_window(self, latency: float, now: float) -> LatencyState:
+        if now - self._requested_at > TRANSFER_TIMEOUT:
+            self._baseline.append(latency)
+            self._back_off_latencies.clear()
+            self._measured_at = now
+            return LatencyState.NORMAL
+        if self._verdict.state is LatencyState.MEASURING_BASELINE:
+            return self._continue_pause(latency, now)
+        threshold = compute_latency_threshold(self._baseline)
+        is_baseline_suspect = len(self._back_off_latencies) == BACK_OFFS_PER_PAUSE or not threshold
+        if now - self._measured_at > MAX_PAUSE_INTERVAL or (
+            is_baseline_suspect and now - self._paused_at > MIN_PAUSE_INTERVAL
+        ):
+            self._pause_latencies = []
+            return LatencyState.MEASURING_BASELINE
+        if latency <= threshold:
+            return LatencyState.NORMAL
+        if self._verdict.state is LatencyState.SLOW or latency > SURGE_FACTOR * threshold:
+            self._back_off_latencies.append(latency)
+            self._verdict = replace(self._verdict, back_off_count=self._verdict.back_off_count + 1)
+        return LatencyState.SLOW
+
+    def _continue_pause(self, latency: float, now: float) -> LatencyState:
+        self._pause_latencies.append(latency)
+        if len(self._pause_latencies) < PAUSE_WINDOW_COUNT:
+            return LatencyState.MEASURING_BASELINE
+        latencies = self._pause_latencies[SETTLING_WINDOW_COUNT:]
+        if max(latencies) > compute_latency_threshold(self._baseline):
+            self._verdict = replace(self._verdict, refutation_count=self._verdict.refutation_count + 1)
+        self._baseline.extend(latencies)
+        self._back_off_latencies.clear()
+        self._paused_at = self._measured_at = now
+        return LatencyState.NORMAL

@@ -1,73 +1,85 @@
-"""Paces a transfer by the primary's ack-wait latency, read from the primary's agent without a controller."""
+"""Paces a transfer by the verdicts of the primaries that it can slow, read from their agents directly."""
 
 import asyncio
-from collections.abc import Callable
+import heapq
+import time
 
 import aiohttp
 import msgspec
 
 from ackctl.agent.instance import Instance
-from ackctl.agent.transfer.latency import AckWaitSample
-from ackctl.agent.transfer.rate_control import REFERENCE_INTERVAL, RateController
-from ackctl.protocol.configuration import Peer
+from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.transfer.rate_control import MIN_SHARE, RateController
+from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
-ACK_WAITS_PATH = "/v1/instances/{instance}/ack-waits"
-REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
-MAX_SAMPLE_INTERVAL = 0.5
-MIN_WINDOW_WAIT_COUNT = 5
-"""A primary with few commits is sampled less often, so that a window's mean is meaningful."""
+VERDICT_PATH = "/v1/instances/{instance}/latency-verdict"
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+POLL_INTERVAL = 0.05
+IDLE_POLL_INTERVAL = 0.5
+CLONE_START_SHARE = 1 / 2
+MAX_COLOCATED_CLUSTER_COUNT = 2
+"""The instances of a host share its disk, CPUs and link, so its busiest clusters stand for the others."""
+MIN_COLOCATED_COMMIT_RATE = 50.0
+
+
+def get_local_verdict(instance: Instance) -> LatencyVerdict:
+    is_primary = isinstance(instance.state_file.current.configuration.role, PrimaryRole)
+    is_serving = is_primary and instance.observation is not None and instance.observation.is_gate_open
+    return instance.ack_waits.request_verdict(time.monotonic()) if is_serving else LatencyVerdict()
 
 
 class Throttle:
-    def __init__(self, instance: Instance, primary: Peer, reaction_time: float = 0.0) -> None:
-        """`reaction_time` is the number of seconds that the transfer needs to follow a new share."""
-        self.primary = primary
+    """Protects the cluster of `instance` if that replicates, and those whose commits depend on its host."""
+
+    def __init__(self, instance: Instance, start_share: float) -> None:
+        self.primary: Peer | None = None
+        """One more primary to protect."""
+        self.used_share = 1.0
         self._instance = instance
-        self._min_interval = max(REFERENCE_INTERVAL, reaction_time)
-        self._controller = RateController(self._min_interval)
+        self._controller = RateController(start_share)
         self._is_enabled = instance.host.settings.paces_clones
         self._has_logged_failure = False
 
     def get_share(self) -> float:
-        return self._controller.share if self._is_enabled else 1.0
+        if not self._is_enabled:
+            return 1.0
+        return MIN_SHARE if self._controller.is_paused else self._controller.share
 
-    async def run(self, report_change: Callable[[], None] = lambda: None) -> None:
-        """Call `report_change` whenever the share changes."""
-        previous: AckWaitSample | None = None
-        interval = self._min_interval
-        while self._is_enabled:
-            sample, share = await self._fetch_sample(), self.get_share()
-            if sample is None:
-                self._controller.hold_share()
-                interval = max(self._min_interval, MAX_SAMPLE_INTERVAL)
-            elif previous is not None and previous.incarnation == sample.incarnation:
-                elapsed = sample.sampled_at - previous.sampled_at
-                latency = sample.compute_mean_latency(previous)
-                self._controller.update_share(latency, sample.latency_threshold, elapsed)
-                interval = self._choose_interval(elapsed, sample.wait_count - previous.wait_count, sample)
-            previous = sample
-            if self.get_share() != share:
-                report_change()
-            await asyncio.sleep(interval)
+    async def run(self) -> None:
+        while True:
+            verdicts = await self._fetch_verdicts() if self._is_enabled else {}
+            self._apply_verdicts(verdicts)
+            is_idle = all(verdict.state is LatencyState.IDLE for verdict in verdicts.values())
+            await asyncio.sleep(IDLE_POLL_INTERVAL if is_idle else POLL_INTERVAL)
 
-    def _choose_interval(self, elapsed: float, wait_count: int, sample: AckWaitSample) -> float:
-        if wait_count == 0:
-            is_converging = sample.has_waiting_clients or self._controller.share < 1.0
-            interval = 0.0 if is_converging else 2 * elapsed
-        else:
-            interval = elapsed * MIN_WINDOW_WAIT_COUNT / wait_count
-        return max(self._min_interval, min(interval, MAX_SAMPLE_INTERVAL))
+    def _apply_verdicts(self, verdicts: dict[str, LatencyVerdict]) -> None:
+        self._controller.update_share(verdicts, self.used_share, POLL_INTERVAL)
 
-    async def _fetch_sample(self) -> AckWaitSample | None:
-        host, primary = self._instance.host, self.primary
+    async def _fetch_verdicts(self) -> dict[str, LatencyVerdict]:
+        """Return them by cluster."""
+        own, verdicts, primaries = self._instance, {}, {}
+        colocated = (item for item in own.host.list_instances() if item.cluster != own.cluster)
+        busiest = heapq.nlargest(MAX_COLOCATED_CLUSTER_COUNT, colocated, key=_get_dependent_commit_rate)
+        for instance in (own, *filter(_get_dependent_commit_rate, busiest)):
+            role = instance.configuration.role
+            source = role.source if isinstance(role, ReplicaRole) else None
+            if primary := source or (self.primary if instance is own else None):
+                primaries[instance.cluster] = primary
+            else:
+                verdicts[instance.cluster] = get_local_verdict(instance)
+        fetched = await asyncio.gather(*map(self._fetch_verdict, primaries.values()))
+        return verdicts | {name: verdict for name, verdict in zip(primaries, fetched, strict=True) if verdict}
+
+    async def _fetch_verdict(self, primary: Peer) -> LatencyVerdict | None:
+        host = self._instance.host
         try:
             address = host.settings.translate_address(primary.agent_address)
             url = get_base_url(address, host.settings.security.tls)
-            url += ACK_WAITS_PATH.format(instance=primary.instance)
+            url += VERDICT_PATH.format(instance=primary.instance)
             async with host.http_session.get(url, timeout=REQUEST_TIMEOUT, raise_for_status=True) as response:
-                return msgspec.json.decode(await response.read(), type=AckWaitSample)
+                return msgspec.json.decode(await response.read(), type=LatencyVerdict)
         except (aiohttp.ClientError, TimeoutError, SettingsError, msgspec.DecodeError) as error:
             if not self._has_logged_failure:
                 self._has_logged_failure = True
@@ -75,3 +87,11 @@ class Throttle:
                 cause = str(error) or type(error).__name__
                 self._instance.log.warning("no_clone_feedback", primary=primary.instance, error=cause)
             return None
+
+
+def _get_dependent_commit_rate(instance: Instance) -> float:
+    """Return the commits per second that wait for `instance`, or 0 if they are too few to measure."""
+    role = instance.state_file.current.configuration.role
+    rate = instance.observation.apply_rate if instance.observation else 0.0
+    is_needed = isinstance(role, PrimaryRole) or role.acking
+    return rate if is_needed and rate >= MIN_COLOCATED_COMMIT_RATE else 0.0

@@ -16,15 +16,22 @@ MAX_WINDOW_SIZE = 192 * 1024
 """Within the receive buffer that Linux grants by default (net.core.rmem_max)."""
 MAX_SEGMENT_SIZE = 1400
 """A sender whose segment exceeds the window sends only when its persist timer fires."""
+PAUSE_POLL_INTERVAL = 0.02
 
 
 class WindowProxy:
     _server: asyncio.Server
 
-    def __init__(self, upstream_address: str, get_share: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        upstream_address: str,
+        get_share: Callable[[], float],
+        is_paused: Callable[[], bool] = lambda: False,
+    ) -> None:
         """`get_share` returns the current window as a part of `MAX_WINDOW_SIZE`."""
         self._upstream_address = upstream_address
         self._get_share = get_share
+        self._is_paused = is_paused
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start_listening(self) -> str:
@@ -55,13 +62,15 @@ class WindowProxy:
             raise EOFError
 
         async def forward_replies(upstream: socket.socket) -> None:
-            while data := await loop.sock_recv(upstream, MAX_WINDOW_SIZE):
+            while data := await loop.sock_recv(
+                upstream, MAX_SEGMENT_SIZE if self._is_paused() else MAX_WINDOW_SIZE
+            ):
                 # The kernel resets the limit whenever it revises its estimate of the buffer's overhead.
                 self._limit_window(upstream)
                 writer.write(data)
                 await writer.drain()
                 # Neither call above yields while data is ready, which would starve the agent.
-                await asyncio.sleep(0)
+                await asyncio.sleep(PAUSE_POLL_INTERVAL if self._is_paused() else 0)
             raise EOFError
 
         try:

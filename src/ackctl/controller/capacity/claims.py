@@ -23,9 +23,9 @@ DONOR_SPACE_POOL = "donor-space/"
 RANDOM_INDEX_ATTEMPTS = 8
 
 
-def get_clone_pools(recipient: Placement, donor: Placement) -> tuple[str, ...]:
+def get_clone_pools(recipient: Placement, sender: Placement) -> tuple[str, ...]:
     pools = {FLEET_CLONE_POOL}
-    for placement in (recipient, donor):
+    for placement in (recipient, sender):
         pools |= {HOST_CLONE_POOL + placement.host, ZONE_CLONE_POOL + placement.zone}
     return tuple(sorted(pools))
 
@@ -36,9 +36,9 @@ def count_required_claims(record: ClusterRecord) -> Counter[str]:
     for instance in record.instances.values():
         if instance.holds_slot:
             counts[SLOT_POOL + instance.placement.host] += 1
-        if (order := instance.clone_order) and not instance.is_removed:
-            donor = record.instances.get(order.donor.instance, instance)
-            counts.update(get_clone_pools(instance.placement, donor.placement))
+        if instance.clone_order and not instance.is_removed:
+            sender = record.get_clone_sender(instance) or instance
+            counts.update(get_clone_pools(instance.placement, sender.placement))
     return counts
 
 

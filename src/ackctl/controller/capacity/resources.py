@@ -131,15 +131,15 @@ class FleetResources:
         self,
         record: ClusterRecord,
         recipient: InstanceRecord,
-        donor: InstanceRecord,
+        sender: InstanceRecord,
         now: float,
         is_urgent: bool = False,
     ) -> QueuedClone:
         """A cluster keeps its position for as long as it has any queued clone."""
         queued_at = min((clone.queued_at for clone in self._queued_clones.get(record.name, ())), default=now)
-        pools = get_clone_pools(recipient.placement, donor.placement)
-        if not (is_urgent or self.space.can_donate(record, donor)):
-            pools = (DONOR_SPACE_POOL + donor.placement.host,)
+        pools = get_clone_pools(recipient.placement, sender.placement)
+        if sender.clone_order is None and not (is_urgent or self.space.can_donate(record, sender)):
+            pools = (DONOR_SPACE_POOL + sender.placement.host,)
         return QueuedClone(
             is_deferrable=not is_urgent,
             is_planned=not (is_urgent or recipient.is_repair),
@@ -245,9 +245,13 @@ class FleetResources:
         return failed_at + self.limits.mass_failure_grace
 
     def get_clone_queue_position(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
+        self,
+        record: ClusterRecord,
+        recipient: InstanceRecord,
+        sender: InstanceRecord,
+        is_urgent: bool = False,
     ) -> int:
-        clone = self.create_queue_entry(record, recipient, donor, math.inf, is_urgent)
+        clone = self.create_queue_entry(record, recipient, sender, math.inf, is_urgent)
         reserved_counts = self._count_uncommitted_claims(record)
         reserved_counts.update(self._count_reservations(clone))
         if all(reserved_counts[pool] < self._count_free(pool) for pool in clone.pools):
@@ -313,11 +317,15 @@ class RecordingResources:
         return placement
 
     def get_clone_queue_position(
-        self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
+        self,
+        record: ClusterRecord,
+        recipient: InstanceRecord,
+        sender: InstanceRecord,
+        is_urgent: bool = False,
     ) -> int:
-        position = self._resources.get_clone_queue_position(record, recipient, donor, is_urgent)
+        position = self._resources.get_clone_queue_position(record, recipient, sender, is_urgent)
         if position:
-            entry = self._resources.create_queue_entry(record, recipient, donor, self._now, is_urgent)
+            entry = self._resources.create_queue_entry(record, recipient, sender, self._now, is_urgent)
             self._refused_clones.setdefault(recipient.name, entry)
         return position
 

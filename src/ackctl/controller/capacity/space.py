@@ -43,9 +43,9 @@ def summarize_cluster(record: ClusterRecord) -> ClusterSummary:
     instances = []
     for name, instance in record.instances.items():
         if instance.holds_slot and not instance.is_leaving:
-            donor = record.instances.get(order.donor.instance) if (order := instance.clone_order) else None
+            sender = record.get_clone_sender(instance)
             is_caught_up = instance.is_caught_up or instance is record.primary_instance
-            donor_host = donor.placement.host if donor else None
+            donor_host = sender.placement.host if sender and not sender.clone_order else None
             instances.append(
                 InstanceSummary(name, instance.placement, instance.has_data, is_caught_up, donor_host)
             )

@@ -151,11 +151,13 @@ def _create_clone_status(
         return None
     if order is None:
         return queued_clone
+    chain = tuple(member.instance for member in order.chain.members) if order.chain else (instance.name,)
     if progress is None or progress.attempt != order.attempt:
-        return CloneStatus(donor=order.donor.instance, attempt=order.attempt)
+        return CloneStatus(donor=order.donor.instance, chain=chain, attempt=order.attempt)
     remaining_bytes = max(0, progress.total_bytes - progress.copied_bytes)
     return CloneStatus(
         donor=order.donor.instance,
+        chain=chain,
         attempt=order.attempt,
         copied_bytes=progress.copied_bytes,
         total_bytes=progress.total_bytes,

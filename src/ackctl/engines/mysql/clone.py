@@ -4,6 +4,8 @@ import asyncio
 from pathlib import Path
 
 from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
+from ackctl.engines.mysql import files
+from ackctl.engines.mysql.clone_stream import MAX_NETWORK_TIMEOUT, MysqlCloneEndpoint
 from ackctl.engines.mysql.credentials import CLONE_USER, derive_password
 from ackctl.engines.mysql.sessions import Connector, Row, Session, StatementError
 from ackctl.protocol.activity import ActivitySample
@@ -27,6 +29,21 @@ _BLOCKERS_BY_STAGE = {
     "FILE SYNC": "the sync of the copied files",
 }
 """What follows the last byte of a stage."""
+
+
+def create_endpoint(context: InstanceContext) -> MysqlCloneEndpoint:
+    options, directory = files.get_user_options(context), context.runtime_directory.absolute()
+
+    def resolve_path(path: str | Path) -> str:
+        return str(context.data_directory.absolute() / path)
+
+    return MysqlCloneEndpoint(
+        user=CLONE_USER,
+        password=derive_password(context, CLONE_USER),
+        authority_path=resolve_path(files.get_authority_path(context)),
+        certificate_path=resolve_path(options.get("ssl_cert", directory / files.CERTIFICATE_NAME)),
+        key_path=resolve_path(options.get("ssl_key", directory / files.KEY_NAME)),
+    )
 
 
 def has_complete_clone(data_directory: Path) -> bool:
@@ -73,7 +90,12 @@ class CloneRecipient:
             raise EngineError(f"cannot clone over a copy that holds the transactions {executed_set}")
         host, port = parse_address(donor_address)
         await set_clone_rate(session, rate_limit)
-        await session.execute("SET GLOBAL clone_valid_donor_list = %s", donor_address)
+        # A relay carries one uncompressed stream.
+        await session.execute(
+            "SET GLOBAL clone_valid_donor_list = %s, GLOBAL clone_max_concurrency = 1, "
+            "GLOBAL clone_enable_compression = OFF",
+            donor_address,
+        )
         self._statement = asyncio.create_task(
             self._run_statement(await self._connector.open_session(CLONE_USER), host, port)
         )
@@ -115,6 +137,7 @@ class CloneRecipient:
     async def _run_statement(self, session: Session, host: str, port: int) -> StatementError | None:
         password = derive_password(self._context, CLONE_USER)
         try:
+            await session.execute("SET SESSION net_read_timeout = %s", MAX_NETWORK_TIMEOUT)
             await session.execute(
                 "CLONE INSTANCE FROM %s@%s:%s IDENTIFIED BY %s REQUIRE SSL", CLONE_USER, host, port, password
             )

@@ -1,15 +1,10 @@
 """Account names, and the passwords and TLS certificate that every agent derives from the cluster secret."""
 
 import hmac
-from datetime import UTC, datetime
-
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import NameOID
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.options import REPLICA_USER_PREFIX
+from ackctl.transport.certificates import create_pinned_certificate
 
 ROOT_USER = "root"
 ADMIN_USER = "ackctl_admin"
@@ -50,20 +45,4 @@ def get_replica_instance(context: InstanceContext, user: str) -> str:
 
 def derive_certificate(context: InstanceContext) -> tuple[str, str]:
     """Return the PEM certificate and key. Both are identical on every host, so peers can pin them."""
-    # 248 bits are always below the order of the curve.
-    scalar = int.from_bytes(_derive_key(context, "certificate")[:31]) + 1
-    key = ec.derive_private_key(scalar, ec.SECP256R1())
-    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "ackctl cluster")])
-    certificate = (
-        x509.CertificateBuilder()
-        .subject_name(name)
-        .issuer_name(name)
-        .public_key(key.public_key())
-        .serial_number(1)
-        .not_valid_before(datetime(2020, 1, 1, tzinfo=UTC))
-        .not_valid_after(datetime(2120, 1, 1, tzinfo=UTC))
-        .sign(key, hashes.SHA256(), ecdsa_deterministic=True)
-    )
-    encoding = serialization.Encoding.PEM
-    key_pem = key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    return certificate.public_bytes(encoding).decode(), key_pem.decode()
+    return create_pinned_certificate(_derive_key(context, "certificate"))

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from ackctl.config.spec import EngineSettings
+from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.engines.interface import (
     ApplierMode,
     CloneStatus,
@@ -49,7 +50,6 @@ from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_tail import CutTail
-from ackctl.transport.addresses import parse_address
 
 INCOMPLETE_MARKER_NAME = ".initializing"
 """`mysqld --initialize` accepts a data directory that contains only dot files."""
@@ -98,7 +98,6 @@ async def _require_no_x_protocol_commit(session: Session) -> None:
 
 
 class MysqlEngine(Engine):
-    clone_rate_delay = 1.0
     needs_catch_up_pacing = True
 
     def __init__(self, context: InstanceContext) -> None:
@@ -416,9 +415,10 @@ class MysqlEngine(Engine):
         async with connection.control.acquire() as session:
             await connection.clone_recipient.start_clone(session, donor_address, rate_limit)
 
-    def get_clone_obstacle(self, address: str) -> str | None:
-        if ":" in parse_address(address)[0]:
-            return f"the clone plugin cannot use the IPv6 literal in {address}; set advertised_host to a name"
+    def get_clone_endpoint(self) -> CloneEndpoint:
+        return clone.create_endpoint(self.context)
+
+    def get_clone_obstacle(self) -> str | None:
         return self._current_connection.donor_monitor.obstacle if self._current_connection else None
 
     async def abort_donor_sessions(self) -> None:

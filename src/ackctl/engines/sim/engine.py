@@ -26,12 +26,13 @@ from ackctl.engines.interface import (
 )
 from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.engines.sim import process as sim_process
+from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.engines.sim.session import AdminSession
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import SettingsReport
-from ackctl.transport.addresses import parse_address
+from ackctl.transport.addresses import get_local_host, parse_address
 from ackctl.transport.files import write_private_file
 
 EVIDENCE_DIRECTORY_VARIABLE = "ACKCTL_SIM_EVIDENCE_DIRECTORY"
@@ -39,12 +40,11 @@ OPTIONS_FILE = "sim.json"
 ERROR_LOG_FILE = "sim.log"
 SHUTDOWN_FILE = "sim.shutdown"
 STARTING_FILE = "sim.starting"
+LINK_FILE = "sim.link"
 SNAPSHOT_FILE = "snapshot"
 CLONE_STATUS_FILES = ("clone.complete/clone.json", "clone.json")
 """Before and after the next run has installed the clone."""
 CLONE_EXIT_TIMEOUT = 1.0
-
-_LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
 class SimEngine(Engine):
@@ -57,7 +57,9 @@ class SimEngine(Engine):
         self._settings_report: SettingsReport | None = None
 
     def _derive_admin_password(self, instance: str) -> str:
-        account = f"admin:{instance}"
+        return self._derive_password(f"admin:{instance}")
+
+    def _derive_password(self, account: str) -> str:
         return hmac.digest(self.context.cluster_secret.encode(), account.encode(), "sha256").hex()
 
     def _write_options(self) -> None:
@@ -141,7 +143,7 @@ class SimEngine(Engine):
     async def connect(self) -> None:
         await self.disconnect()
         context = self.context
-        host = _LOOPBACK_BY_WILDCARD.get(context.bind_host, context.bind_host)
+        host = get_local_host(context.bind_host)
         session = AdminSession(context.instance, self._derive_admin_password(context.instance))
         try:
             await asyncio.get_running_loop().create_connection(lambda: session, host, context.port)
@@ -251,6 +253,10 @@ class SimEngine(Engine):
 
     async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
         await self._call_method("commit_empty_transactions", gtid_set=str(gtid_set))
+
+    def get_clone_endpoint(self) -> SimCloneEndpoint:
+        link_path = self._runtime_directory.absolute() / LINK_FILE
+        return SimCloneEndpoint(password=self._derive_password("clone"), link_path=str(link_path))
 
     async def start_clone(self, donor_address: str, rate_limit: int) -> None:
         await self._call_method("start_clone", donor_address=donor_address, rate_limit=rate_limit)

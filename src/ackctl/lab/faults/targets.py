@@ -43,6 +43,9 @@ class Targets:
     def find_processes(self, fleet: LocalFleet) -> list[psutil.Process]:
         processes = [fleet.launcher.find_process(node) for node in self.nodes]
         processes += [instance.find_process() for instance in self.instances]
+        for instance in self.instances:
+            if any(node.name == instance.host for node in self.nodes):
+                processes += instance.find_relay_processes()
         return [process for process in processes if process]
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile
+from ackctl.agent.transfer.relay_process import list_relays
 from ackctl.config.spec import EngineName, SimSettings
 from ackctl.engines.sim import process as sim_process
 from ackctl.lab.instances import InstanceLocation
@@ -57,6 +58,9 @@ class LocalInstance:
             data_directory=str(self.data_directory),
             runtime_directory=str(self.runtime_directory),
         )
+
+    def find_relay_processes(self) -> list[psutil.Process]:
+        return [process for relay in list_relays(self.runtime_directory) if (process := relay.find_process())]
 
     def find_process(self) -> psutil.Process | None:
         with contextlib.suppress(psutil.Error, FileNotFoundError, ValueError):

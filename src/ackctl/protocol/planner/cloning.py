@@ -1,7 +1,11 @@
-"""Choose donors and supervise clones. Each finished clone is a donor at once, so copies double per wave."""
+"""Choose donors, form chains and supervise clones. One stream serves the recipients that budgets admit."""
+
+import math
+
+from msgspec.structs import replace
 
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
-from ackctl.protocol.configuration import INITIAL_VERSION, CloneOrder
+from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import (
@@ -23,6 +27,7 @@ from ackctl.protocol.view import ClusterView, get_peer
 
 BLOCKED_TIMEOUT_FACTOR = 30
 """Multiplies `clone_stall_timeout` for a wait whose cause is known. MySQL's own limit is 30 minutes."""
+CHAIN_RETRY_DELAY = 2.0
 
 
 def plan_clones(
@@ -36,8 +41,7 @@ def plan_clones(
         elif order := recipient.clone_order:
             yield _explain_failures(recipient, _supervise_clone(view, primary, recipient, order))
     for recipient in recipients:
-        is_idle = not recipient.clone_order and not view.is_in_first_recovery(recipient)
-        if is_idle and not recipient.replacement_cause and not view.record.is_paused:
+        if _is_idle(view, recipient) and not view.record.is_paused:
             decision = _plan_clone_start(view, primary, observation, recipient, resources)
             yield _explain_failures(recipient, decision)
 
@@ -61,14 +65,30 @@ def _explain_failures(recipient: InstanceRecord, decision: Decision) -> Decision
     return Wait(reason, decision.until)
 
 
+def _get_chain_member(recipient: InstanceRecord) -> ChainMember:
+    return ChainMember(recipient.name, len(recipient.failed_donors) + 1)
+
+
 def _build_order(
-    view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord, donor: InstanceRecord
+    view: ClusterView,
+    primary: InstanceRecord,
+    recipient: InstanceRecord,
+    donor: InstanceRecord,
+    chain: CloneChain | None,
 ) -> CloneOrder:
-    spec = view.record.spec
-    attempt = len(recipient.failed_donors) + 1
+    """The chain loses its failed and discarded members, so that its source does not wait for them."""
+    spec, attempt = view.record.spec, _get_chain_member(recipient).attempt
+    if chain:
+        current_members = set(map(_get_chain_member, view.instances))
+        chain = CloneChain(chain.chain_id, tuple(item for item in chain.members if item in current_members))
     return CloneOrder(
-        attempt, get_peer(donor), get_peer(primary), spec.max_clone_rate, spec.clone_stall_timeout
+        attempt, get_peer(donor), get_peer(primary), spec.max_clone_rate, spec.clone_stall_timeout, chain
     )
+
+
+def _is_idle(view: ClusterView, recipient: InstanceRecord) -> bool:
+    has_copy = recipient.has_data or view.is_in_first_recovery(recipient)
+    return not (has_copy or recipient.clone_order or recipient.replacement_cause)
 
 
 def _supervise_clone(
@@ -81,7 +101,7 @@ def _supervise_clone(
     donor = view.record.instances.get(order.donor.instance)
     if donor is None or donor.is_defective or donor.is_removed:
         return FailClone(recipient.name, order.donor.instance, "the donor is no longer a valid copy")
-    if (desired_order := _build_order(view, primary, recipient, donor)) != order:
+    if (desired_order := _build_order(view, primary, recipient, donor, order.chain)) != order:
         return UpdateClone(recipient.name, desired_order)
     activity = view.get_activity(recipient, ActivityKind.CLONE)
     if (
@@ -125,20 +145,74 @@ def _plan_clone_start(
 ) -> Decision:
     if obstacle := find_clone_obstacle(view):
         return Blocked(obstacle)
-    if recipient.failed_donors:
-        retry_at = recipient.clone_failed_at + 2 ** (len(recipient.failed_donors) - 1) - 1
-        if view.now < retry_at:
-            return Wait(WaitingForDonor(recipient.name), retry_at)
-    positions = []
-    if not view.is_past_grace_period(recipient):
-        is_urgent = _is_needed_for_writes(view, recipient)
-        for donor in _rank_donors(view, primary, observation, recipient):
-            if (
-                position := resources.get_clone_queue_position(view.record, recipient, donor, is_urgent)
-            ) == 0:
-                return StartClone(recipient.name, _build_order(view, primary, recipient, donor))
+    if step := _plan_chain_entry(view):
+        return step
+    if view.now < (retry_at := _get_retry_time(view, recipient)):
+        return Wait(WaitingForDonor(recipient.name), retry_at)
+    donors_by_recipient = {
+        replica.name: _rank_donors(view, primary, observation, replica)
+        for replica in view.replicas
+        if _is_idle(view, replica)
+        and view.now >= _get_retry_time(view, replica)
+        and not view.is_past_grace_period(replica)
+    }
+    positions, is_urgent = [], _is_needed_for_writes(view, recipient)
+    for donor in donors_by_recipient.get(recipient.name, ()):
+        if position := resources.get_clone_queue_position(view.record, recipient, donor, is_urgent):
             positions.append(position)
+            continue
+        candidates = [
+            view.record.instances[name] for name, donors in donors_by_recipient.items() if donor in donors
+        ]
+        return _plan_chain(view, primary, donor, candidates, resources)
     return Wait(CloneQueued(recipient.name, min(positions)) if positions else WaitingForDonor(recipient.name))
+
+
+def _get_retry_time(view: ClusterView, recipient: InstanceRecord) -> float:
+    """The members of a failed chain report that at different times, and should retry as one chain."""
+    if not recipient.failed_donors:
+        return -math.inf
+    retry_at = recipient.clone_failed_at + 2.0 ** (len(recipient.failed_donors) - 1) - 1
+    recipients = [replica for replica in view.replicas if not replica.has_data]
+    if len(recipients) == 1:
+        return retry_at
+    last_failed_at = max(
+        item.clone_failed_at for item in recipients if item.failed_donors == recipient.failed_donors
+    )
+    return retry_at + last_failed_at - recipient.clone_failed_at + CHAIN_RETRY_DELAY
+
+
+def _plan_chain(
+    view: ClusterView,
+    primary: InstanceRecord,
+    donor: InstanceRecord,
+    candidates: list[InstanceRecord],
+    resources: Resources,
+) -> StartClone:
+    """Return the first member's order. The stream enters each zone once, and each hop needs a budget."""
+    members: tuple[ChainMember, ...] = ()
+    sender, zone = donor, donor.placement.zone
+    for candidate in sorted(candidates, key=lambda item: (item.placement.zone != zone, item.placement.zone)):
+        is_urgent = _is_needed_for_writes(view, candidate)
+        if resources.get_clone_queue_position(view.record, candidate, sender, is_urgent) == 0:
+            members, sender = (*members, _get_chain_member(candidate)), candidate
+            order = _build_order(view, primary, candidate, donor, CloneChain.from_members(members))
+            record = StartClone(candidate.name, order).apply(view.record, view.now)
+            view = ClusterView(record, view.observations, view.now)
+    first = view.record.instances[members[0].instance]
+    return StartClone(first.name, _build_order(view, primary, first, donor, CloneChain.from_members(members)))
+
+
+def _plan_chain_entry(view: ClusterView) -> StartClone | None:
+    """Give the next member of a new chain the first one's order. All are stored together."""
+    new_orders = (replica.clone_order for replica in view.replicas if replica.clone_started_at == view.now)
+    for order in filter(None, new_orders):
+        for member in order.chain.members if order.chain else ():
+            recipient = view.record.instances.get(member.instance)
+            is_pending = recipient is not None and not recipient.is_removed and _is_idle(view, recipient)
+            if recipient and is_pending and _get_chain_member(recipient) == member:
+                return StartClone(member.instance, replace(order, attempt=member.attempt))
+    return None
 
 
 def _is_needed_for_writes(view: ClusterView, recipient: InstanceRecord) -> bool:
@@ -173,6 +247,7 @@ def _rank_donors(
     uses_primary = not replicas or recipient.failed_donors or not view.record.established_ack_count
     donors = [*replicas, primary] if uses_primary and not primary_observation.clone_obstacle else replicas
     min_failure_count = min((recipient.failed_donors.count(donor.name) for donor in donors), default=0)
+    recipient_zones = {replica.placement.zone for replica in view.replicas if _is_idle(view, replica)}
     busy_donors = view.get_donor_names()
     return sorted(
         (
@@ -187,6 +262,6 @@ def _rank_donors(
             donor is primary,
             donor.is_caught_up and view.is_lagging(donor),
             view.is_acker(donor),
-            donor.placement.zone != recipient.placement.zone,
+            donor.placement.zone not in recipient_zones,
         ),
     )

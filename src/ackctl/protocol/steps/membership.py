@@ -62,14 +62,17 @@ class StartClone(Step, frozen=True):
         return record_updates.configure_instance(record, self.instance, provisioning=self.order)
 
     def describe(self) -> str:
-        return f"clone {self.instance} from {self.order.donor.instance}"
+        names = [member.instance for member in self.order.chain.members] if self.order.chain else []
+        index = names.index(self.instance) if names else 0
+        route = f" through {names[index - 1]}" if index else ""
+        return f"clone {self.instance} from {self.order.donor.instance}{route}"
 
 
 class UpdateClone(StartClone, frozen=True):
     is_reported: ClassVar[bool] = False
 
     def describe(self) -> str:
-        return f"update the rate limit and the latency source of the clone of {self.instance}"
+        return f"update the limits and the chain of the clone of {self.instance}"
 
 
 class UpdateCloneStall(Step, frozen=True):
@@ -89,7 +92,12 @@ class UpdateCloneStall(Step, frozen=True):
 def _release_donor(record: ClusterRecord, recipient: str, now: float) -> ClusterRecord:
     order = record.instances[recipient].clone_order
     donor = record.instances.get(order.donor.instance) if order else None
-    if donor is None or donor.is_removed:
+    other_orders = (item.clone_order for item in record.instances.values() if item.name != recipient)
+    if (
+        donor is None
+        or donor.is_removed
+        or donor.name in {item.donor.instance for item in other_orders if item}
+    ):
         return record
     record = record_updates.configure_instance(record, donor.name, clones_abandoned_at=record.version)
     is_primary = record.primary is not None and record.primary.instance == donor.name

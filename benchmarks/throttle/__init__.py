@@ -1,1 +1,0 @@
-"""Compares control laws for the clone throttle: `python -m benchmarks.throttle`."""

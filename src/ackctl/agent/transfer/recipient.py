@@ -1,0 +1,119 @@
+"""Connects the recipient of a clone to its chain."""
+
+import asyncio
+import http
+
+import aiohttp
+import msgspec
+
+from ackctl.agent.instance import Instance
+from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest, start_relay
+from ackctl.agent.transfer.relay.messages import RelayLimits, RelayStatus, RelayUpdate
+from ackctl.agent.transfer.relay_process import MEMBER_DIRECTORY_NAME, SOURCE_DIRECTORY_PREFIX, RelayProcess
+from ackctl.engines.interface import EngineError
+from ackctl.protocol.configuration import ChainMember, CloneChain, CloneOrder
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError
+
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
+REQUEST_INTERVAL = 1.0
+
+
+class ChainMembership:
+    def __init__(self, instance: Instance, order: CloneOrder) -> None:
+        self.status = RelayStatus()
+        self._source_error: str | None = None
+        """Why the donor's agent cannot serve the chain."""
+        self._instance = instance
+        self._donor = order.donor
+        self._request = self._create_request(order)
+        directory = instance.engine.context.runtime_directory
+        self._relay = RelayProcess(directory, MEMBER_DIRECTORY_NAME)
+        self._local_source = RelayProcess(directory, SOURCE_DIRECTORY_PREFIX + self._request.chain_id)
+        self._has_new_request = asyncio.Event()
+        self._needs_source = asyncio.Event()
+        self._source_address: str | None = None
+
+    def set_order(self, order: CloneOrder) -> None:
+        if (request := self._create_request(order)) != self._request:
+            self._request, self._donor = request, order.donor
+            self._has_new_request.set()
+
+    def has_relay(self) -> bool:
+        return self._relay.is_started()
+
+    def is_stream_consumed(self) -> bool:
+        """Return whether it is too late for the engine to start its clone."""
+        return self.has_relay() and (self.status.offset > 0 or not self._relay.find_process())
+
+    def ensure_relay(self) -> str | None:
+        """Return the address from which the engine clones, or None until the donor's agent has answered."""
+        if not self.has_relay():
+            self._needs_source.set()
+            if self._source_address is None:
+                return None
+            start_relay(self._instance, self._relay, self._request, self._source_address, is_member=True)
+        return self._relay.read_settings().engine_address
+
+    async def update_relay(self, share: float) -> None:
+        if self.has_relay():
+            self._needs_source.set()
+            update = RelayUpdate(self._request.limits, share)
+            self.status = await self._relay.exchange_update(update) or self.status
+
+    def get_error(self) -> str | None:
+        """The source also ends after a complete stream, but then later than this instance's relay."""
+        has_ended = self.has_relay() and not self._relay.find_process()
+        return self.status.error or (None if has_ended else self._source_error)
+
+    async def request_source_forever(self) -> None:
+        """The repeated request delivers new limits, and detects the end of the source."""
+        await self._needs_source.wait()
+        while True:
+            self._has_new_request.clear()
+            try:
+                self._source_address = await self._request_source()
+                self._instance.wake_up()
+                async with asyncio.timeout(REQUEST_INTERVAL):
+                    await self._has_new_request.wait()
+            except TimeoutError:
+                continue
+            except aiohttp.ClientError:
+                await asyncio.sleep(REQUEST_INTERVAL)
+            except (EngineError, OSError, SettingsError) as error:
+                self._source_error = str(error)
+                await asyncio.sleep(REQUEST_INTERVAL)
+
+    def _create_request(self, order: CloneOrder) -> SourceRequest:
+        configuration = self._instance.configuration
+        chain = order.chain or CloneChain.from_members((ChainMember(configuration.instance, order.attempt),))
+        limits = RelayLimits(
+            version=configuration.version,
+            max_rate=order.max_rate,
+            stall_timeout=order.stall_timeout,
+            members=tuple(member.instance for member in chain.members),
+        )
+        return SourceRequest(configuration.cluster_id, chain.chain_id, limits)
+
+    async def _request_source(self) -> str:
+        host, donor = self._instance.host, self._donor
+        if self._local_source.is_started():
+            return await self._ensure_local_source()
+        url = get_base_url(host.settings.translate_address(donor.agent_address), host.settings.security.tls)
+        url += SOURCE_PATH.format(instance=donor.instance)
+        body = msgspec.json.encode(self._request)
+        async with host.http_session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
+            if response.status == http.HTTPStatus.NOT_FOUND:
+                return await self._ensure_local_source()
+            if not response.ok:
+                raise EngineError((await response.json())["error"])
+            return str(await response.json())
+
+    async def _ensure_local_source(self) -> str:
+        """An agent of release 0.2 runs no relay, so the source reads from its donor over the network."""
+        instance, relay = self._instance, self._local_source
+        if not relay.is_started():
+            address = instance.host.settings.translate_address(self._donor.address)
+            start_relay(instance, relay, self._request, address, is_member=False)
+        await relay.exchange_update(RelayUpdate(self._request.limits))
+        return relay.read_settings().peer_address

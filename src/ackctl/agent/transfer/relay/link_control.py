@@ -1,0 +1,123 @@
+"""Keeps the queue of the donor's link empty, from the round-trip times of the clone's own data. No I/O.
+
+A link delays nothing below its capacity. While it has a queue it delivers at exactly its capacity, so one
+short queue measures it. The law then stays below that rate, and probes less often once it is confirmed.
+journal/clone-throttle.md compares it with other laws.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+WINDOW_DURATION = 0.01
+"""Only the lowest round-trip time of each window counts: a queue persists, a scheduling delay does not."""
+START_RATE = 2e6
+MIN_RATE = 128e3
+MAX_RATE_FACTOR = 1.25
+"""The rate may exceed the cap by this factor, at which the sender makes up for its own delays."""
+QUEUE_MARGIN = 0.001
+JITTER_FACTOR = 4.0
+JITTER_GAIN = 0.02
+MAX_JITTER = 0.005
+BASE_PERIOD = 1.0
+BASE_PERIOD_COUNT = 5
+"""The base round-trip time is the lowest of this many periods. The law empties its queue far sooner."""
+START_GROWTH = 0.15
+PROBE_GROWTH = 0.015
+REFUTATION_FACTOR = 1.15
+"""A rate this far above the capacity that builds no queue shows that the capacity is higher."""
+MAX_DRAIN_FACTOR = 0.8
+MIN_DRAIN_FACTOR = 0.3
+DRAIN_DURATION = 0.02
+CRUISE_FACTOR = 0.9
+MIN_CRUISE_DURATION = 0.05
+MAX_CRUISE_DURATION = 6.4
+"""A probe's queue of about 2 ms for 40 ms then touches under 1% of the commits."""
+CONFIRMATION_TOLERANCE = 0.08
+SURGE_DELAY = 0.002
+BURST_DURATION = 0.002
+
+
+class Delivery(NamedTuple):
+    round_trip_time: float
+    acknowledged_at: float
+    offset: int
+
+
+class LinkController:
+    def __init__(self) -> None:
+        self.rate = START_RATE
+        self._capacity: float | None = None
+        self._previous_capacity = 0.0
+        self._is_draining = False
+        self._suspected_at: float | None = None
+        self._cruise_duration = MIN_CRUISE_DURATION
+        self._probe_at = 0.0
+        self._jitter = 0.0
+        self._window_end = self._period_end = 0.0
+        self._window_minimum: Delivery | None = None
+        self._minima: deque[Delivery] = deque(maxlen=3)
+        self._base_times: deque[float] = deque([math.inf], maxlen=BASE_PERIOD_COUNT)
+
+    def get_threshold(self) -> float:
+        """Return the round-trip time above which the link has a queue."""
+        return min(self._base_times) + QUEUE_MARGIN + JITTER_FACTOR * self._jitter
+
+    def get_window_size(self) -> float:
+        """Return the unacknowledged bytes at which the sender stops, as after a drop in capacity."""
+        return self.rate * (self.get_threshold() + SURGE_DELAY)
+
+    def get_burst_size(self) -> float:
+        return self.rate * (BURST_DURATION + JITTER_FACTOR * self._jitter)
+
+    def add_delivery(self, delivery: Delivery, max_rate: float, is_rate_limited: bool) -> None:
+        """`is_rate_limited` means that the sender had more data than the pacing let it send."""
+        self._window_minimum = minimum = min(self._window_minimum or delivery, delivery)
+        now = delivery.acknowledged_at
+        if now < self._window_end or now - delivery.round_trip_time < (self._suspected_at or -math.inf):
+            return
+        self._window_minimum, self._window_end = None, now + WINDOW_DURATION
+        if now >= self._period_end:
+            self._period_end = now + BASE_PERIOD
+            self._base_times.append(math.inf)
+        self._base_times[-1] = min(self._base_times[-1], minimum.round_trip_time)
+        if self._minima and not self._is_draining:
+            # Only a lower rate shortens the clone's own queue, so any other decrease is noise.
+            decrease = min(max(0.0, self._minima[-1].round_trip_time - minimum.round_trip_time), MAX_JITTER)
+            self._jitter += JITTER_GAIN * (decrease - self._jitter)
+        self._minima.append(minimum)
+        # A pause of either relay delays all data in flight, but only a queue also delays what is sent next.
+        is_new_delay = not (self._is_draining or self._suspected_at)
+        self._suspected_at = now if is_new_delay and minimum.round_trip_time > self.get_threshold() else None
+        if self._suspected_at:
+            return
+        rate = self.choose_rate(minimum.round_trip_time, now)
+        if rate > self.rate:
+            rate = max(self.rate, min(rate, MAX_RATE_FACTOR * max_rate)) if is_rate_limited else self.rate
+        self.rate = max(MIN_RATE, rate)
+
+    def choose_rate(self, round_trip_time: float, now: float) -> float:
+        if round_trip_time > self.get_threshold():
+            if not self._is_draining:
+                self._is_draining, self._previous_capacity = True, self._capacity or 0.0
+                self._capacity = self.rate
+            assert self._capacity is not None
+            # After a pause of the sender, the delivery rate underestimates the link.
+            self._capacity = min(self._capacity, max(self._get_delivery_rate(), self._capacity / 2))
+            queue_delay = round_trip_time - self.get_threshold()
+            return self._capacity * max(MIN_DRAIN_FACTOR, MAX_DRAIN_FACTOR - queue_delay / DRAIN_DURATION)
+        if self._capacity is None:
+            return self.rate * (1 + START_GROWTH)
+        if self._is_draining:
+            is_confirmed = abs(self._previous_capacity / self._capacity - 1) < CONFIRMATION_TOLERANCE
+            duration = self._cruise_duration * 4 if is_confirmed else MIN_CRUISE_DURATION
+            self._is_draining, self._cruise_duration = False, min(duration, MAX_CRUISE_DURATION)
+            self._probe_at = now + self._cruise_duration
+        if now < self._probe_at:
+            return CRUISE_FACTOR * self._capacity
+        is_refuted = self.rate > REFUTATION_FACTOR * self._capacity
+        return self.rate * (1 + PROBE_GROWTH * (3 if is_refuted else 1))
+
+    def _get_delivery_rate(self) -> float:
+        first, last = self._minima[0], self._minima[-1]
+        return (last.offset - first.offset) / max(last.acknowledged_at - first.acknowledged_at, 1e-6)

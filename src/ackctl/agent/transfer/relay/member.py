@@ -1,0 +1,191 @@
+"""The relay beside a recipient. It passes the stream to the recipient and to the next member."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from collections.abc import AsyncIterator
+from time import monotonic
+
+import msgspec
+
+from ackctl.agent.transfer.relay.messages import (
+    CONNECTION_ERRORS,
+    CONNECTION_TIMEOUT,
+    OFFSET_SIZE,
+    MemberReport,
+    RelaySettings,
+    RelayStatus,
+    RelayUpdate,
+    Route,
+    Subscription,
+    create_tls_context,
+    read_message,
+    send_message,
+)
+from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, Stopwatch, TokenBucket
+from ackctl.agent.transfer.relay.stream_buffer import StreamBuffer
+from ackctl.agent.transfer.relay.tasks import run_until_first_exit
+from ackctl.engines.clone_stream import CloneStreamError, write_bytes
+from ackctl.transport.addresses import parse_address
+
+REPORT_INTERVAL = 0.025
+RECONNECT_DELAY = 0.05
+FORWARDING_RATE_FACTOR = 1.25
+"""A member that has fallen behind catches up at this multiple of the cap, for at most one buffer."""
+FORWARDING_BURST_DURATION = 0.05
+
+_ROUTE_DECODER = msgspec.msgpack.Decoder(Route)
+_SUBSCRIPTION_DECODER = msgspec.msgpack.Decoder(Subscription)
+
+
+class MemberRelay:
+    def __init__(
+        self, settings: RelaySettings, peer_listener: socket.socket, engine_listener: socket.socket
+    ) -> None:
+        assert settings.member is not None
+        self._settings = settings
+        self._name = settings.member
+        self._max_rate = settings.limits.max_rate
+        self._peer_listener, self._engine_listener = peer_listener, engine_listener
+        self._client_tls = create_tls_context(ssl.PROTOCOL_TLS_CLIENT)
+        self._buffer = StreamBuffer()
+        self._route = Route()
+        self._has_new_route = asyncio.Event()
+        self._requests: tuple[bytes, ...] = ()
+        self._consumed_offset = 0
+        self._busy_stopwatch = Stopwatch()
+        self._share = 1.0
+        self._is_leaving = False
+        self._report_task = asyncio.create_task(self._report_until_removal())
+
+    def apply_update(self, update: RelayUpdate) -> RelayStatus:
+        self._share = update.share or self._share
+        self._max_rate = update.limits.max_rate if update.limits else self._max_rate
+        return RelayStatus(
+            offset=self._consumed_offset, max_rate=self._max_rate, rate_limit=self._route.rate_limit
+        )
+
+    async def run(self) -> None:
+        tls = create_tls_context(ssl.PROTOCOL_TLS_SERVER)
+        server = await asyncio.start_server(self._serve_subscriber, sock=self._peer_listener, ssl=tls)
+        with contextlib.closing(server):
+            await run_until_first_exit(
+                self._settings.endpoint.serve_recipient(self._engine_listener, self),
+                self._receive_stream(),
+                asyncio.wait([self._report_task]),
+            )
+        if self._report_task.done():
+            raise CloneStreamError(f"it was removed from the chain: {self._report_task.result()}")
+        if self._route.end_offset == 0:
+            raise CloneStreamError(self._route.end_cause)
+
+    async def close(self) -> None:
+        """The next member needs nothing more from this one: it resumes from the one before."""
+        self._is_leaving = True
+        await asyncio.wait([self._report_task])
+
+    def submit_request(self, request: bytes) -> None:
+        self._requests += (request,)
+
+    async def copy_stream(self, writer: asyncio.StreamWriter) -> str:
+        while self._consumed_offset != self._route.end_offset:
+            if self._consumed_offset == self._buffer.end_offset:
+                await self._buffer.wait_for_change()
+                continue
+            chunk = await self._buffer.read_chunk(self._consumed_offset, MAX_CHUNK_SIZE)
+            write_bytes(writer, chunk)
+            with self._busy_stopwatch:
+                await writer.drain()
+            self._consumed_offset += len(chunk)
+        return self._route.end_cause
+
+    @contextlib.asynccontextmanager
+    async def _connect(
+        self, address: str
+    ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+        host, port = parse_address(address)
+        async with asyncio.timeout(CONNECTION_TIMEOUT):
+            reader, writer = await asyncio.open_connection(
+                self._settings.peer_host_map.get(host, host), port, ssl=self._client_tls, limit=MAX_CHUNK_SIZE
+            )
+        try:
+            yield reader, writer
+        finally:
+            writer.transport.abort()
+
+    def _create_report(self) -> MemberReport:
+        return MemberReport(
+            chain_id=self._settings.chain_id,
+            member=self._name,
+            address=self._settings.peer_address,
+            received_offset=self._buffer.end_offset,
+            consumed_offset=self._consumed_offset,
+            busy_seconds=self._busy_stopwatch.get_seconds(),
+            share=self._share,
+            requests=self._requests,
+            is_leaving=self._is_leaving,
+        )
+
+    async def _report_until_removal(self) -> str:
+        while True:
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                async with self._connect(self._settings.source_address) as (reader, writer):
+                    while True:
+                        send_message(writer, self._create_report())
+                        async with asyncio.timeout(CONNECTION_TIMEOUT):
+                            route = await read_message(reader, _ROUTE_DECODER)
+                        if route.removal_cause:
+                            return route.removal_cause
+                        self._route = route
+                        self._has_new_route.set()
+                        self._buffer.discard_before(route.retained_offset)
+                        await asyncio.sleep(REPORT_INTERVAL)
+            await asyncio.sleep(RECONNECT_DELAY)
+
+    async def _wait_for_route(self) -> None:
+        self._has_new_route.clear()
+        await self._has_new_route.wait()
+
+    async def _receive_stream(self) -> None:
+        while True:
+            await self._wait_for_route()
+            address = self._route.upstream_address
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                await run_until_first_exit(self._subscribe(address), self._monitor_upstream(address))
+
+    async def _subscribe(self, address: str) -> None:
+        async with self._connect(address) as (reader, writer):
+            send_message(writer, Subscription(self._settings.chain_id, self._name, self._buffer.end_offset))
+            while chunk := await reader.read(MAX_CHUNK_SIZE):
+                self._buffer.append_chunk(chunk)
+                if address == self._settings.source_address:
+                    write_bytes(writer, self._buffer.end_offset.to_bytes(OFFSET_SIZE))
+
+    async def _monitor_upstream(self, address: str) -> None:
+        """Return when the route changes, or when the connection does not deliver what the upstream has."""
+        offset, progressed_at = self._buffer.end_offset, monotonic()
+        while self._route.upstream_address == address and monotonic() - progressed_at < CONNECTION_TIMEOUT:
+            await self._wait_for_route()
+            if self._buffer.end_offset > offset or self._route.upstream_offset <= offset:
+                offset, progressed_at = self._buffer.end_offset, monotonic()
+
+    async def _serve_subscriber(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            subscription = await read_message(reader, _SUBSCRIPTION_DECODER)
+            if subscription.chain_id == self._settings.chain_id:
+                await run_until_first_exit(self._forward_stream(subscription.offset, writer), reader.read(1))
+        writer.transport.abort()
+
+    async def _forward_stream(self, offset: int, writer: asyncio.StreamWriter) -> None:
+        send_bytes, bucket = self._settings.endpoint.create_network_sender(writer), TokenBucket()
+        while True:
+            chunk = await self._buffer.read_chunk(offset, MAX_CHUNK_SIZE)
+            await send_bytes(chunk)
+            offset += len(chunk)
+            # The source learns of a higher cap even while this member's agent is down.
+            rate = FORWARDING_RATE_FACTOR * max(self._max_rate, self._route.rate_limit)
+            bucket.refill_tokens(rate, rate * FORWARDING_BURST_DURATION, monotonic())
+            bucket.token_count -= len(chunk)
+            if bucket.token_count < 0:
+                await asyncio.sleep(max(TIMER_RESOLUTION, -bucket.token_count / rate))

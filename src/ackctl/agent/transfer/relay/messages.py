@@ -1,0 +1,121 @@
+"""What relays exchange with each other and with their agents. Offsets count bytes of the donor's stream."""
+
+import asyncio
+import ssl
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from ackctl.engines.clone_stream import write_bytes
+from ackctl.engines.mysql.clone_stream import MysqlCloneEndpoint
+from ackctl.engines.sim.clone_stream import SimCloneEndpoint
+
+SETTINGS_FILE = "relay.json"
+CREDENTIALS_FILE = "relay.pem"
+RESULT_FILE = "result.json"
+"""Holds the last `RelayStatus`, unless the process was killed."""
+CONNECTION_ERRORS = (OSError, EOFError, msgspec.DecodeError)
+CONNECTION_TIMEOUT = 3.0
+"""Seconds without an expected byte after which a connection is replaced. The stream resumes at its offset."""
+CLOSE_TIMEOUT = 2.0
+LENGTH_SIZE = 3
+OFFSET_SIZE = 8
+
+MessageT = TypeVar("MessageT")
+
+
+class RelayLimits(Struct, frozen=True, kw_only=True):
+    """An agent can change these at any time."""
+
+    version: tuple[int, int]
+    max_rate: int
+    stall_timeout: float
+    members: tuple[str, ...]
+
+
+class RelaySettings(Struct, frozen=True, kw_only=True):
+    format_version: int = 1
+    chain_id: str
+    member: str | None
+    """None for the source."""
+    source_address: str
+    """Of the source relay for a member, and of the donor for the source."""
+    endpoint: MysqlCloneEndpoint | SimCloneEndpoint
+    limits: RelayLimits
+    data_size: int = 0
+    is_paced: bool = True
+    peer_host_map: dict[str, str] = {}
+    peer_address: str = ""
+    """Where other relays reach this one."""
+    engine_address: str = ""
+    """Where a member's recipient reaches it."""
+
+
+class RelayUpdate(Struct, frozen=True):
+    """From an agent to its relay, which answers with a `RelayStatus`."""
+
+    limits: RelayLimits | None = None
+    share: float | None = None
+    """The part of `max_rate` that commit latency permits on this host."""
+
+
+class RelayStatus(Struct, frozen=True, kw_only=True):
+    offset: int = 0
+    max_rate: int = 1
+    rate_limit: float = 0.0
+    error: str | None = None
+
+
+class Subscription(Struct, frozen=True, tag=True):
+    """Starts a data connection. The stream follows, and the source's subscriber acknowledges offsets."""
+
+    chain_id: str
+    member: str
+    offset: int
+
+
+class MemberReport(Struct, frozen=True, kw_only=True, tag=True):
+    """From a member to the source, which answers with a `Route`."""
+
+    chain_id: str = ""
+    member: str = ""
+    address: str = ""
+    received_offset: int = 0
+    consumed_offset: int = 0
+    busy_seconds: float = 0.0
+    """The total time for which the relay has waited for its recipient."""
+    share: float = 1.0
+    requests: tuple[bytes, ...] = ()
+    """All that the recipient has sent."""
+    is_leaving: bool = False
+
+
+class Route(Struct, frozen=True, kw_only=True):
+    upstream_address: str = ""
+    upstream_offset: int = 0
+    retained_offset: int = 0
+    """Some member may need the stream from here on."""
+    end_offset: int | None = None
+    end_cause: str = ""
+    rate_limit: float = 0.0
+    removal_cause: str | None = None
+
+
+def send_message(writer: asyncio.StreamWriter, message: Struct) -> None:
+    body = msgspec.msgpack.encode(message)
+    write_bytes(writer, len(body).to_bytes(LENGTH_SIZE) + body)
+
+
+async def read_message(reader: asyncio.StreamReader, decoder: msgspec.msgpack.Decoder[MessageT]) -> MessageT:
+    return decoder.decode(await reader.readexactly(int.from_bytes(await reader.readexactly(LENGTH_SIZE))))
+
+
+def create_tls_context(protocol: int) -> ssl.SSLContext:
+    """Both sides present and require the one certificate that is derived from the cluster's secret."""
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+    context.load_verify_locations(CREDENTIALS_FILE)
+    context.load_cert_chain(CREDENTIALS_FILE)
+    return context

@@ -1,0 +1,204 @@
+"""The relay beside the donor. It reads the stream once, paces it, and directs the members."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from time import monotonic
+
+import msgspec
+
+from ackctl.agent.transfer.relay.chain import Chain, Interval
+from ackctl.agent.transfer.relay.messages import (
+    CONNECTION_ERRORS,
+    MemberReport,
+    RelaySettings,
+    RelayStatus,
+    RelayUpdate,
+    Route,
+    Subscription,
+    create_tls_context,
+    read_message,
+    send_message,
+)
+from ackctl.agent.transfer.relay.pacing import Stopwatch
+from ackctl.agent.transfer.relay.sender import PacedSender
+from ackctl.agent.transfer.relay.stream_buffer import StreamBuffer
+from ackctl.agent.transfer.relay.tasks import run_until_first_exit
+from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
+
+BUFFER_DURATION = 0.5
+MIN_BUFFER_SIZE = 8 * 1024**2
+MAX_BUFFER_SIZE = 64 * 1024**2
+"""No relay holds more, because the source reads no further ahead of the slowest member."""
+EVALUATION_INTERVAL = 0.25
+MIN_DELAY_LIMIT = 5.0
+MAX_DELAY_SHARE = 0.05
+"""One member may delay the others by this part of the clone's duration at the cap."""
+MIN_ORPHAN_TIMEOUT = 1800.0
+"""Without any member, the source waits this long, or as long as the copied data took."""
+
+_DECODER = msgspec.msgpack.Decoder[MemberReport | Subscription](MemberReport | Subscription)
+
+
+class SourceRelay:
+    def __init__(self, settings: RelaySettings, peer_listener: socket.socket) -> None:
+        self._settings = settings
+        self._limits = settings.limits
+        self._peer_listener = peer_listener
+        self._chain = Chain(settings.limits.members)
+        self._has_chain_changed = asyncio.Event()
+        self._buffer = StreamBuffer()
+        self._share = self._member_share = 1.0
+        self._retained_offset = 0
+        self._reported_at = monotonic()
+        self._donor: DonorConnection | None = None
+        self._end_cause: str | None = None
+        self._sender: PacedSender | None = None
+        self._is_superseded = asyncio.Event()
+        self._sender_lock = asyncio.Lock()
+        self._blocked_stopwatch, self._link_stopwatch = Stopwatch(), Stopwatch()
+
+    def apply_update(self, update: RelayUpdate) -> RelayStatus:
+        self._share = update.share or self._share
+        if update.limits and update.limits.version > self._limits.version:
+            self._limits = update.limits
+            for name in self._chain.members.keys() - self._limits.members:
+                self._chain.remove_member(name, "the controller has withdrawn its order")
+            self._has_chain_changed.set()
+        return RelayStatus(
+            offset=self._buffer.end_offset, max_rate=self._limits.max_rate, rate_limit=self._get_rate_limit()
+        )
+
+    async def run(self) -> None:
+        """Return when no member is left."""
+        tls = create_tls_context(ssl.PROTOCOL_TLS_SERVER)
+        server = await asyncio.start_server(self._serve_connection, sock=self._peer_listener, ssl=tls)
+        with contextlib.closing(server):
+            await run_until_first_exit(self._forward_requests(), self._evaluate_members())
+
+    async def close(self) -> None:
+        self._chain.members.clear()
+        self._is_superseded.set()
+        async with self._sender_lock:
+            if self._donor:
+                await self._donor.close()
+
+    def _get_max_rate(self) -> float:
+        return self._limits.max_rate * min(self._share, self._member_share)
+
+    def _get_rate_limit(self) -> float:
+        return self._sender.get_rate_limit() if self._sender else self._get_max_rate()
+
+    def _get_buffer_size(self) -> int:
+        return max(MIN_BUFFER_SIZE, min(int(self._limits.max_rate * BUFFER_DURATION), MAX_BUFFER_SIZE))
+
+    def _get_copy_seconds(self) -> float:
+        return self._buffer.end_offset / self._limits.max_rate
+
+    def _get_max_delay(self) -> float:
+        """Stay below the time after which the planner would fail the waiting members for a stall."""
+        stall_limit = self._limits.stall_timeout / 2 + self._get_copy_seconds()
+        duration = self._settings.data_size / self._limits.max_rate
+        return max(MIN_DELAY_LIMIT, min(MAX_DELAY_SHARE * duration, stall_limit))
+
+    async def _forward_requests(self) -> None:
+        while self._chain.members:
+            timeout = max(self._get_max_delay(), self._limits.stall_timeout / 2)
+            if (request := self._chain.merge_request(timeout, monotonic())) is None or self._end_cause:
+                self._has_chain_changed.clear()
+                await self._has_chain_changed.wait()
+                continue
+            try:
+                if self._donor is None:
+                    self._donor = await self._settings.endpoint.connect_to_donor(
+                        self._settings.source_address
+                    )
+                await self._donor.send_request(request)
+            except (*CONNECTION_ERRORS, CloneStreamError) as error:
+                self._end_cause = f"the connection to the donor failed: {error}"
+            self._buffer.notify_waiters()
+
+    async def _evaluate_members(self) -> None:
+        while monotonic() - self._reported_at < max(MIN_ORPHAN_TIMEOUT, self._get_copy_seconds()):
+            started_at = monotonic()
+            blocked_seconds = self._blocked_stopwatch.get_seconds()
+            link_seconds = self._link_stopwatch.get_seconds()
+            await asyncio.sleep(EVALUATION_INTERVAL)
+            interval = Interval(
+                duration=monotonic() - started_at,
+                blocked_seconds=self._blocked_stopwatch.get_seconds() - blocked_seconds,
+                link_seconds=self._link_stopwatch.get_seconds() - link_seconds,
+                permitted_rate=self._get_max_rate(),
+            )
+            # A pause of this process is no member's fault.
+            if interval.duration < 2 * EVALUATION_INTERVAL:
+                self._chain.evaluate_interval(
+                    interval, self._get_buffer_size(), self._get_max_delay(), monotonic()
+                )
+
+    async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            while (message := await read_message(reader, _DECODER)).chain_id == self._settings.chain_id:
+                if isinstance(message, Subscription):
+                    await self._serve_subscription(message, reader, writer)
+                    break
+                send_message(writer, self._handle_report(message))
+        writer.transport.abort()
+
+    def _handle_report(self, report: MemberReport) -> Route:
+        chain = self._chain
+        self._reported_at = now = monotonic()
+        chain.add_report(report, now)
+        if report.is_leaving:
+            chain.remove_member(report.member, "its relay has exited")
+        self._retained_offset, self._member_share = chain.get_retained_offset(), chain.get_share(now)
+        self._buffer.discard_before(self._retained_offset)
+        self._has_chain_changed.set()
+        if report.member not in chain.members:
+            return Route(removal_cause=chain.removal_causes.get(report.member, "its source has ended"))
+        order = chain.get_order(now)
+        index = order.index(report.member)
+        upstream = chain.members[order[index - 1]].report if index else None
+        return Route(
+            upstream_address=upstream.address if upstream else self._settings.peer_address,
+            upstream_offset=upstream.received_offset if upstream else self._buffer.end_offset,
+            retained_offset=self._retained_offset,
+            end_offset=self._buffer.end_offset if self._end_cause else None,
+            end_cause=self._end_cause or "",
+            rate_limit=self._get_rate_limit(),
+        )
+
+    async def _serve_subscription(
+        self, subscription: Subscription, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        if self._chain.get_order(monotonic())[:1] != [subscription.member]:
+            return
+        self._is_superseded.set()
+        self._is_superseded = is_superseded = asyncio.Event()
+        async with self._sender_lock:
+            self._sender = PacedSender(self._get_max_rate, self._link_stopwatch, self._settings.is_paced)
+            send_bytes = self._settings.endpoint.create_network_sender(writer)
+            await run_until_first_exit(
+                self._sender.send_stream(subscription.offset, self._read_chunk, send_bytes),
+                self._sender.read_acknowledgements(reader),
+                is_superseded.wait(),
+            )
+
+    async def _read_chunk(self, offset: int, max_size: int) -> bytes:
+        buffer = self._buffer
+        while offset >= buffer.end_offset:
+            if buffer.end_offset - self._retained_offset >= self._get_buffer_size():
+                with self._blocked_stopwatch:
+                    await buffer.wait_for_change()
+            elif self._donor is None or self._end_cause:
+                await buffer.wait_for_change()
+            else:
+                try:
+                    if not (chunk := await self._donor.reader.read(max_size)):
+                        raise ConnectionResetError("the donor closed it")
+                except OSError as error:
+                    self._end_cause = f"the connection to the donor failed: {error}"
+                else:
+                    buffer.append_chunk(chunk)
+        return await buffer.read_chunk(offset, max_size)

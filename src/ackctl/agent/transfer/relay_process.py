@@ -1,0 +1,150 @@
+"""Starts, queries and stops a relay process. It outlives the agent that started it, and never restarts."""
+
+import asyncio
+import contextlib
+import hmac
+import os
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+
+from ackctl.agent.settings import AgentSettings
+from ackctl.agent.transfer.relay.messages import (
+    CLOSE_TIMEOUT,
+    CONNECTION_ERRORS,
+    CREDENTIALS_FILE,
+    RESULT_FILE,
+    SETTINGS_FILE,
+    RelaySettings,
+    RelayStatus,
+    RelayUpdate,
+    read_message,
+    send_message,
+)
+from ackctl.transport.addresses import format_address
+from ackctl.transport.certificates import create_pinned_certificate
+from ackctl.transport.files import write_private_file
+
+RELAY_COMMAND = (sys.executable, "-m", "ackctl.agent.transfer.relay")
+RELAYS_DIRECTORY_NAME = "relays"
+MEMBER_DIRECTORY_NAME = "member"
+SOURCE_DIRECTORY_PREFIX = "source-"
+PID_FILE = "relay.pid"
+SOCKET_FILE = "relay.sock"
+LOG_FILE = "relay.log"
+UPDATE_TIMEOUT = 1.0
+STOP_TIMEOUT = CLOSE_TIMEOUT + 1.0
+EXIT_POLL_INTERVAL = 0.005
+
+_STATUS_DECODER = msgspec.msgpack.Decoder(RelayStatus)
+
+
+class RelayProcess:
+    def __init__(self, runtime_directory: Path, name: str) -> None:
+        self.directory = runtime_directory / RELAYS_DIRECTORY_NAME / name
+
+    def is_started(self) -> bool:
+        return (self.directory / PID_FILE).exists()
+
+    def read_settings(self) -> RelaySettings:
+        return msgspec.json.decode((self.directory / SETTINGS_FILE).read_bytes(), type=RelaySettings)
+
+    def start(self, settings: RelaySettings, agent: AgentSettings, port: int, cluster_secret: str) -> None:
+        """The process inherits listening sockets, so its addresses accept connections at once."""
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        key = hmac.digest(cluster_secret.encode(), b"relay:certificate", "sha256")
+        write_private_file(self.directory / CREDENTIALS_FILE, "".join(create_pinned_certificate(key)))
+        (self.directory / SOCKET_FILE).unlink(missing_ok=True)
+        with contextlib.ExitStack() as stack:
+            listeners = [stack.enter_context(socket.socket(socket.AF_UNIX))]
+            listeners[0].bind(stack.enter_context(self._open_socket_path()))
+            listeners[0].listen()
+            family = socket.AF_INET6 if ":" in agent.bind_host else socket.AF_INET
+            listeners.append(
+                stack.enter_context(socket.create_server((agent.bind_host, port), family=family))
+            )
+            settings = replace(
+                settings,
+                is_paced=agent.paces_clones,
+                peer_host_map=agent.peer_host_map,
+                peer_address=format_address(agent.advertised_host or agent.bind_host, port),
+            )
+            if settings.member:
+                listeners.append(stack.enter_context(socket.create_server(("127.0.0.1", 0))))
+                settings = replace(settings, engine_address=format_address(*listeners[-1].getsockname()))
+            write_private_file(self.directory / SETTINGS_FILE, msgspec.json.encode(settings))
+            descriptors = [listener.fileno() for listener in listeners]
+            log_file = stack.enter_context((self.directory / LOG_FILE).open("ab"))
+            # Both processes write the PID: either can be delayed, and the agent can crash.
+            script = f'echo $$ 1<> {PID_FILE} && exec "$@"'
+            child = subprocess.Popen(
+                ["/bin/sh", "-c", script, "sh", *RELAY_COMMAND, *map(str, descriptors)],
+                cwd=self.directory,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                pass_fds=descriptors,
+                start_new_session=True,
+            )
+        threading.Thread(target=child.wait, name=f"wait-{child.pid}", daemon=True).start()
+        write_private_file(self.directory / PID_FILE, f"{child.pid}\n")
+
+    def find_process(self) -> psutil.Process | None:
+        """The working directory tells the relay from a process that has reused its PID."""
+        with contextlib.suppress(psutil.Error, OSError, ValueError):
+            process = psutil.Process(int((self.directory / PID_FILE).read_text()))
+            if self.directory.samefile(process.cwd()):
+                return process
+        return None
+
+    async def exchange_update(self, update: RelayUpdate) -> RelayStatus | None:
+        """Return the current or the final status, or None if the process runs but does not answer."""
+        with contextlib.suppress(*CONNECTION_ERRORS), self._open_socket_path() as path:
+            async with asyncio.timeout(UPDATE_TIMEOUT):
+                reader, writer = await asyncio.open_unix_connection(path)
+                with contextlib.closing(writer):
+                    send_message(writer, update)
+                    return await read_message(reader, _STATUS_DECODER)
+        if self.find_process():
+            return None
+        try:
+            return msgspec.json.decode((self.directory / RESULT_FILE).read_bytes(), type=RelayStatus)
+        except (OSError, msgspec.DecodeError):
+            return RelayStatus(error="the relay's process was killed")
+
+    async def stop(self) -> None:
+        """SIGTERM lets a member leave its chain, and a source release its donor."""
+        deadline = time.monotonic() + STOP_TIMEOUT
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process := self.find_process():
+                process.terminate()
+            while process := self.find_process():
+                if time.monotonic() > deadline:
+                    process.kill()
+                await asyncio.sleep(EXIT_POLL_INTERVAL)
+
+    @contextlib.contextmanager
+    def _open_socket_path(self) -> Iterator[str]:
+        """The path through a descriptor fits sun_path, however long the directory's own is."""
+        descriptor = os.open(self.directory, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            yield f"/proc/self/fd/{descriptor}/{SOCKET_FILE}"
+        finally:
+            os.close(descriptor)
+
+
+def list_relays(runtime_directory: Path, prefix: str = "") -> list[RelayProcess]:
+    paths = (runtime_directory / RELAYS_DIRECTORY_NAME).glob(f"{prefix}*")
+    return [RelayProcess(runtime_directory, path.name) for path in paths]
+
+
+async def stop_relays(runtime_directory: Path) -> None:
+    await asyncio.gather(*(relay.stop() for relay in list_relays(runtime_directory)))

@@ -1,0 +1,64 @@
+"""An engine's clone protocol as a relay sees it: a few requests to the donor, and one byte stream back.
+
+Relay processes import these modules, so they must stay cheap to import.
+"""
+
+import asyncio
+import socket
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+from msgspec import Struct
+
+SendBytes = Callable[[bytes], Awaitable[None]]
+
+
+class CloneStreamError(Exception):
+    """The clone cannot continue."""
+
+
+def write_bytes(writer: asyncio.StreamWriter, data: bytes) -> None:
+    """uvloop would raise `RuntimeError` for a closed connection."""
+    if writer.is_closing():
+        raise ConnectionResetError("the connection is closed")
+    writer.write(data)
+
+
+class DonorConnection(Protocol):
+    reader: asyncio.StreamReader
+    """The stream that every recipient gets."""
+
+    async def send_request(self, request: bytes) -> None: ...
+
+    async def close(self) -> None:
+        """Release the donor, also in the middle of the stream."""
+
+
+class RecipientPort(Protocol):
+    """The relay's side of a recipient's session."""
+
+    def submit_request(self, request: bytes) -> None:
+        """The donor gets the n-th request once every recipient has submitted its n-th."""
+
+    async def copy_stream(self, writer: asyncio.StreamWriter) -> str:
+        """Return why the donor's connection ended, after its last byte has been written."""
+
+
+class CloneEndpoint(Struct, frozen=True, kw_only=True, tag=True):
+    """What the relay beside an instance needs to know of it."""
+
+    async def connect_to_donor(self, address: str) -> DonorConnection:
+        raise NotImplementedError
+
+    async def serve_recipient(self, listener: socket.socket, port: RecipientPort) -> None:
+        """Act as the donor of one authenticated recipient. On return, the recipient reports the outcome."""
+        raise NotImplementedError
+
+    def create_network_sender(self, writer: asyncio.StreamWriter) -> SendBytes:
+        """Return the function that sends to another host over the instance's link."""
+
+        async def send_bytes(data: bytes) -> None:
+            write_bytes(writer, data)
+            await writer.drain()
+
+        return send_bytes

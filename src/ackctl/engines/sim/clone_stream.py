@@ -1,0 +1,108 @@
+"""The simulator's clone protocol and link, for the relay."""
+
+import asyncio
+import contextlib
+import hmac
+import mmap
+import socket
+from collections import deque
+from time import monotonic
+
+from ackctl.engines.clone_stream import CloneEndpoint, DonorConnection, RecipientPort, SendBytes
+from ackctl.transport.addresses import parse_address
+
+RELAY_RATE = 2**63 - 1
+"""Tells the donor that the reader is on its host, and sends over its link by itself."""
+READ_BUFFER_SIZE = 64 * 1024
+TIMER_RESOLUTION = 0.001
+QUEUE_DURATION = 0.1
+_BANDWIDTH, _INSTANCE_IDLE_AT, _RELAY_IDLE_AT = range(3)
+"""The floats in the link file of `ackctl.sim.link`."""
+
+
+class SimDonorConnection:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, login: bytes) -> None:
+        self.reader = reader
+        self._writer = writer
+        self._login = login
+
+    async def send_request(self, request: bytes) -> None:
+        """The login is the only request."""
+        self._writer.write(self._login)
+
+    async def close(self) -> None:
+        self._writer.close()
+
+
+class LinkSender:
+    """Delays each write as the FIFO queue of the instance's link would, and so delays the instance's acks."""
+
+    def __init__(self, link_path: str, writer: asyncio.StreamWriter) -> None:
+        with open(link_path, "r+b") as file:
+            self._link = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+        self._writer = writer
+        self._queue: deque[tuple[float, bytes]] = deque()
+
+    async def send_bytes(self, data: bytes) -> None:
+        link, now = self._link, monotonic()
+        sent_at = max(now, link[_INSTANCE_IDLE_AT], link[_RELAY_IDLE_AT]) + len(data) / link[_BANDWIDTH]
+        link[_RELAY_IDLE_AT] = sent_at
+        self._queue.append((sent_at, data))
+        if len(self._queue) == 1:
+            self._deliver_writes()
+        if sent_at - now > QUEUE_DURATION:
+            await asyncio.sleep(sent_at - now - QUEUE_DURATION)
+        await self._writer.drain()
+
+    def _deliver_writes(self) -> None:
+        deadline = monotonic() + TIMER_RESOLUTION
+        while self._queue and self._queue[0][0] <= deadline and not self._writer.is_closing():
+            self._writer.write(self._queue.popleft()[1])
+        if self._queue and not self._writer.is_closing():
+            delay = max(TIMER_RESOLUTION, self._queue[0][0] - deadline)
+            asyncio.get_running_loop().call_later(delay, self._deliver_writes)
+
+
+class SimCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
+    password: str
+    link_path: str
+
+    def _get_login_prefix(self) -> bytes:
+        return b"*3\r\n$5\r\nCLONE\r\n$%d\r\n%s\r\n" % (len(self.password), self.password.encode())
+
+    async def connect_to_donor(self, address: str) -> DonorConnection:
+        reader, writer = await asyncio.open_connection(*parse_address(address), limit=READ_BUFFER_SIZE)
+        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2 * READ_BUFFER_SIZE)
+        return SimDonorConnection(reader, writer, self._get_login_prefix() + b"$19\r\n%d\r\n" % RELAY_RATE)
+
+    async def serve_recipient(self, listener: socket.socket, port: RecipientPort) -> None:
+        sessions: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
+
+        async def authenticate_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            expected = self._get_login_prefix()
+            with contextlib.suppress(OSError, EOFError):
+                if hmac.compare_digest(await reader.readexactly(len(expected)), expected):
+                    sessions.put_nowait((reader, writer))
+                    return
+            writer.close()
+
+        async def copy_stream() -> None:
+            with contextlib.suppress(OSError):
+                await port.copy_stream(writer)
+                writer.write_eof()
+
+        with contextlib.closing(await asyncio.start_server(authenticate_client, sock=listener)):
+            reader, writer = await sessions.get()
+        port.submit_request(b"")
+        copy_task = asyncio.create_task(copy_stream())
+        with contextlib.suppress(OSError):
+            while await reader.read(READ_BUFFER_SIZE):
+                pass
+        copy_task.cancel()
+
+    def create_network_sender(self, writer: asyncio.StreamWriter) -> SendBytes:
+        try:
+            return LinkSender(self.link_path, writer).send_bytes
+        except FileNotFoundError:
+            # A process of release 0.2 does not share its link.
+            return CloneEndpoint.create_network_sender(self, writer)

@@ -1,0 +1,67 @@
+"""One clone stream for several recipients, under faults. The checker compares every copy's checksums."""
+
+from ackctl.lab import faults
+
+
+def get_copied_bytes(status):
+    return {item.name: item.clone.copied_bytes for item in status.instances if item.clone}
+
+
+def wait_for_progress(scenario, names):
+    """The second report cannot predate the call."""
+    for _ in range(2):
+        before = get_copied_bytes(scenario.get_status())
+        scenario.wait_for_status(
+            lambda status, before=before: all(
+                get_copied_bytes(status).get(name, 0) > before.get(name, 0) for name in names
+            )
+        )
+
+
+def start_chain(scenario, replicas):
+    scenario.declare_slow_clones(100, replicas=replicas)
+    names = [event.details["instance"] for event in scenario.wait_for_events("start_clone", replicas - 2)]
+    wait_for_progress(scenario, names)
+    [(donor, chain)] = {
+        (item.clone.donor, item.clone.chain) for item in scenario.get_status().instances if item.clone
+    }
+    assert list(chain) == names
+    return donor, chain
+
+
+def test_faults_in_a_chain_cost_only_the_copy_whose_relay_dies(start_scenario):
+    with start_scenario(host_count=6, commit_timeout="10s") as scenario:
+        donor, chain = start_chain(scenario, 5)
+        first, second, third = chain
+
+        scenario.inject(faults.Kill(("controllers", *(f"agent:{name}" for name in (donor, *chain))))).heal()
+        scenario.inject(faults.Reset(first)).heal()
+        with scenario.inject(faults.Hold(third, peers=(second, donor))):
+            wait_for_progress(scenario, chain)
+        [relay] = scenario.fleet.get_instance(second).find_relay_processes()
+        relay.kill()
+        scenario.wait_for_events("fail_clone")
+        wait_for_progress(scenario, (first, third))
+        scenario.declare(max_clone_rate="200MB/s")
+
+        scenario.wait_until_ready()
+        assert [len(scenario.get_donors(name)) for name in chain] == [1, 2, 1]
+        assert scenario.finish() == {}
+
+
+def test_chain_retries_as_one_after_its_donor_dies_and_keeps_running_when_it_shrinks(start_scenario):
+    with start_scenario(host_count=6, commit_timeout="10s") as scenario:
+        donor, chain = start_chain(scenario, 5)
+        # The relay first delivers what it has already read from the donor.
+        scenario.declare_slow_clones(30)
+        scenario.inject(faults.Kill(donor))
+        retries = scenario.wait_for_events("start_clone", 6)[3:]
+        assert len({event.details["order"]["chain"]["chain_id"] for event in retries}) == 1
+        wait_for_progress(scenario, chain)
+
+        scenario.declare(replicas=4)
+        scenario.wait_for_events("discard_instance")
+        scenario.declare(max_clone_rate="200MB/s")
+
+        scenario.wait_until_ready()
+        assert len(scenario.get_events("start_clone")) == 6
