@@ -26,6 +26,8 @@ START_GROWTH = 0.15
 PROBE_GROWTH = 0.015
 REFUTATION_FACTOR = 1.15
 """A rate this far above the capacity that builds no queue shows that the capacity is higher."""
+SUSPICION_FACTOR = 0.95
+"""Undoes a probe's overshoot while the next window confirms its queue."""
 MAX_DRAIN_FACTOR = 0.8
 MIN_DRAIN_FACTOR = 0.3
 DRAIN_DURATION = 0.02
@@ -89,9 +91,11 @@ class LinkController:
         # A pause of either relay delays all data in flight, but only a queue also delays what is sent next.
         is_new_delay = not (self._is_draining or self._suspected_at)
         self._suspected_at = now if is_new_delay and minimum.round_trip_time > self.get_threshold() else None
-        if self._suspected_at:
-            return
-        rate = self.choose_rate(minimum.round_trip_time, now)
+        rate = (
+            self.rate * SUSPICION_FACTOR
+            if self._suspected_at
+            else self.choose_rate(minimum.round_trip_time, now)
+        )
         if rate > self.rate:
             rate = max(self.rate, min(rate, MAX_RATE_FACTOR * max_rate)) if is_rate_limited else self.rate
         self.rate = max(MIN_RATE, rate)
