@@ -1,12 +1,16 @@
 """A store that answers reads and refuses writes."""
 
+import contextlib
 import json
+import os
 import resource
+import subprocess
 import urllib.request
 
 import pytest
 
 from ackctl.api import types as api
+from ackctl.lab.tools import find_program
 from ackctl.store import open_store
 from ackctl.store.interface import Put, StoreFullError
 from ackctl.transport.tokens import ensure_token
@@ -34,10 +38,27 @@ def assert_fault_is_reported(fleet, cause):
     assert "\nackctl_store_available 0.0" in read_metrics(fleet)
 
 
+@contextlib.contextmanager
+def fill_volume(process):
+    """Make the file writes of `process` fail with ENOSPC."""
+    options = ("--trace=pwrite64", "--inject=pwrite64:error=ENOSPC", f"--output={os.devnull}")
+    with subprocess.Popen([find_program("strace"), *options, f"--attach={process.pid}"]) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
+
+
 def test_sqlite_file_that_cannot_grow_is_reported_and_the_failover_follows(start_fleet):
     fleet = start_fleet(format_fleet_file(), host_count=3)
     primary = fleet.get_status(CLUSTER).primary
     (writer,) = fleet.find_process("controller-1").children()
+    with fill_volume(writer):
+        assert_fault_is_reported(fleet, "database or disk is full")
+        assert "\nackctl_store_full 1.0" in read_metrics(fleet)
+    fleet.wait_until_ready()
+    assert "\nackctl_store_full 0.0" in read_metrics(fleet)
+
     limits = writer.rlimit(resource.RLIMIT_FSIZE)
     writer.rlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
     assert_fault_is_reported(fleet, "disk I/O error")

@@ -11,7 +11,7 @@ from ackctl.lab.faults import ActiveFault, AnyFault, FaultInjector
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from tests.independent.fleet import HOST_COUNT, Fleet
 
-FaultKind = Literal["partition", "hold", "half_open", "reset", "delay", "power_loss"]
+FaultKind = Literal["partition", "hold", "half_open", "reset", "delay", "power_loss", "fail_provisioning"]
 
 
 class InstrumentedFleet(Fleet):

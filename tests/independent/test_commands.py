@@ -1,10 +1,13 @@
 """The promises of the command line, checked under load."""
 
+import json
 from pathlib import Path
 
 from tests.independent.checks import find_violations
 from tests.independent.experiment import run_experiment
 from tests.independent.fleet import CLUSTER, wait_until
+from tests.independent.instrumented_fleet import InstrumentedFleet
+from tests.independent.scenarios import SLOW_CLONES
 
 
 def test_rejected_and_repeated_commands_change_nothing(tmp_path):
@@ -78,3 +81,34 @@ def test_checks_detect_a_real_loss(tmp_path):
         experiment.fleet.run_command("failover", CLUSTER, "--accept-data-loss")
         experiment.expected_violations = {"check_durability", "check_stale_reads", "check_removal_proofs"}
     assert "check_durability" in find_violations(experiment.history)
+
+
+def test_request_takes_effect_once_or_fails(tmp_path):
+    with run_experiment(
+        tmp_path, "sim", replicas=2, settings=SLOW_CLONES, fleet_type=InstrumentedFleet
+    ) as experiment:
+        fleet = experiment.fleet
+        fleet.run_command("resize", CLUSTER, "*", "--replicas=+2", "--wait")  # Both select the cluster.
+        primary, (wiped_replica, replaced_replica, *healthy_replicas) = experiment.get_members()
+        assert len(healthy_replicas) == 2
+
+        fleet.run_command("pause", CLUSTER)
+        experiment.wipe(wiped_replica)
+        experiment.wait_for_status(
+            lambda status: any(item["state"] == "wiped" for item in status["instances"]), "a wiped replica"
+        )
+        fleet.run_command("replace", CLUSTER, replaced_replica)
+        for name in (wiped_replica, wiped_replica, replaced_replica, replaced_replica):
+            fleet.run_command("resize", CLUSTER, f"--remove={name}")
+        fleet.run_command("resume", CLUSTER, "--wait")
+        assert experiment.get_members() == (primary, healthy_replicas)
+
+        hosts = json.loads(fleet.run_command("hosts", "--json").stdout)["hosts"]
+        host = next(item["name"] for item in hosts if not item["instances"])
+        with fleet.inject("fail_provisioning", host):
+            fleet.run_command(
+                "replace", CLUSTER, healthy_replicas[0], "--to-host", host, "--wait", exit_code=1
+            )
+            assert experiment.get_status()["reason_code"] == "requested_host_failed"
+            fleet.run_command("cancel", CLUSTER, "--wait")
+        assert experiment.get_members() == (primary, healthy_replicas)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 
 import pytest
 import redis
@@ -52,6 +53,12 @@ def wait_for_log_limit(scenario, names):
     wait_until(is_at_limit, f"the logs of {names} to shrink to max_log_size", TIMEOUT)
 
 
+def assert_purged_singly(query_log):
+    """A purge blocks commits until all of its files are deleted."""
+    numbers = list(map(int, re.findall(rb"PURGE BINARY LOGS TO 'binlog\.(\d+)'", query_log.read_bytes())))
+    assert len(numbers) >= 8 and set(numbers) == set(range(numbers[0], numbers[-1] + 1))
+
+
 def measure_host(scenario, host):
     fleet = scenario.fleet
     return measure_directory(fleet.launcher.get_data_directory(fleet.layout.nodes[host]))
@@ -65,7 +72,9 @@ def wait_for_host_disk(scenario, host, predicate):
     wait_until(is_satisfied, f"the disk report of {host}", TIMEOUT)
 
 
-def test_logs_are_bounded_in_every_role_and_held_only_while_a_member_needs_them(start_scenario, engine):
+def test_logs_are_bounded_in_every_role_and_held_only_while_a_member_needs_them(
+    start_scenario, engine, tmp_path
+):
     with start_scenario(host_count=3, rate=20, max_log_size="1MiB", **SMALL_LOG_FILES[engine]) as scenario:
         lagging, other = scenario.replicas
         sources = (scenario.primary, other)
@@ -80,7 +89,14 @@ def test_logs_are_bounded_in_every_role_and_held_only_while_a_member_needs_them(
 
             wait_until(is_held, "the other replica to log the writes", TIMEOUT)
             assert_throughout(4, is_held)
+            query_log = tmp_path / "queries.log"
+            if engine == "mysql":
+                scenario.run_as_root(
+                    scenario.primary, f"SET GLOBAL general_log_file = '{query_log}', general_log = ON"
+                )
         wait_for_log_limit(scenario, (*sources, lagging))
+        if engine == "mysql":
+            assert_purged_singly(query_log)
         assert not scenario.get_events("schedule_replacement")
 
         with scenario.inject(faults.Destroy(lagging)):
