@@ -32,7 +32,7 @@ DEFAULT_VARIANTS = (
     *(f"binlog=0,redo=2,workers={count}" for count in (4, 8, 16, 64)),
     *(f"binlog=0,redo=2,workers={count},log_threads=0" for count in (8, 64)),
     "binlog=0,redo=0,workers=16",
-    "binlog=0,redo=2,workers=8,ordered=0",
+    *(f"binlog=0,redo=2,workers={count},log_threads=0,ordered=0" for count in (8, 64)),
 )
 SERVER_SETTINGS = (
     f"SET GLOBAL innodb_buffer_pool_size = {2 * 1024**3}, GLOBAL innodb_redo_log_capacity = {1024**3}, "

@@ -158,3 +158,13 @@ def test_plan_warns_if_no_replica_follows_the_primary(lags, apply_rate, is_diver
     while now is not None:
         now = run.advance_cluster(cluster.resources, now)
     assert ("cannot converge" in " ".join(run.create_plan(cluster.resources).warnings)) == is_diverging
+
+
+def test_new_replica_that_falls_behind_again_holds_the_raise_and_is_reported():
+    cluster = ClusterWithBacklogs()
+    cluster.changes = {"db-1": {"apply_rate": 2000}, "db-5": {"applied_set": GtidSet()}}
+    cluster.declare(replicas=4, ack_count=2)
+    assert "mark_caught_up" in get_kinds(cluster.run_for(10))
+    cluster.changes["db-4"] = cluster.changes.pop("db-5") | {"lag_seconds": 5, "apply_rate": 1500}
+    assert "raise_ack_count" not in get_kinds(cluster.run_for(10))
+    assert cluster.outcome.reason.code == "catch_up_diverging"

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, check_lag
-from ackctl.protocol.reasons import ReplicaLagging, Wait
+from ackctl.protocol.reasons import CatchUpDiverging, ReplicaLagging, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.view import ClusterView
 
@@ -66,6 +66,10 @@ def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord]) -> De
     """Rule 6: each replica that the resize adds, and K ackers, have applied a recent barrier."""
     record, max_lag = view.record, view.record.spec.max_replica_lag
     added = [replica for replica in replicas if replica.added_generation > record.completed_generation]
+    commit_rate = view.primary_observation.apply_rate if view.primary_observation else 0.0
+    for replica in filter(view.is_lagging, added):
+        if 0 < (apply_rate := view.observations[replica.name].apply_rate) <= commit_rate:
+            return Wait(CatchUpDiverging(replica.name, apply_rate, commit_rate))
     ackers = list(filter(view.is_ack_eligible, replicas))
     return check_lag(view, added, len(added), max_lag) or check_lag(
         view, ackers, record.spec.ack_count, max_lag
