@@ -139,10 +139,10 @@ async def test_relaxed_settings_are_restored_with_a_running_applier(mysql_cluste
     await replica.attach_to(primary, acking=False)
     query = (
         "SELECT CONCAT_WS(' ', @@sync_binlog, @@innodb_flush_log_at_trx_commit, "
-        "@@innodb_log_writer_threads + 0, COUNT(thread_id)) "
+        "REPLACE(@@innodb_log_writer_threads, 'OFF', '0'), COUNT(thread_id)) "
         "FROM performance_schema.replication_applier_status_by_worker"
     )
-    for is_relaxed, expected in ((True, "0 2 0 8"), (False, "1 1 1 32")):
+    for is_relaxed, expected in ((True, "0 2 0 8"), (False, await replica.execute_as_root(query))):
         await replica.engine.set_applier_mode(ApplierMode.FEW_WORKERS if is_relaxed else ApplierMode.ORDERED)
         await replica.engine.set_relaxed(is_relaxed=is_relaxed)
         assert await primary.write_row("key", expected)

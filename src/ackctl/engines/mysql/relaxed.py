@@ -31,12 +31,9 @@ async def relax_syncs(session: Session) -> None:
 
 async def restore_syncs(session: Session, context: InstanceContext) -> None:
     """Return when every applied transaction is on disk."""
-    has_writer_threads = _get_declared_value(context, "innodb_log_writer_threads").upper() not in (
-        "OFF",
-        "FALSE",
-        "0",
-    )
-    await session.execute("SET GLOBAL innodb_log_writer_threads = %s", int(has_writer_threads))
+    declared_value = _get_declared_value(context, "innodb_log_writer_threads").upper()
+    value = {"": "DEFAULT", "OFF": "OFF", "FALSE": "OFF", "0": "OFF"}.get(declared_value, "ON")
+    await session.execute(f"SET GLOBAL innodb_log_writer_threads = {value}")
     for name in RELAXED_OPTIONS:
         await session.execute(f"SET GLOBAL {name} = {DURABILITY_OPTIONS[name]}")
     index_path = await session.read_value("FLUSH LOCAL ENGINE LOGS; SELECT @@global.log_bin_index")
