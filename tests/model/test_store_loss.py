@@ -120,6 +120,16 @@ def test_primary_that_outlives_a_forced_failover_after_a_recovery_waits_for_an_o
     assert world.record.primary.instance == expected_primary
 
 
+def test_deposed_primary_that_a_recovery_continued_is_a_separate_history_for_a_later_recovery():
+    world = create_world_that_missed_a_forced_promotion()
+    restore.restore_store(world, None, ("db-1", "db-2"), False)
+    assert apply_and_recover(world) and world.record.primary.instance == "db-3"
+    heal_nodes(world)
+    run_rounds(world)
+    assert restore.review_hosts(world) and not apply_and_recover(world)
+    assert [history.primary for history in world.store.record.mode.conflicting_histories] == ["db-3", "db-1"]
+
+
 def test_abandoned_cluster_stays_abandoned_after_another_loss_of_the_store():
     world = liveness.create_ready_world(1, 1, 1)
     restore.reveal_foreign_cluster(world, 5000)

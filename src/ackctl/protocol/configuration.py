@@ -162,8 +162,15 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     members: tuple[tuple[str, ManifestMember], ...]
 
     def has_forked_from(self, configuration: "Configuration") -> bool:
-        """Return whether its instance stayed attached through a recovery and then a forced promotion."""
-        return configuration.version.epoch < self.forced_epoch and configuration.role != FENCED_ROLE
+        """Return whether its instance stayed attached in an epoch that missed a forced promotion."""
+        epoch = configuration.version.epoch
+        known_epoch = configuration.manifest.forced_epoch if configuration.manifest else 0
+        return (
+            known_epoch < self.forced_epoch
+            and epoch != self.forced_epoch
+            and epoch < self.version.epoch
+            and configuration.role != FENCED_ROLE
+        )
 
     def includes_term(self, term: Version) -> bool:
         """Return whether the promotion `term` of an older manifest is part of this history."""
