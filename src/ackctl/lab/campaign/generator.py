@@ -198,6 +198,8 @@ class ScenarioGenerator:
             {"command": command, "is_optional": True, **self._wait_for("ready")},
             {"fault": {"kind": "restore_store"}, "duration": "3s", "wait": "healed"},
             self._wait_for("ready"),
+            {"fault": {"kind": "lose_store"}, "duration": "3s", "wait": "healed"},
+            self._wait_for("ready"),
         ]
 
     def _wait_for(self, condition: str) -> Table:
