@@ -36,3 +36,12 @@ restarts its members, so its watches never resume: each reconnect costs one pref
 
 A paused etcd member closes no connection. An idle watch probes its member once a second with a
 linearizable read.
+
+## What resizes leave behind
+
+Records and events hold GTID sets, which gain an entry with each promotion, so limits on the number of events and of etcd
+revisions bounded nothing: 1,463 resizes took a controller from 50 to 226 MiB and etcd to 627 MiB. Both limits now count
+bytes. Compacting by etcd's own size was rejected, because other programs' data would trigger it.
+
+In 21 minutes with 883 resizes and about 750 instances, the agents reported 53 or 54 instances from the third minute on.
+The controllers grew from 64 MiB to 94 and 128 MiB. That run was too short to show where their memory levels off.
