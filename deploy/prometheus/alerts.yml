@@ -100,3 +100,18 @@ groups:
           severity: warning
         annotations:
           summary: "The disk of {{ $labels.host }} fills within a day at the present rate"
+
+      - alert: AckctlRolloutHalted
+        expr: max by (rollout) (ackctl_rollout_state{state="halted"}) == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: "Rollout {{ $labels.rollout }} has halted and needs an operator"
+
+      - alert: AckctlRolloutSlipping
+        expr: max by (rollout) (ackctl_rollout_slipping) == 1
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Rollout {{ $labels.rollout }} is not expected to meet its deadline"

@@ -136,3 +136,23 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, host: filling }
             exp_annotations: { summary: The disk of filling fills within a day at the present rate }
+
+  - name: a rollout alerts once for all controllers when it halts, or when its deadline keeps slipping
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_rollout_state{rollout="bad",state="halted",instance="a"}', values: "1x10" }
+      - { series: 'ackctl_rollout_state{rollout="bad",state="halted",instance="b"}', values: "1x10" }
+      - { series: 'ackctl_rollout_state{rollout="late",state="paused"}', values: "1x10" }
+      - { series: 'ackctl_rollout_slipping{rollout="late"}', values: "1x10" }
+      - { series: 'ackctl_rollout_slipping{rollout="bad"}', values: "1 1 1 0 1 1 1 0" }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: AckctlRolloutHalted
+        exp_alerts:
+          - exp_labels: { severity: warning, rollout: bad }
+            exp_annotations: { summary: Rollout bad has halted and needs an operator }
+      - eval_time: 6m
+        alertname: AckctlRolloutSlipping
+        exp_alerts:
+          - exp_labels: { severity: critical, rollout: late }
+            exp_annotations: { summary: Rollout late is not expected to meet its deadline }

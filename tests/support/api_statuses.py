@@ -1,6 +1,7 @@
 """API responses for the tests of what displays them."""
 
 from ackctl.api import types as api
+from ackctl.api.rollouts import RolloutStatus
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import ClusterSpec
 
@@ -11,6 +12,20 @@ CLONE = api.CloneStatus(
     total_bytes=2 * 10**12,
     rate=2e8,
     remaining_seconds=7500,
+)
+ROLLOUT = RolloutStatus(
+    name="resize-1a2b3c4d",
+    description="resize replicas 2->4",
+    actor="alice",
+    created_at=1.8e9,
+    state="halted",
+    phase="changing",
+    reason="payments is blocked",
+    cluster_counts={"pending": 399, "changing": 1},
+    canary_count=1,
+    canary_duration=30,
+    max_concurrent=40,
+    start_at=1.8e9,
 )
 FLEET = api.FleetResponse(
     hosts=(
@@ -44,6 +59,7 @@ FLEET = api.FleetResponse(
     limits=FleetLimits(),
     clone_count=1,
     queued_clone_count=0,
+    rollouts=(ROLLOUT,),
     is_store_available=True,
 )
 

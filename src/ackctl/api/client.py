@@ -96,7 +96,12 @@ class Client:
         addresses = self._settings.controllers
         retry_deadline = min(deadline, time.monotonic() + self._settings.retry_timeout)
         timeout = self._settings.request_timeout + getattr(request, "timeout", 0.0)
-        if getattr(request, "dry_run", False) or isinstance(request, AdoptRequest | AdoptServersRequest):
+        has_deadline = getattr(getattr(request, "rollout", None), "ready_by", None)
+        if (
+            getattr(request, "dry_run", False)
+            or has_deadline
+            or isinstance(request, AdoptRequest | AdoptServersRequest)
+        ):
             timeout += LONG_REQUEST_TIMEOUT
         failures: dict[str, str] = {}
         while True:

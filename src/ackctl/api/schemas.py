@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from ackctl.api import types
+from ackctl.api import rollouts, types
 from ackctl.config import limits, spec
 from ackctl.config.fleet_file import FLEET_UNITS, Fleet
 from ackctl.config.validation import CLUSTER_NAME_PATTERN, HOST_NAME_PATTERN
@@ -96,7 +96,7 @@ def _create_components(root_types: list[type], reference_template: str) -> Schem
     """Return a schema for each struct. Add the docstrings of fields, which msgspec cannot see."""
     _, components = msgspec.json.schema_components(root_types, ref_template=reference_template)
     docstrings: dict[str, dict[str, str]] = {}
-    for module in (spec, limits, types):
+    for module in (spec, limits, rollouts, types):
         for node in ast.parse(inspect.getsource(module)).body:
             if isinstance(node, ast.ClassDef):
                 inherited = (

@@ -9,6 +9,7 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
+from ackctl.api.rollouts import RolloutOptions, RolloutsResponse, RolloutStatus
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import ClusterSpec, HostSpec
 from ackctl.engines.mysql.takeover.report import ImportReport
@@ -69,6 +70,11 @@ class EventsRequest(Request, frozen=True, kw_only=True):
     """How long to wait if no event follows `after`."""
 
 
+class RolloutsRequest(Request, frozen=True, kw_only=True):
+    rollout: Name | None = None
+    """None selects the unfinished rollouts and those that finished in the last 24 hours."""
+
+
 class Change(Request, frozen=True, kw_only=True):
     idempotency_key: IdempotencyKey | None = None
     """A repeated request returns its first result and changes nothing."""
@@ -81,6 +87,8 @@ class ApplyRequest(Change, frozen=True, kw_only=True):
     expected_generations: Annotated[dict[Name, int], Meta(max_length=MAX_NAME_COUNT)] = {}
     """By cluster. 0 expects that the cluster does not exist."""
     dry_run: bool = False
+    rollout: RolloutOptions | None = None
+    """None changes every cluster at once. Hosts, limits and new clusters are never part of a rollout."""
 
 
 class HostsRequest(Change, frozen=True, kw_only=True):
@@ -97,6 +105,10 @@ class UncordonRequest(HostsRequest, frozen=True, kw_only=True):
 
 class DrainRequest(HostsRequest, frozen=True, kw_only=True):
     """The hosts are cordoned, and their instances are replaced."""
+
+    dry_run: bool = False
+    rollout: RolloutOptions | None = None
+    """None changes every cluster at once."""
 
 
 class RetireRequest(HostsRequest, frozen=True, kw_only=True):
@@ -119,6 +131,8 @@ class ResizeRequest(ClusterChange, frozen=True, kw_only=True):
     ack_count: int | None = None
     ack_floor: int | None = None
     remove: Names = ()
+    rollout: RolloutOptions | None = None
+    """None changes every cluster at once."""
 
 
 class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
@@ -128,6 +142,8 @@ class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
 
 class SwitchoverRequest(ClusterChange, frozen=True, kw_only=True):
     target: Name | None = None
+    ignore_window: bool = False
+    """Permits a switchover outside the cluster's `switchover_window`."""
 
 
 class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
@@ -158,6 +174,24 @@ class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
 class DeleteOrphanRequest(ClusterChange, frozen=True, kw_only=True):
     instance: str
     host: str
+
+
+class RolloutChange(Change, frozen=True, kw_only=True):
+    rollout: Name
+
+
+class PauseRolloutRequest(RolloutChange, frozen=True, kw_only=True):
+    """Clusters that have started continue."""
+
+
+class ResumeRolloutRequest(RolloutChange, frozen=True, kw_only=True):
+    ignored_clusters: Names = ()
+    """The rollout no longer waits for these changed clusters, nor halts because of them."""
+
+
+class CancelRolloutRequest(RolloutChange, frozen=True, kw_only=True):
+    revert: bool = False
+    """Declare the previous values of the changed clusters again."""
 
 
 class AdoptServersRequest(Request, frozen=True, kw_only=True):
@@ -260,10 +294,14 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     instances: tuple[InstanceStatus, ...] = ()
     orphans: tuple[OrphanStatus, ...] = ()
     """Stopped instances that are no members. Only an operator deletes their data."""
+    rollouts: tuple[str, ...] = ()
+    """The rollouts that have yet to change or revert the cluster."""
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):
     clusters: tuple[ClusterStatus, ...]
+    rollouts: tuple[RolloutStatus, ...] = ()
+    """The unfinished rollouts that include one of `clusters`."""
 
 
 class WaitResponse(StatusResponse, frozen=True, kw_only=True):
@@ -317,6 +355,8 @@ class FleetResponse(Struct, frozen=True, kw_only=True):
     limits: FleetLimits
     clone_count: int
     queued_clone_count: int
+    rollouts: tuple[RolloutStatus, ...] = ()
+    """The unfinished ones."""
     is_store_available: bool
     """The store answers reads and accepts writes."""
     is_store_full: bool = False
@@ -370,9 +410,10 @@ class FleetPlan(Struct, frozen=True, kw_only=True):
 
 
 class ChangeResult(Struct, frozen=True, kw_only=True):
-    kind: Literal["cluster", "host", "limits"]
+    kind: Literal["cluster", "host", "limits", "rollout"]
     name: str
-    outcome: Literal["created", "changed", "unchanged"]
+    outcome: Literal["created", "changed", "unchanged", "scheduled"]
+    """`scheduled` means that the rollout of the response will change the cluster."""
     generation: int | None = None
 
 
@@ -380,6 +421,9 @@ class ChangeResponse(Struct, frozen=True, kw_only=True):
     results: tuple[ChangeResult, ...]
     plan: FleetPlan | None = None
     """Set for `dry_run`."""
+    rollout: RolloutStatus | None = None
+    warnings: tuple[str, ...] = ()
+    """The effects on earlier resizes and on unfinished rollouts."""
 
 
 class AdoptServersResponse(Struct, frozen=True, kw_only=True):
@@ -426,6 +470,10 @@ CORDON = Route("POST", "/v1/cordon", CordonRequest, ChangeResponse, "Exclude hos
 UNCORDON = Route("POST", "/v1/uncordon", UncordonRequest, ChangeResponse, "End a cordon or a drain")
 DRAIN = Route("POST", "/v1/drain", DrainRequest, ChangeResponse, "Cordon hosts and replace their instances")
 RETIRE = Route("POST", "/v1/retire", RetireRequest, ChangeResponse, "Unregister drained hosts")
+ROLLOUTS = Route("GET", "/v1/rollouts", RolloutsRequest, RolloutsResponse, "Get the status of rollouts")
+PAUSE_ROLLOUT = Route("POST", "/v1/pause-rollout", PauseRolloutRequest, ChangeResponse, "Pause a rollout")
+RESUME_ROLLOUT = Route("POST", "/v1/resume-rollout", ResumeRolloutRequest, ChangeResponse, "Resume a rollout")
+CANCEL_ROLLOUT = Route("POST", "/v1/cancel-rollout", CancelRolloutRequest, ChangeResponse, "Cancel a rollout")
 
 ROUTES: tuple[Route[Any, Any], ...] = (
     STATUS,
@@ -447,4 +495,8 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     UNCORDON,
     DRAIN,
     RETIRE,
+    ROLLOUTS,
+    PAUSE_ROLLOUT,
+    RESUME_ROLLOUT,
+    CANCEL_ROLLOUT,
 )

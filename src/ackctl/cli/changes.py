@@ -9,9 +9,12 @@ import click
 import msgspec
 
 from ackctl.api import types
+from ackctl.api.rollouts import RolloutOptions
 from ackctl.cli import options, render
 from ackctl.cli.errors import EXIT_FAILED, CommandFailedError
 from ackctl.cli.render_changes import format_change
+from ackctl.cli.rollout_options import add_rollout_options, omit_unused_default, revert_option
+from ackctl.cli.rollouts import follow_rollout
 from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
 from ackctl.config.fleet_file import Fleet, parse_fleet_file
 from ackctl.config.validation import ValidationError
@@ -19,7 +22,6 @@ from ackctl.config.validation import ValidationError
 _COUNT_PATTERN = "[0-9]{1,18}"
 
 _fleet_file_argument = click.argument("fleet_file", type=options.PATH, metavar="FLEET.toml")
-_dry_run_option = click.option("--dry-run", is_flag=True, help="Print the plan and change nothing.")
 _generation_option = click.option(
     "--expected-generation", type=int, metavar="N", help="Fail unless the cluster has this generation."
 )
@@ -27,7 +29,7 @@ _request_options = options.combine_decorators(
     options.idempotency_option, options.json_option, options.config_option
 )
 change_options = options.combine_decorators(
-    _dry_run_option, options.verbose_option, options.wait_options, _generation_option, _request_options
+    options.dry_run_option, options.verbose_option, options.wait_options, _generation_option, _request_options
 )
 
 
@@ -60,9 +62,14 @@ def submit_change(
     if response.plan and any(cluster.blocked_reason for cluster in response.plan.clusters):
         sys.exit(EXIT_FAILED)
     generations = {
-        result.name: result.generation or 0 for result in response.results if result.kind == "cluster"
+        result.name: result.generation or 0
+        for result in response.results
+        if result.kind == "cluster" and result.outcome != "scheduled"
     }
-    if fields.get("dry_run") or not (wait and generations):
+    if fields.get("dry_run") or not wait:
+        return []
+    timeout = follow_rollout(client, response.rollout, timeout, uses_stderr=as_json)
+    if not generations:
         return []
     ready = wait_until_ready(client, WaitTarget(generations=generations), timeout)
     click.echo(format_completion(ready, generations), err=as_json)
@@ -84,19 +91,21 @@ def validate_fleet_file(fleet_file: Path, as_json: bool) -> None:
 
 @click.command("plan")
 @_fleet_file_argument
+@add_rollout_options
+@revert_option
 @options.verbose_option
 @options.json_option
 @options.config_option
 def plan_fleet(fleet_file: Path, **arguments: Any) -> None:
     """Show the steps, hosts, time estimate and tolerated failures of an apply. Change nothing."""
-    submit_change(
-        types.APPLY, dry_run=True, **msgspec.structs.asdict(read_fleet_file(fleet_file)), **arguments
-    )
+    _submit_fleet(read_fleet_file(fleet_file), dry_run=True, **arguments)
 
 
 @click.command("apply")
 @_fleet_file_argument
-@_dry_run_option
+@add_rollout_options
+@revert_option
+@options.dry_run_option
 @options.verbose_option
 @options.wait_options
 @click.option(
@@ -110,7 +119,12 @@ def apply_fleet(fleet_file: Path, expected_generation: tuple[str, ...], **argume
     """Declare the hosts and clusters of a fleet file. A cluster that is not in the file is left alone."""
     fleet = read_fleet_file(fleet_file)
     generations = dict(_parse_generation(text, fleet) for text in expected_generation)
-    submit_change(types.APPLY, expected_generations=generations, **msgspec.structs.asdict(fleet), **arguments)
+    _submit_fleet(fleet, expected_generations=generations, **arguments)
+
+
+def _submit_fleet(fleet: Fleet, rollout: RolloutOptions | None, **arguments: Any) -> None:
+    rollout = omit_unused_default(rollout, len(fleet.clusters))
+    submit_change(types.APPLY, rollout=rollout, **msgspec.structs.asdict(fleet), **arguments)
 
 
 def _parse_generation(text: str, fleet: Fleet) -> tuple[str, int]:
@@ -149,6 +163,8 @@ def _parse_replicas(text: str) -> dict[str, int]:
 @click.option("--ack-count", type=_parse_count, metavar="K", help="Acks that each commit needs.")
 @click.option("--ack-floor", type=_parse_count, metavar="F", help="The lowest K while replicas are failed.")
 @click.option("--remove", multiple=True, metavar="INSTANCE", help="Shrink by this instance. Repeatable.")
+@add_rollout_options
+@revert_option
 @change_options
 def resize_clusters(replica_field: dict[str, Any] | None, **arguments: Any) -> None:
     """Change the replica count, the ack count or its floor."""
@@ -158,6 +174,8 @@ def resize_clusters(replica_field: dict[str, Any] | None, **arguments: Any) -> N
         raise ValidationError(
             "resize needs at least one of --replicas, --ack-count, --ack-floor and --remove"
         )
+    if not (arguments["labels"] or re.search(r"[*?[]", "".join(arguments["clusters"]))):
+        arguments["rollout"] = omit_unused_default(arguments["rollout"], len(arguments["clusters"]))
     submit_change(types.RESIZE, **(replica_field or {}), **arguments)
 
 
@@ -176,6 +194,7 @@ def replace_instance(cluster: str, **arguments: Any) -> None:
 @click.option(
     "--to", "target", metavar="INSTANCE", help="The new primary. The default is a replica without lag."
 )
+@click.option("--ignore-window", is_flag=True, help="Switch over outside the cluster's switchover_window.")
 @change_options
 def request_switchover(cluster: str, target: str | None, **arguments: Any) -> None:
     """Promote a caught-up replica while the primary is healthy. Writes stall briefly."""

@@ -7,8 +7,12 @@ import click
 
 from ackctl.api import types
 from ackctl.api.client import Client
+from ackctl.api.rollouts import RolloutOptions
 from ackctl.cli import options, render
+from ackctl.cli.changes import submit_change
 from ackctl.cli.render_changes import format_change
+from ackctl.cli.rollout_options import add_rollout_options
+from ackctl.cli.rollouts import follow_rollout
 from ackctl.cli.waiting import WaitTarget, wait_until_ready
 
 _host_options = options.combine_decorators(
@@ -42,10 +46,18 @@ def uncordon_hosts(hosts: tuple[str, ...], idempotency_key: str | None, config: 
 
 
 @click.command("drain")
+@add_rollout_options
+@options.dry_run_option
+@options.verbose_option
+@options.json_option
 @options.wait_options
 @_host_options
 def drain_hosts(
     hosts: tuple[str, ...],
+    rollout: RolloutOptions | None,
+    dry_run: bool,
+    verbose: bool,
+    as_json: bool,
     wait: bool,
     timeout: float | None,
     idempotency_key: str | None,
@@ -53,6 +65,17 @@ def drain_hosts(
 ) -> None:
     """Cordon hosts and replace every instance on them, primaries included."""
     options.check_wait_options(wait, timeout)
+    if dry_run:
+        submit_change(
+            types.DRAIN,
+            config=config,
+            as_json=as_json,
+            verbose=verbose,
+            hosts=hosts,
+            rollout=rollout,
+            dry_run=True,
+        )
+        return
     client = options.create_client(config)
 
     def get_clusters() -> set[str]:
@@ -60,14 +83,17 @@ def drain_hosts(
         return {cluster for host in fleet.hosts if host.name in hosts for cluster in host.clusters}
 
     clusters = get_clusters() if wait else set()
-    _change_hosts(client, types.DRAIN, hosts, idempotency_key)
+    request = types.DrainRequest(hosts=hosts, rollout=rollout, idempotency_key=idempotency_key)
+    response = client.call(types.DRAIN, request)
+    click.echo(render.format_json(response) if as_json else format_change(response))
     if wait:
+        timeout = follow_rollout(client, response.rollout, timeout, uses_stderr=as_json)
         if clusters := clusters | get_clusters():
             target = WaitTarget(
                 generations=dict.fromkeys(clusters, 0), is_complete=lambda: not get_clusters()
             )
             wait_until_ready(client, target, timeout)
-        click.echo(f"drained: {', '.join(hosts)}")
+        click.echo(f"drained: {', '.join(hosts)}", err=as_json)
 
 
 @click.command("retire")

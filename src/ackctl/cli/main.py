@@ -29,6 +29,7 @@ _SECTIONS = {
         "pause": "changes.pause_clusters",
         "resume": "changes.resume_clusters",
         "cancel": "changes.cancel_resizes",
+        "rollout": "rollouts.rollout_group",
         "adopt": "adopt.adopt_clusters",
         "delete-orphan": "adopt.delete_orphan",
     },

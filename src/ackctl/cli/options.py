@@ -57,6 +57,7 @@ config_option = click.option(
     "--config", type=PATH, metavar="FILE", help=f"Client settings. The default is ${CONFIG_VARIABLE}."
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+dry_run_option = click.option("--dry-run", is_flag=True, help="Print the plan and change nothing.")
 verbose_option = click.option("--verbose", "-v", is_flag=True, help="Print details for many clusters too.")
 idempotency_option = click.option(
     "--idempotency-key", metavar="KEY", help="A repeated command with the same key changes nothing."

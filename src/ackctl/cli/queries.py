@@ -9,6 +9,7 @@ from ackctl.api import types
 from ackctl.api.client import ApiError, Client
 from ackctl.cli import options, render
 from ackctl.cli.display import open_display
+from ackctl.cli.render_rollouts import format_rollout_headline
 from ackctl.cli.waiting import WaitTarget, format_completion, wait_until_ready
 
 WATCH_INTERVAL = 1.0
@@ -37,9 +38,9 @@ def show_status(
     def format_response(response: types.StatusResponse) -> str:
         if as_json:
             return render.format_json(response)
-        return render.format_status(
-            response.clusters, verbose or len(response.clusters) <= MAX_EXPANDED_CLUSTERS
-        )
+        is_detailed = verbose or len(response.clusters) <= MAX_EXPANDED_CLUSTERS
+        headlines = map(format_rollout_headline, response.rollouts)
+        return "\n".join([*headlines, render.format_status(response.clusters, is_detailed)])
 
     text = format_response(client.call(types.STATUS, selection))
     if not watch:

@@ -7,10 +7,19 @@ import click
 
 from ackctl.api.types import ChangeResponse, ChangeResult, ClusterPlan, FleetPlan
 from ackctl.cli.render import MAX_DETAILED_CLUSTERS, format_count, format_names, format_state, format_table
+from ackctl.cli.render_rollouts import format_rollout
 from ackctl.config.units import format_duration, format_size
 
 
 def format_change(response: ChangeResponse, is_detailed: bool = False) -> str:
+    sections = [_format_outcome(response, is_detailed)]
+    if response.rollout:
+        sections.append(format_rollout(response.rollout, is_dry_run=response.plan is not None))
+    sections += (f"{click.style('warning:', fg='yellow')} {warning}" for warning in response.warnings)
+    return "\n".join(sections)
+
+
+def _format_outcome(response: ChangeResponse, is_detailed: bool) -> str:
     if response.plan is None:
         return _format_results(response.results)
     others = [

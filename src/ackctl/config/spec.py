@@ -54,6 +54,8 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """The zones that may receive new instances. The default is every zone."""
     max_log_size: int | UnsetType = UNSET
     """The log that each instance keeps, apart from what another member needs."""
+    switchover_window: str | UnsetType = UNSET
+    """Confines planned switchovers to a daily window, such as "02:00-04:00 Europe/Berlin"."""
     labels: dict[str, str] = {}
     sim: SimSettings = SimSettings()
     mysql: MysqlSettings = MysqlSettings()

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import UNSET, Struct
 
 from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
+from ackctl.config.times import parse_window
 from ackctl.engines.mysql.options import validate_mysql_options
 
 CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
@@ -106,6 +107,11 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
     yield from _check_range("max_clone_rate", spec.max_clone_rate, 1000, _MAX_BYTES, "B/s")
     if spec.max_log_size is not UNSET:
         yield from _check_range("max_log_size", spec.max_log_size, 1000, _MAX_BYTES, "B")
+    if spec.switchover_window is not UNSET:
+        try:
+            parse_window(spec.switchover_window)
+        except ValueError as error:
+            yield f"switchover_window={spec.switchover_window!r} is invalid: {error}"
     if spec.zones is not UNSET:
         yield from _check_range("the number of zones", len(spec.zones), 1, MAX_ZONE_COUNT)
         for zone in spec.zones[:MAX_ZONE_COUNT]:

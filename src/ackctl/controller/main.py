@@ -20,6 +20,7 @@ from ackctl.controller.reconcile.modes import update_modes_periodically
 from ackctl.controller.reconcile.orphans import OrphanScanner
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.reconcile.supervisor import Supervisor
+from ackctl.controller.rollouts.runner import run_owned_rollouts
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.retention import prune_periodically
@@ -89,6 +90,7 @@ async def serve_controller(
         tasks.create_task(prune_periodically(cache, membership, settings))
         tasks.create_task(OrphanScanner(supervisor.context, membership, agents).check_hosts_periodically())
         tasks.create_task(update_modes_periodically(supervisor.context, membership, agents))
+        tasks.create_task(run_owned_rollouts(supervisor.context, membership, queries))
         logger.info("controller is listening", name=settings.name, address=server.address)
         if on_listening:
             on_listening(server.address)

@@ -362,6 +362,13 @@ class NoSwitchoverTarget(Reason, frozen=True):
     message_template = "the switchover waits for a healthy, caught-up target and a full quorum"
 
 
+class AwaitingSwitchoverWindow(Reason, frozen=True):
+    message_template = "the switchover waits for switchover_window, which opens at {opens_at}"
+    action_template = "wait, or run `ackctl switchover {cluster} --ignore-window`"
+    cluster: str
+    opens_at: str
+
+
 class Wait(Struct, frozen=True):
     """The cluster proceeds by itself. `until` is the latest time at which to plan again."""
 

@@ -15,6 +15,7 @@ from ackctl.controller.http.idempotency import Edit, IdempotentRequest
 from ackctl.controller.http.queries import QueryService
 from ackctl.controller.http.server_import import ServerImport
 from ackctl.controller.preview import preview_in_subprocess
+from ackctl.controller.rollouts.submission import RolloutSubmission, create_no_op_edit, list_drained_clusters
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredCluster, StoredHost, StoredLimits
 
@@ -34,7 +35,9 @@ class ChangeService:
         self, route: api.Route[Any, Any], request: api.Change, actor: str
     ) -> api.ChangeResponse:
         await self._cache.catch_up(STORE_TIMEOUT)
-        edits = await COMMAND_HANDLERS[route](CommandContext(self._cache, self._agents), request)
+        submission = RolloutSubmission(self._cache, request, actor)
+        context = CommandContext(self._cache, self._agents)
+        edits = submission.filter_edits(await COMMAND_HANDLERS[route](context, submission.effective_request))
         transaction = IdempotentRequest(self._cache, self._resources, request, actor, route.path)
         try:
             await transaction.validate_edits(edits)
@@ -47,12 +50,23 @@ class ChangeService:
                         "conflict", f"{error}\nother clusters were recovered: {count}"
                     ) from error
             raise
-        if isinstance(request, api.ApplyRequest | api.ClusterChange) and request.dry_run:
-            return await self._preview_edits(transaction, edits)
+        is_dry_run = (
+            isinstance(request, api.ApplyRequest | api.ClusterChange | api.DrainRequest) and request.dry_run
+        )
+        edits = submission.plan_rollout(edits, transaction.list_uncommitted_edits(), self._resources)
+        if submission.needs_estimate(is_dry_run):
+            await submission.schedule_rollout(self._queries, self._predict_resources(edits))
+        if is_dry_run:
+            if isinstance(request, api.DrainRequest):
+                names = list_drained_clusters(self._cache, request.hosts)
+                edits += (create_no_op_edit(self._cache, name) for name in names)
+            return submission.complete_response(await self._preview_edits(transaction, edits))
+        edits = submission.filter_edits(edits)
         # Hosts and limits come first, so that no cluster is placed among a part of the hosts.
         results = await transaction.commit_edits([edit for edit in edits if edit.kind != "cluster"])
+        await submission.commit_rollouts()
         results += await transaction.commit_edits([edit for edit in edits if edit.kind == "cluster"])
-        return api.ChangeResponse(results=tuple(results))
+        return submission.complete_response(api.ChangeResponse(results=tuple(results)))
 
     async def adopt_servers(self, request: api.AdoptServersRequest, actor: str) -> api.AdoptServersResponse:
         await self._cache.catch_up(STORE_TIMEOUT)
@@ -70,7 +84,6 @@ class ChangeService:
         observations = await self._queries.collect_observations(existing_names)
         if missing_names := sorted(set(existing_names) - observations.keys()):
             raise RequestError("unavailable", f"the controller that owns {missing_names[0]} does not answer")
-        resources = self._resources.copy_resources()
         records, results = [], []
         for edit in edits:
             value, _ = edit.compute_value()
@@ -78,9 +91,15 @@ class ChangeService:
             if isinstance(value, StoredCluster):
                 records.append(value.record)
                 observations.setdefault(edit.name, {})
-            elif isinstance(value, StoredHost):
+        plan = await preview_in_subprocess(records, observations, self._predict_resources(edits), time.time())
+        return api.ChangeResponse(results=tuple(results), plan=plan)
+
+    def _predict_resources(self, edits: Sequence[Edit]) -> FleetResources:
+        resources = self._resources.copy_resources()
+        for edit in edits:
+            value = None if edit.kind == "cluster" else edit.compute_value()[0]
+            if isinstance(value, StoredHost):
                 resources.hosts[edit.name] = value
             elif isinstance(value, StoredLimits):
                 resources.limits = value.limits
-        plan = await preview_in_subprocess(records, observations, resources, time.time())
-        return api.ChangeResponse(results=tuple(results), plan=plan)
+        return resources

@@ -41,7 +41,7 @@ EDIT_ERRORS = (CommandError, ValidationError, RequestError)
 
 @dataclass(frozen=True)
 class Edit:
-    kind: Literal["cluster", "host", "limits"]
+    kind: Literal["cluster", "host", "limits", "rollout"]
     name: str
     """The name in the cache's table."""
     compute_value: Callable[[], tuple[StoredValue | None, NewEvent]]
@@ -82,6 +82,10 @@ class IdempotentRequest:
                 problems.append(str(errors[index]))
         if problems:
             raise ValidationError(*problems)
+
+    def list_uncommitted_edits(self) -> list[Edit]:
+        """Return the valid edits that no earlier attempt of the request has stored."""
+        return [edit for edit in self.valid_edits if self._find_stored_result(edit) is None]
 
     def create_result(self, edit: Edit, value: StoredValue | None) -> ChangeResult:
         previous = self._get_table(edit).values.get(edit.name)
@@ -160,9 +164,13 @@ class IdempotentRequest:
 
     def _get_table(self, edit: Edit) -> Table[Any]:
         cache = self._cache
-        return (
-            cache.clusters if edit.kind == "cluster" else cache.hosts if edit.kind == "host" else cache.limits
-        )
+        tables: dict[str, Table[Any]] = {
+            "cluster": cache.clusters,
+            "host": cache.hosts,
+            "limits": cache.limits,
+            "rollout": cache.rollouts,
+        }
+        return tables[edit.kind]
 
     def _get_request_key(self, edit: Edit) -> str:
         return f"{REQUEST_PREFIX}{self._idempotency_key}/{edit.kind}/{edit.name}"

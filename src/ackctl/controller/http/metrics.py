@@ -15,6 +15,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from ackctl.api import types as api
+from ackctl.api.rollouts import RolloutStatus
 from ackctl.controller.http.queries import QueryService
 
 METRICS_PATH = "/metrics"
@@ -68,6 +69,14 @@ _INSTANCE_DISK_GAUGES = {
     "log_written_bytes_per_second": ("The recent write rate of the log", "log_write_rate"),
     "log_age_seconds": ("How far back the log reaches, at least", "log_seconds"),
     "relay_log_bytes": ("The size of the relay log", "relay_log_size"),
+}
+_ROLLOUT_GAUGES: dict[str, tuple[str, Callable[[RolloutStatus], float | None]]] = {
+    "slipping": (
+        "1 if the deadline is or will be missed",
+        lambda item: item.deadline_problem is not None and item.ready_at is None,
+    ),
+    "deadline_timestamp_seconds": ("When the change must be complete", lambda item: item.ready_by),
+    "finish_timestamp_seconds": ("The estimated end of the phase", lambda item: item.estimated_finish_at),
 }
 _FLEET_GAUGES: dict[str, tuple[str, Callable[[api.FleetResponse], float]]] = {
     "controllers": ("Controllers that hold a lease", lambda fleet: len(fleet.controllers)),
@@ -149,6 +158,7 @@ class SnapshotCollector(Collector):
                 ("cluster", "member"),
                 ((labels, getattr(i.disk, field)) for labels, i in instances if i.disk),
             )
+        yield from _create_rollout_gauges(self._fleet.rollouts)
         for name, (description, get_fleet_value) in _FLEET_GAUGES.items():
             yield GaugeMetricFamily(f"ackctl_fleet_{name}", description, value=get_fleet_value(self._fleet))
         yield GaugeMetricFamily(
@@ -161,6 +171,24 @@ class SnapshotCollector(Collector):
             "1 if the store refuses writes for lack of space",
             value=self._fleet.is_store_full,
         )
+
+
+def _create_rollout_gauges(rollouts: Sequence[RolloutStatus]) -> Iterator[Metric]:
+    yield _create_gauge(
+        "rollout_state",
+        "1, with the state of an unfinished rollout",
+        ("rollout", "state"),
+        (((item.name, item.state), 1) for item in rollouts),
+    )
+    yield _create_gauge(
+        "rollout_clusters",
+        "The clusters of a rollout by their progress",
+        ("rollout", "state"),
+        (((item.name, state), count) for item in rollouts for state, count in item.cluster_counts.items()),
+    )
+    for name, (description, get_value) in _ROLLOUT_GAUGES.items():
+        samples = (((item.name,), get_value(item)) for item in rollouts)
+        yield _create_gauge(f"rollout_{name}", description, ("rollout",), samples)
 
 
 def _create_gauge(

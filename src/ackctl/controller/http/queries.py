@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 
 from ackctl.api import types as api
+from ackctl.api.rollouts import RolloutsResponse
 from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, SLOT_POOL
 from ackctl.controller.capacity.status import create_host_disk_status
 from ackctl.controller.http.selection import create_not_found_error, select_clusters
@@ -22,6 +23,7 @@ from ackctl.controller.http.status import (
 )
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.reconcile.supervisor import Supervisor
+from ackctl.controller.rollouts.status import add_rollouts, create_rollout_status
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredController
 from ackctl.protocol.observation import Observation
@@ -72,12 +74,38 @@ class QueryService:
         self._tls = tls
 
     async def get_status(self, request: api.Selection) -> api.StatusResponse:
-        return api.StatusResponse(clusters=await self._collect_statuses(request, timeout=0))
+        statuses = await self._collect_statuses(request, timeout=0)
+        rollouts = self._cache.list_unfinished_rollouts()
+        return api.StatusResponse(
+            clusters=tuple(add_rollouts(status, rollouts, is_wait=False) for status in statuses),
+            rollouts=tuple(
+                create_rollout_status(rollout, time.time(), lists_clusters=False)
+                for rollout in rollouts
+                if any(status.name in rollout.entries for status in statuses)
+            ),
+        )
+
+    async def get_rollouts(self, request: api.RolloutsRequest) -> RolloutsResponse:
+        await self._cache.catch_up(STORE_TIMEOUT)
+        stored = self._cache.rollouts.values
+        if request.rollout is not None and request.rollout not in stored:
+            raise create_not_found_error("rollout", request.rollout, stored)
+        statuses = (
+            create_rollout_status(value.rollout, time.time())
+            for name, value in stored.items()
+            if request.rollout in (None, name)
+        )
+        return RolloutsResponse(rollouts=tuple(sorted(statuses, key=lambda status: status.created_at)))
 
     async def wait_for_clusters(self, request: api.WaitRequest) -> api.WaitResponse:
+        async def collect_statuses(selection: api.Selection, timeout: float) -> tuple[api.ClusterStatus, ...]:
+            statuses = await self._collect_statuses(selection, timeout)
+            rollouts = self._cache.list_unfinished_rollouts()
+            return tuple(add_rollouts(status, rollouts, is_wait=True) for status in statuses)
+
         deadline = time.monotonic() + request.timeout
         while True:
-            statuses = await self._collect_statuses(request, timeout=0)
+            statuses = await collect_statuses(request, timeout=0)
             unsettled = tuple(status.name for status in statuses if not is_settled(status))
             if not unsettled or time.monotonic() >= deadline:
                 is_ready = all(status.state == "ready" for status in statuses)
@@ -86,7 +114,7 @@ class QueryService:
             unsettled = unsettled[:: math.ceil(len(unsettled) / MAX_POLLED_CLUSTERS)]
             while unsettled and (remaining := deadline - time.monotonic()) > 0:
                 timeout = min(remaining, MAX_OWNER_POLL_TIMEOUT)
-                statuses = await self._collect_statuses(api.Selection(clusters=unsettled), timeout)
+                statuses = await collect_statuses(api.Selection(clusters=unsettled), timeout)
                 unsettled = tuple(status.name for status in statuses if not is_settled(status))
                 if unsettled:
                     await asyncio.sleep(RETRY_INTERVAL)
@@ -145,6 +173,10 @@ class QueryService:
             limits=resources.limits,
             clone_count=resources.ledger.count_claims(FLEET_CLONE_POOL),
             queued_clone_count=len(resources.queue),
+            rollouts=tuple(
+                create_rollout_status(rollout, time.time(), lists_clusters=False)
+                for rollout in self._cache.list_unfinished_rollouts()
+            ),
             is_store_available=revision is not None and write_error is None,
             is_store_full=isinstance(write_error, StoreFullError),
         )

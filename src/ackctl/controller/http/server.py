@@ -31,6 +31,7 @@ def create_api(
         api.WAIT: queries.wait_for_clusters,
         api.EVENTS: queries.get_events,
         api.FLEET: queries.get_fleet,
+        api.ROLLOUTS: queries.get_rollouts,
         OWNED_STATUS: queries.get_owned_status,
         OWNED_OBSERVATIONS: queries.get_owned_observations,
     }

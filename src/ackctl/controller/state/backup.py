@@ -24,6 +24,7 @@ BACKED_UP_TYPES: dict[str, type[schema.StoredValue]] = {
     schema.CLUSTER_PREFIX: schema.StoredCluster,
     schema.HOST_PREFIX: schema.StoredHost,
     schema.LIMITS_KEY: schema.StoredLimits,
+    schema.ROLLOUT_PREFIX: schema.StoredRollout,
     schema.REQUEST_PREFIX: schema.StoredRequest,
     schema.EVENT_PREFIX: schema.StoredEvents,
 }
@@ -96,10 +97,14 @@ def _create_restored_put(key: str, content: bytes) -> Put:
     if (value_type := BACKED_UP_TYPES.get(directory + separator)) is None:
         raise msgspec.DecodeError(f"key={key} is unknown")
     value = schema.decode_value(content, value_type)
+    if isinstance(value, schema.StoredRollout):
+        value = replace(value, rollout=value.rollout.halt_after_restore())
     if not isinstance(value, schema.StoredCluster):
         return schema.create_put(key, value)
     record = replace(value.record, mode=Recovering(needs_fleet_file=True))
-    return create_cluster_put(value, schema.StoredCluster(record=record), Suspension())
+    return create_cluster_put(
+        value, schema.StoredCluster(record=record, resized_counts=value.resized_counts), Suspension()
+    )
 
 
 async def _replace_contents(config_path: Path, puts: list[Put], created_at: float, overwrites: bool) -> None:

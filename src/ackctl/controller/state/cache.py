@@ -8,6 +8,7 @@ from typing import Generic
 import structlog
 
 from ackctl.controller.notifier import Notifier
+from ackctl.controller.rollouts.state import Rollout
 from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import EventBatch, EventLog, get_entry_order
 from ackctl.controller.state.group_commit import GroupCommitter
@@ -74,6 +75,7 @@ class StoreCache:
         self.hosts = Table(schema.HOST_PREFIX, schema.StoredHost)
         self.limits = Table(schema.LIMITS_KEY, schema.StoredLimits)
         self.controllers = Table(schema.CONTROLLER_PREFIX, schema.StoredController)
+        self.rollouts = Table(schema.ROLLOUT_PREFIX, schema.StoredRollout)
         self.events = EventLog()
         self.revision = 0
         """The copy includes every transaction up to this revision."""
@@ -82,8 +84,11 @@ class StoreCache:
         self.has_snapshot = asyncio.Event()
         self._committer = GroupCommitter(store)
         self._has_new_snapshot = asyncio.Event()
-        tables = (self.clusters, self.hosts, self.limits, self.controllers)
+        tables = (self.clusters, self.hosts, self.limits, self.controllers, self.rollouts)
         self._tables = {table.prefix.rstrip("/"): table for table in tables}
+
+    def list_unfinished_rollouts(self) -> list[Rollout]:
+        return [stored.rollout for stored in self.rollouts.values.values() if not stored.rollout.is_finished]
 
     async def follow_store(self) -> None:
         """Raise StoreError, which ends the controller, at a value of a newer release or a restore."""

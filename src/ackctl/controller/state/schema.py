@@ -4,10 +4,12 @@ from typing import Any, Final, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ackctl.api.types import ChangeResult
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import HostSpec
+from ackctl.controller.rollouts.state import Rollout
 from ackctl.protocol.messages import PROTOCOL_VERSION
 from ackctl.protocol.migrations import Document, migrate_record_v1
 from ackctl.protocol.record import ClusterRecord
@@ -19,6 +21,7 @@ CLAIM_PREFIX = "claims/"
 CONTROLLER_PREFIX = "controllers/"
 EVENT_PREFIX = "events/"
 REQUEST_PREFIX = "requests/"
+ROLLOUT_PREFIX = "rollouts/"
 LIMITS_KEY = "limits"
 HEAD_KEY = "head"
 """Written by every transaction, so that its revision tells a cache how far it has to catch up."""
@@ -29,6 +32,7 @@ INCOMPLETE_RESTORE_MESSAGE = (
 )
 
 FORMAT_VERSION: Final = 2
+RESIZED_FIELDS = ("replicas", "ack_count", "ack_floor")
 
 
 class StoredValue(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -65,6 +69,19 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     queued_clones: tuple[QueuedClone, ...] = ()
     blocked_code: str | None = None
     """The code of the blocked reason that the event log has last reported."""
+    resized_counts: dict[str, tuple[int, int]] = {}
+    """For each field that a `resize` has set: its value before the resizes, and its present one."""
+
+    def declare_record(self, record: ClusterRecord, *, is_resize: bool) -> "StoredCluster":
+        """Replace the record by the result of a command."""
+        counts = dict(self.resized_counts)
+        for field in RESIZED_FIELDS:
+            old_value, new_value = getattr(self.record.spec, field), getattr(record.spec, field)
+            if new_value != old_value:
+                original_value, _ = counts.pop(field, (old_value, old_value))
+                if is_resize and new_value != original_value:
+                    counts[field] = original_value, new_value
+        return replace(self, record=record, resized_counts=counts)
 
     @staticmethod
     def migrate_v1(document: Document) -> None:
@@ -84,6 +101,10 @@ class StoredHost(StoredValue, frozen=True, kw_only=True):
 
 class StoredLimits(StoredValue, frozen=True, kw_only=True):
     limits: FleetLimits
+
+
+class StoredRollout(StoredValue, frozen=True, kw_only=True):
+    rollout: Rollout
 
 
 class StoredController(StoredValue, frozen=True, kw_only=True):

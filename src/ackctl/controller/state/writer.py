@@ -28,17 +28,19 @@ async def commit_cluster(
     actor: str,
     events: Sequence[NewEvent],
     created_keys: Mapping[str, bytes] | None = None,
+    other_revisions: Mapping[str, int] | None = None,
 ) -> bool:
     """Replace the cached value of the cluster by `cluster`. Return False after a conflict.
 
     The caller derives `cluster` from the cache and `resources` without yielding to the event loop before
-    this call. The transaction also creates `created_keys`, which must be absent.
+    this call. The transaction also creates `created_keys`, which must be absent, and compares
+    `other_revisions`.
     """
     name = cluster.record.name
     held_claims = resources.ledger.get_claims(name)
     claims = resources.choose_claims(cluster.record)
     new_values = dict.fromkeys(claims - held_claims, name.encode()) | dict(created_keys or {})
-    expected_revisions = dict.fromkeys(new_values, ABSENT)
+    expected_revisions = dict.fromkeys(new_values, ABSENT) | dict(other_revisions or {})
     expected_revisions[CLUSTER_PREFIX + name] = cache.clusters.get_revision(name)
     previous = cache.clusters.values.get(name)
     writes: list[Put | Delete] = [create_cluster_put(previous, replace(cluster, claims=claims), transition)]

@@ -24,6 +24,7 @@ from ackctl.protocol.planner import (
     sizing,
     switchover,
     tracking,
+    window,
 )
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import (
@@ -149,9 +150,10 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
             target, gated_at = record.switchover.target, record.switchover.gated_at
             yield from switchover.plan_gated_switchover(view, primary, target, gated_at)
         else:
-            yield from _plan_with_primary(
+            decisions = _plan_with_primary(
                 view, primary, record.primary_role, view.primary_observation, resources
             )
+            yield from window.confine_switchovers(view, decisions)
 
 
 def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:

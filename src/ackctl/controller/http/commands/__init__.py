@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from ackctl.api import types as api
-from ackctl.controller.http.commands import apply, clusters, hosts, recovery
+from ackctl.controller.http.commands import apply, clusters, hosts, recovery, rollouts
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.idempotency import Edit
 
@@ -34,5 +34,8 @@ COMMAND_HANDLERS = dict(
         _bind_handler(api.UNCORDON, hosts.handle_uncordon),
         _bind_handler(api.DRAIN, hosts.handle_drain),
         _bind_handler(api.RETIRE, hosts.handle_retire),
+        _bind_handler(api.PAUSE_ROLLOUT, rollouts.handle_pause),
+        _bind_handler(api.RESUME_ROLLOUT, rollouts.handle_resume),
+        _bind_handler(api.CANCEL_ROLLOUT, rollouts.handle_cancel),
     ]
 )

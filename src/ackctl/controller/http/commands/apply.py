@@ -81,7 +81,7 @@ def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: Fleet
                 record=declare_new_cluster(name, spec, secret, inventory.get_inventory(name))
             )
         else:
-            cluster = replace(cluster, record=declare_stored_cluster(cluster.record, spec))
+            cluster = cluster.declare_record(declare_stored_cluster(cluster.record, spec), is_resize=False)
         return cluster, create_command_event("apply", cluster.record, {})
 
     def declare_host(name: str, spec: HostSpec) -> tuple[StoredHost, NewEvent]:

@@ -6,6 +6,7 @@ import time
 from msgspec.structs import replace
 
 from ackctl.api import types as api
+from ackctl.config.times import parse_window
 from ackctl.config.validation import validate_cluster
 from ackctl.controller.http.commands.common import (
     CommandContext,
@@ -43,12 +44,15 @@ async def handle_replace(context: CommandContext, request: api.ReplaceRequest) -
 
 
 async def handle_switchover(context: CommandContext, request: api.SwitchoverRequest) -> list[Edit]:
-    return create_cluster_edits(
-        context.cache,
-        "switchover",
-        request,
-        lambda record: commands.request_switchover(record, request.target, time.time()),
-    )
+    def request_switchover(record: ClusterRecord) -> ClusterRecord:
+        now, window = time.time(), record.spec.switchover_window
+        if window and not (request.ignore_window or parse_window(window).is_open(now)):
+            raise commands.CommandError(
+                f"{record.name}: switchover_window={window!r} is closed; wait, or pass --ignore-window"
+            )
+        return commands.request_switchover(record, request.target, now)
+
+    return create_cluster_edits(context.cache, "switchover", request, request_switchover)
 
 
 async def handle_failover(context: CommandContext, request: api.FailoverRequest) -> list[Edit]:

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
-from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.controller.agents.client import AgentClient
@@ -33,14 +32,15 @@ def create_cluster_edits(
     arguments = {
         name: value
         for name, value in msgspec.structs.asdict(request).items()
-        if name not in api.ClusterChange.__struct_fields__ and value not in (None, ())
+        if name not in (*api.ClusterChange.__struct_fields__, "rollout") and value not in (None, ())
     }
 
     def change_cluster(name: str) -> tuple[StoredCluster, NewEvent]:
         cluster = cache.clusters.values[name]
         check_generation(name, cluster, request.expected_generation)
         record = change_record(cluster.record)
-        return replace(cluster, record=record), create_command_event(command, record, arguments)
+        cluster = cluster.declare_record(record, is_resize=command == "resize")
+        return cluster, create_command_event(command, record, arguments)
 
     names = select_clusters(cache.clusters.values, request.clusters, request.labels)
     return [Edit("cluster", name, functools.partial(change_cluster, name)) for name in names]

@@ -1,0 +1,78 @@
+"""Measures the remaining work of a rollout with dry runs."""
+
+import asyncio
+import contextlib
+import time
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from ackctl.config.times import parse_window
+from ackctl.config.validation import ValidationError
+from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.http.errors import RequestError
+from ackctl.controller.http.queries import QueryService
+from ackctl.controller.preview import preview_in_subprocess
+from ackctl.controller.rollouts.changes import apply_change
+from ackctl.controller.rollouts.schedule import Durations
+from ackctl.controller.rollouts.state import Rollout
+from ackctl.controller.state.cache import StoreCache
+from ackctl.protocol.commands import CommandError
+from ackctl.protocol.steps import StartSwitchover
+
+UNLIMITED_CLONES = 1_000_000
+PASS_INTERVAL = 0.25
+"""Between two decisions of a rollout. Until then a finished cluster counts toward `max_concurrent`."""
+
+
+async def estimate_durations(
+    rollout: Rollout, cache: StoreCache, queries: QueryService, resources: FleetResources
+) -> Durations:
+    clusters = dict(cache.clusters.values)
+    records = {}
+    for name in rollout.list_clusters("pending", "changing"):
+        # The rollout will skip a cluster that is gone, or that its change no longer fits.
+        with contextlib.suppress(ValidationError, CommandError):
+            if name in clusters:
+                records[name] = apply_change(clusters[name].record, rollout.get_change(name))
+    # The wait for a window depends on the start time, so `compute_finish_time` adds it.
+    own_records = [
+        replace(item, spec=replace(item.spec, switchover_window=UNSET)) for item in records.values()
+    ]
+    all_records = own_records + [
+        cluster.record
+        for name, cluster in clusters.items()
+        if name not in records
+        and (cluster.queued_clones or any(item.clone_order for item in cluster.record.instances.values()))
+    ]
+    observations = await queries.collect_observations([record.name for record in all_records])
+    if missing_names := sorted(records.keys() - observations.keys()):
+        raise RequestError("unavailable", f"the controller that owns {missing_names[0]} does not answer")
+    unlimited_resources = resources.copy_resources()
+    unlimited_resources.limits = replace(
+        resources.limits,
+        clones_per_host=UNLIMITED_CLONES,
+        clones_per_zone=UNLIMITED_CLONES,
+        clones_per_fleet=UNLIMITED_CLONES,
+    )
+    fleet_plan, unlimited_plan = await asyncio.gather(
+        preview_in_subprocess(all_records, observations, resources.copy_resources(), time.time()),
+        preview_in_subprocess(own_records, observations, unlimited_resources, time.time()),
+    )
+    plans = [plan for plan in fleet_plan.clusters if plan.cluster in records]
+    obstacles = [
+        f"{plan.cluster} would block: {plan.blocked_reason}" for plan in plans if plan.blocked_reason
+    ]
+    obstacles += (f"{name} is paused" for name, record in records.items() if record.is_paused)
+    return Durations(
+        by_cluster={plan.cluster: plan.estimated_seconds + PASS_INTERVAL for plan in unlimited_plan.clusters},
+        budget_seconds=max((plan.estimated_seconds for plan in plans), default=0.0),
+        windows={
+            plan.cluster: parse_window(window)
+            for plan in plans
+            if (window := records[plan.cluster].spec.switchover_window)
+            and any(step.kind == StartSwitchover().kind for step in plan.steps)
+        },
+        binding_budget=fleet_plan.binding_budget,
+        obstacle=next(iter(obstacles), None),
+    )

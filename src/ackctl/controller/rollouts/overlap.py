@@ -1,0 +1,128 @@
+"""What a command does to the unfinished rollouts that include its clusters. No I/O."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from ackctl.api import types as api
+from ackctl.api.rollouts import RolloutOptions
+from ackctl.config.spec import ClusterSpec
+from ackctl.controller.http.errors import RequestError
+from ackctl.controller.rollouts.changes import read_values, replace_values
+from ackctl.controller.rollouts.state import Change, Rollout, SpecChange
+from ackctl.controller.rollouts.status import summarize_items
+from ackctl.controller.state.schema import RESIZED_FIELDS, StoredCluster
+from ackctl.protocol.record import ClusterRecord
+
+
+@dataclass
+class Overlap:
+    unchanged_names: set[str] = field(default_factory=set)
+    """The clusters whose records the command must not edit."""
+    superseded_names: dict[str, list[str]] = field(default_factory=dict)
+    """By rollout, the clusters that it skips from now on."""
+    warnings: list[str] = field(default_factory=list)
+
+
+def defer_to_rollouts(
+    request: api.ApplyRequest, rollouts: Iterable[Rollout], clusters: Mapping[str, StoredCluster]
+) -> tuple[api.ApplyRequest, dict[str, set[str]]]:
+    """Return `request` with the present values of the fields that it leaves to rollouts.
+
+    A routine `apply` must neither bypass the rollout of its own file, nor undo a scheduled resize, of which
+    the file has the old values. The second result has the affected clusters by rollout.
+    """
+    specs, deferred_names = dict(request.clusters), dict[str, set[str]]()
+    has_options = request.rollout not in (None, RolloutOptions())
+    for rollout in rollouts:
+        is_scheduled_resize = (
+            rollout.has_schedule and rollout.command == "resize" and rollout.phase != "reverting"
+        )
+        for name in specs.keys() & clusters.keys() & set(rollout.entries):
+            change, state = rollout.get_change(name), rollout.entries[name].state
+            if not isinstance(change, SpecChange) or state == "skipped":
+                continue
+            values = read_values(specs[name], change.after)
+            is_repeated = values == change.after and rollout.has_work_for(name) and not has_options
+            if is_repeated or (is_scheduled_resize and values == change.before):
+                present_values = read_values(clusters[name].record.spec, change.after)
+                specs[name] = replace_values(specs[name], present_values)
+                deferred_names.setdefault(rollout.name, set()).add(name)
+    return replace(request, clusters=specs), deferred_names
+
+
+def find_overlap(
+    request: api.Change,
+    specs: Mapping[str, ClusterSpec],
+    rollouts: Iterable[Rollout],
+    deferred_names: Mapping[str, set[str]],
+    clusters: Mapping[str, StoredCluster],
+) -> Overlap:
+    """`specs` has what `request` declares for each of its clusters. The later command wins."""
+    overlap = Overlap()
+    for rollout in rollouts:
+        kept_names, superseded_names = set(deferred_names.get(rollout.name, ())), []
+        for name in sorted(specs.keys() - kept_names):
+            if not (rollout.has_work_for(name) and _is_conflicting(request, rollout.get_change(name))):
+                continue
+            is_pending = rollout.entries[name].state == "pending"
+            if isinstance(request, api.ResizeRequest):
+                if is_pending and request.replica_delta is not None and rollout.is_in_progress:
+                    message = f"{name}: rollout {rollout.name} has yet to change it; give an absolute count"
+                    raise RequestError("conflict", message)
+                if _is_repeated_resize(request, rollout, clusters[name].record, specs[name]):
+                    kept_names.add(name)
+                    overlap.unchanged_names.add(name)
+                    continue
+            superseded_names.append(name)
+        if kept_names:
+            overlap.warnings.append(
+                f"{summarize_items(sorted(kept_names))}: the values that rollout {rollout.name} changes are "
+                f"left to it; to override them, first run `ackctl rollout cancel {rollout.name}`"
+            )
+        if superseded_names:
+            overlap.superseded_names[rollout.name] = superseded_names
+            overlap.warnings.append(
+                f"{summarize_items(superseded_names)}: rollout {rollout.name} skips this from now on"
+            )
+    return overlap
+
+
+def _get_resized_fields(request: api.ResizeRequest) -> set[str]:
+    fields = {name for name in RESIZED_FIELDS if getattr(request, name) is not None}
+    return fields | {"replicas"} if request.remove or request.replica_delta is not None else fields
+
+
+def _is_conflicting(request: api.Change, change: Change) -> bool:
+    if not isinstance(change, SpecChange):
+        return isinstance(request, api.CancelRequest)
+    if isinstance(request, api.ResizeRequest):
+        return not _get_resized_fields(request).isdisjoint(change.after)
+    return isinstance(request, api.ApplyRequest | api.CancelRequest)
+
+
+def _is_repeated_resize(
+    request: api.ResizeRequest, rollout: Rollout, record: ClusterRecord, spec: ClusterSpec
+) -> bool:
+    change = rollout.get_change(record.name)
+    return (
+        request.rollout == RolloutOptions()
+        and not (request.remove or rollout.has_schedule)
+        and isinstance(change, SpecChange)
+        and spec == replace_values(record.spec, change.after)
+    )
+
+
+def find_undone_resizes(specs: Mapping[str, ClusterSpec], clusters: Mapping[str, StoredCluster]) -> list[str]:
+    """Return a warning for each count that `specs` move back toward its value before a `resize`."""
+    names_by_effect: dict[str, list[str]] = {}
+    for name in sorted(specs.keys() & clusters.keys()):
+        for field_name, (original, resized) in clusters[name].resized_counts.items():
+            declared = getattr(specs[name], field_name)
+            if (declared - resized) * (original - resized) > 0:
+                names_by_effect.setdefault(f"{field_name} {resized}->{declared}", []).append(name)
+    return [
+        f"{summarize_items(names)}: this file undoes a resize: {effect}"
+        for effect, names in names_by_effect.items()
+    ]
