@@ -1,6 +1,9 @@
 """A slow operation fails no write, a hung one stops writes only briefly, and a deposed primary is fenced."""
 
+import contextlib
 import time
+
+import pytest
 
 from ackctl.lab import faults
 from ackctl.lab.faults.base import repeat_in_background
@@ -56,7 +59,8 @@ def test_isolated_primary_without_its_agent_is_fenced_when_the_partition_heals(s
         scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
 
 
-def test_replica_that_is_isolated_with_its_primary_stops_serving(start_scenario):
+@pytest.mark.parametrize("has_primary_agent", [True, False])
+def test_replica_that_is_isolated_with_its_primary_stops_serving(start_scenario, has_primary_agent):
     with start_scenario(rate=0.001, ack_count=2, ack_floor=2) as scenario:
         replica = scenario.replicas[0]
 
@@ -68,7 +72,12 @@ def test_replica_that_is_isolated_with_its_primary_stops_serving(start_scenario)
             scenario.inject(faults.Kill("controllers")),
         ):
             assert is_routed() and connection.can_read()
-            with scenario.inject(faults.Partition((scenario.primary, replica))):
+            with (
+                contextlib.nullcontext()
+                if has_primary_agent
+                else scenario.inject(faults.Kill(f"agent:{scenario.primary}")),
+                scenario.inject(faults.Partition((scenario.primary, replica))),
+            ):
                 wait_until(lambda: not is_routed() and not connection.can_read(), "the drain", TIMEOUT)
             wait_until(is_routed, "the replica to serve again", TIMEOUT)
         scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)

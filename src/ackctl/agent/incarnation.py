@@ -200,7 +200,7 @@ class IncarnationMonitor:
         else:
             status = await self._repair_replication(self._role, status)
             await self._replica_monitor.enforce_policy(
-                self._role, status, is_source_leased=self._grantor.is_source_leased
+                self._role, status, is_source_leased=self._is_source_leased()
             )
         self._error = None
         self._publish_status(status)
@@ -274,6 +274,10 @@ class IncarnationMonitor:
             self._replication_backoff.reset()
         return status
 
+    def _is_source_leased(self) -> bool:
+        is_connected = self._instance.host.is_controller_connected()
+        return self._grantor.is_source_leased(time.monotonic(), is_controller_connected=is_connected)
+
     def _withdraw_confirmation(self) -> None:
         self._applied_configuration = None
         self._gate.invalidate_barrier()
@@ -322,7 +326,7 @@ class IncarnationMonitor:
             isinstance(self._role, ReplicaRole)
             and self._role.serving
             and not self._role.draining
-            and self._grantor.is_source_leased
+            and self._is_source_leased()
         )
         instance.publish_observation(
             InstanceState.RUNNING,

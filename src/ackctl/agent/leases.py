@@ -85,7 +85,7 @@ class LeaseGrantor:
         """When the source's agent last answered, or the source was set."""
         self.grant_expires_at = self.answered_at + GRANT_DURATION
         """The initial value covers what a previous agent or process has granted."""
-        self.is_source_leased = True
+        self._is_source_leased = True
         self._is_acking = False
         self._status: EngineStatus | None = None
 
@@ -96,15 +96,19 @@ class LeaseGrantor:
             self.grant_expires_at = now + GRANT_DURATION
         source = role.source if isinstance(role, ReplicaRole) else None
         if source != self.source:
-            self.answered_at, self.is_source_leased = now, True
+            self.answered_at, self._is_source_leased = now, True
         self.source, self._status = source, status
         self._is_acking = isinstance(role, ReplicaRole) and role.acking
 
     def handle_reply(self, reply: LeaseReply) -> None:
         source = self.source.instance if self.source else None
-        was_leased, self.is_source_leased = self.is_source_leased, source not in reply.unleased_sources
-        if source in reply.waiting_sources or was_leased != self.is_source_leased:
+        was_leased, self._is_source_leased = self._is_source_leased, source not in reply.unleased_sources
+        if source in reply.waiting_sources or was_leased != self._is_source_leased:
             self.request_poll()
+
+    def is_source_leased(self, now: float, *, is_controller_connected: bool) -> bool:
+        """Without the source's agent, only a controller would tell this replica about a successor."""
+        return self._is_source_leased and (is_controller_connected or not self.is_source_agent_lost(now))
 
     def is_source_agent_lost(self, now: float) -> bool:
         return self.source is not None and now - self.answered_at >= AGENT_LOSS_TIMEOUT
