@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from ackctl.config.spec import ClusterSpec, SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.preview.agents import ModeledAgents
-from ackctl.controller.preview.durations import RECOVERY_RATE, CloneDurations
 from ackctl.protocol import commands
+from ackctl.protocol.durations import RECOVERY_RATE, CloneDurations
 from ackctl.protocol.observation import CloneProgress, CloneTiming
 from ackctl.protocol.planner import advance_record
 from tests.support.controller_records import create_resources

@@ -14,11 +14,12 @@ MAX_SCHEDULE_COUNT = 30_000
 # The rarely exposed mutants start at a seed that has caught them. If it no longer does, the search goes on.
 FIRST_SEEDS = {
     "rule_14_count_without_flush": 10**9,
-    "rule_1_accept_lower_version": 2136,
-    "rule_5_drop_member_without_barrier": 158,
-    "rule_6_raise_min_ack_count_without_barrier": 2183,
-    "rule_8_admit_every_replica": 1835,
-    "rule_9_read_sets_without_fencing": 256,
+    "rule_1_accept_lower_version": 7166,
+    "rule_4_ack_outside_ack_set": 2076,
+    "rule_5_drop_member_without_barrier": 686,
+    "rule_6_raise_min_ack_count_without_barrier": 7070,
+    "rule_8_admit_every_replica": 4636,
+    "rule_9_read_sets_without_fencing": 372,
     "rule_12_commit_before_catch_up": 733,
     "ignore_exposure": 276,
 }

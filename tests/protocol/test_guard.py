@@ -232,6 +232,18 @@ REMOVAL_REFUSALS = [
     ),
     Refusal("rule 10: holder_count=1 is below ack_count=2", [STOP], REMOVAL, {"db-3": UNAPPLIED}),
 ]
+REUSE, RETAINED, SEALED = steps.ReuseInstance("db-4", "test"), [*REMOVAL, STOP], {"is_sealed": True}
+REUSE_REFUSALS = [
+    Refusal("db-4 is removed and must not attach", [steps.AllowReplica("db-4")], RETAINED),
+    Refusal("db-4 is not confirmed as stopped", [REUSE], RETAINED, {"db-4": {"is_sealed": False}}),
+    Refusal("db-4 is errant", [REUSE], RETAINED, {"db-4": SEALED | {"held_set": ERRANT_SET}}),
+    Refusal(
+        "db-4 must return fenced",
+        [REUSE],
+        [*RETAINED, set_instance("db-4", is_caught_up=True)],
+        {"db-4": SEALED},
+    ),
+]
 COMMAND_REFUSALS = [
     Refusal("kind=COMMAND changes ack_count of db", [set_record(ack_count=1)], check=check_command),
     Refusal(
@@ -270,6 +282,7 @@ REFUSALS = [
     *PROMOTION_REFUSALS,
     *INSTANCE_REFUSALS,
     *REMOVAL_REFUSALS,
+    *REUSE_REFUSALS,
     *COMMAND_REFUSALS,
     *SEQUENCE_REFUSALS,
 ]

@@ -154,7 +154,10 @@ def test_plan_warns_if_no_replica_follows_the_primary(lags, apply_rate, is_diver
         f"db-{number}": {"lag_seconds": lag, "apply_rate": apply_rate} for number, lag in enumerate(lags, 2)
     }
     cluster.declare(replicas=3)
-    run, now = ClusterRun(cluster.record, cluster.get_observations(), cluster.now), cluster.now
+    run, now = (
+        ClusterRun(cluster.record, cluster.get_observations(), cluster.resources, cluster.now),
+        cluster.now,
+    )
     while now is not None:
         now = run.advance_cluster(cluster.resources, now)
     assert ("cannot converge" in " ".join(run.create_plan(cluster.resources).warnings)) == is_diverging

@@ -2,6 +2,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_retention import get_released_set
+from ackctl.protocol.record_updates import update_instance
 from ackctl.protocol.view import ClusterView
 from tests.support.controller_records import create_placed_record, create_resources, start_clone
 from tests.support.planned_cluster import PlannedCluster
@@ -22,7 +23,7 @@ def test_release_ends_at_what_the_slowest_member_has_applied():
     assert get_release(PlannedCluster()) == "a:1-20"
 
 
-def test_running_clone_holds_the_log_but_a_queued_one_does_not():
+def test_clone_holds_only_the_log_that_follows_its_start():
     cluster = PlannedCluster(resources=create_resources("a1 b1 c1 b2 c2 a2", clones_per_fleet=1))
     cluster.resources.put_record(start_clone(create_placed_record("other", "a1 b1")))
     cluster.declare(replicas=3)
@@ -30,6 +31,16 @@ def test_running_clone_holds_the_log_but_a_queued_one_does_not():
     assert (get_release(cluster), cluster.record.primary_role.retains_logs) == ("a:1-20", False)
     cluster.resources.put_record(create_placed_record("other", "a1 b1"))
     cluster.run_for(0.2)
+    later_set = GtidSet.parse("new-db-1:1-100")
+    observations = {
+        name: replace(item, applied_set=later_set) for name, item in cluster.get_observations().items()
+    }
+    assert str(get_released_set(ClusterView(cluster.record, observations, cluster.now))) == "new-db-1:1"
+    assert not cluster.record.primary_role.retains_logs
+
+    # A recovery of the store loses the start of a running clone.
+    cluster.record = update_instance(cluster.record, "db-4", clone_base_set=None)
+    cluster.run_for(0.1)
     assert (get_release(cluster), cluster.record.primary_role.retains_logs) == (None, True)
 
 

@@ -48,6 +48,7 @@ class ReplicaProgress(Struct, frozen=True, kw_only=True):
     held_set: GtidSet
     received_position: int = 0
     unsynced_size: int = 0
+    incarnation: str = ""
     answer_delay: float = 0.0
     """Seconds by which recent reports were overdue, as the primary's agent measures it."""
 

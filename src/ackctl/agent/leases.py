@@ -120,6 +120,7 @@ class LeaseGrantor:
         sample = self._status.activities.get(ActivityKind.RECEIVE)
         progress = ReplicaProgress(
             granted_at=round_trip.timestamp.time if self._is_acking else -math.inf,
+            incarnation=self._status.incarnation,
             held_set=self._status.held_set,
             received_position=self._status.received_position,
             unsynced_size=sample.unsynced_size if sample else 0,
@@ -191,7 +192,10 @@ class LeaseExchange:
         for report in request.reports:
             if request.agent_run == self._agent_run and report.source in self._progress:
                 reports = self._progress[report.source]
-                delay = _get_answer_delay(*reports[report.replica], now) if report.replica in reports else 0.0
+                # The time for which a replica was stopped says nothing about its link.
+                previous, delay = reports.get(report.replica), 0.0
+                if previous and previous[1].incarnation == report.progress.incarnation:
+                    delay = _get_answer_delay(*previous, now)
                 reports[report.replica] = (now, replace(report.progress, answer_delay=delay))
         unleased_sources = frozenset(
             source

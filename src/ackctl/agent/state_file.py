@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from ackctl.agent.log_continuity import LogContinuity
+from ackctl.agent.seal import Seal
 from ackctl.agent.shielding import shield_operation
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -48,6 +49,8 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     incarnation: str | None = None
     """None from the start of a process until its first answer."""
     log_continuity: LogContinuity | None = None
+    seal: Seal | None = None
+    """Set from the stop of a removed instance until its files have been checked for a reuse."""
     guarantee: AckGuarantee | None = None
     """Stored before the gate of a primary opens, and cleared only after no client can get a success."""
     semi_sync_period: SemiSyncPeriod | None = None

@@ -10,10 +10,13 @@ from ackctl.agent.incarnation import IncarnationMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.log_tail import cut_tail, is_recovery_deferred
 from ackctl.agent.provisioning import provision_instance
+from ackctl.agent.seal import create_seal, find_seal_violation
 from ackctl.agent.timing import Backoff
+from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.provisioning import ProvisioningEvent
 
 STABLE_UPTIME = 5.0
 """A process that ran for this many seconds is restarted without delay."""
@@ -21,6 +24,10 @@ MISSING_DATA_POLL_INTERVAL = 1.0
 CONTROLLER_TIMEOUT = 10.0
 """After this many seconds without a controller, a crashed primary recovers with its whole log."""
 CONTROLLER_POLL_INTERVAL = 1.0
+SHUTDOWN_START_TIMEOUT = 2.0
+SHUTDOWN_POLL_INTERVAL = 0.02
+SEAL_CHECK_INTERVAL = 60.0
+"""This only keeps `status` and `plan` current. Each reuse has a check of its own."""
 
 
 class Supervisor:
@@ -54,7 +61,9 @@ class Supervisor:
         configuration = instance.configuration
         if configuration.lifecycle is not Lifecycle.RUNNING:
             await self._retire_instance(configuration)
-            await instance.wait_for_wakeup(None)
+            await instance.wait_for_wakeup(SEAL_CHECK_INTERVAL if instance.state_file.current.seal else None)
+        elif instance.state_file.current.seal:
+            await self._unseal_copy()
         elif not instance.state_file.current.provisioning.has_had_data:
             await provision_instance(instance)
         elif not instance.engine.has_data_files():
@@ -135,8 +144,15 @@ class Supervisor:
 
     async def _retire_instance(self, configuration: Configuration) -> None:
         instance = self._instance
+        is_sealable = configuration.lifecycle is Lifecycle.STOPPED and instance.has_process()
+        applied_set = instance.observation.applied_set if instance.observation else EMPTY_GTID_SET
+        if is_sealable and configuration.is_reusable:
+            await self._shut_down_process()
         await instance.stop_process()
         await self._export_errant_transactions(configuration)
+        if is_sealable and instance.engine.has_data_files() and not instance.state_file.current.seal:
+            directory = instance.engine.context.data_directory
+            await instance.state_file.save(seal=await asyncio.to_thread(create_seal, directory, applied_set))
         state, held_set = InstanceState.STOPPED, instance.last_held_set
         if configuration.lifecycle is Lifecycle.DELETED:
             if instance.engine.context.data_directory.is_symlink():
@@ -145,8 +161,46 @@ class Supervisor:
             state, held_set = InstanceState.DELETED, EMPTY_GTID_SET
             await instance.delete_files()
             tombstone = replace(instance.state_file.current.configuration, cluster_secret="")
-            await instance.state_file.save(configuration=tombstone, port=0)
-        instance.publish_observation(state, confirmed_version=configuration.version, held_set=held_set)
+            await instance.state_file.save(configuration=tombstone, port=0, seal=None)
+        seal, violation = instance.state_file.current.seal, await self._find_seal_violation()
+        instance.publish_observation(
+            state,
+            confirmed_version=configuration.version,
+            held_set=held_set,
+            applied_set=seal.applied_set if seal else EMPTY_GTID_SET,
+            is_sealed=seal is not None and violation is None,
+            error=violation,
+        )
+
+    async def _shut_down_process(self) -> None:
+        """Return when the process has exited, or its shutdown has stalled or lost its purpose."""
+        instance, deadline = self._instance, time.monotonic() + SHUTDOWN_START_TIMEOUT
+        # A shutdown reports success for waiting commits. Without a guarantee no client can have one.
+        if instance.state_file.current.guarantee or not instance.engine.begin_shutdown():
+            return
+        await instance.engine.disconnect()
+        while instance.has_process() and instance.configuration.lifecycle is Lifecycle.STOPPED:
+            instance.publish_observation(InstanceState.DOWN)
+            activity = instance.observation and instance.observation.activities.get(ActivityKind.START)
+            if time.monotonic() > deadline and not (activity and activity.state is ActivityState.PROGRESSING):
+                return
+            await asyncio.sleep(SHUTDOWN_POLL_INTERVAL)
+
+    async def _find_seal_violation(self) -> str | None:
+        seal, directory = self._instance.state_file.current.seal, self._instance.engine.context.data_directory
+        return await asyncio.to_thread(find_seal_violation, directory, seal) if seal else None
+
+    async def _unseal_copy(self) -> None:
+        """Rule 10a: no process starts on retained files that have changed."""
+        instance = self._instance
+        if violation := await self._find_seal_violation():
+            await instance.stop_process()
+            instance.publish_observation(InstanceState.WIPED, error=violation)
+            await instance.wait_for_wakeup(None)
+        else:
+            instance.advance_provisioning(ProvisioningEvent.COPY_REUSED)
+            await instance.state_file.save(seal=None)
+            self._restart_backoff.reset()
 
     async def _export_errant_transactions(self, configuration: Configuration) -> None:
         instance, errant_set = self._instance, configuration.errant_set

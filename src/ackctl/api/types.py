@@ -271,6 +271,21 @@ class OrphanStatus(Struct, frozen=True):
     host: str
 
 
+class RetainedCopyStatus(Struct, frozen=True, kw_only=True):
+    instance: str
+    host: str
+    size: int | None
+    """Bytes on the disk. None while the host is unreachable."""
+    remaining_seconds: int
+    """Until `removal_retention` ends."""
+    holds_log: bool
+    """The members keep its backlog, also beyond `max_log_size`."""
+    is_reusable: bool
+    """The next replica could be this copy instead of a clone."""
+    reason: str
+    reason_code: str
+
+
 class ClusterStatus(Struct, frozen=True, kw_only=True):
     name: str
     state: ClusterStateName
@@ -292,6 +307,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     controller: str | None = None
     """The controller that owns the cluster. None if it did not answer."""
     instances: tuple[InstanceStatus, ...] = ()
+    retained_copies: tuple[RetainedCopyStatus, ...] = ()
     orphans: tuple[OrphanStatus, ...] = ()
     """Stopped instances that are no members. Only an operator deletes their data."""
     rollouts: tuple[str, ...] = ()
@@ -339,6 +355,7 @@ class HostStatus(Struct, frozen=True, kw_only=True):
     instances: tuple[str, ...]
     """The instances that are not removed. A drain is complete when there is none."""
     clusters: tuple[str, ...]
+    retained_copies: tuple[str, ...] = ()
     disk: HostDiskStatus | None = None
     """None while the host is unreachable."""
 
@@ -390,6 +407,8 @@ class ClusterPlan(Struct, frozen=True, kw_only=True):
     hosts: tuple[str, ...] = ()
     """The hosts that receive a new instance."""
     donors: tuple[str, ...] = ()
+    retained_copies: tuple[RetainedCopyStatus, ...] = ()
+    """As they are before the first step."""
     clone_count: int = 0
     disk_size: int = 0
     """The space that each new instance reserves."""

@@ -16,6 +16,7 @@ from ackctl.api.types import (
     HostDiskStatus,
     HostStatus,
     InstanceStatus,
+    RetainedCopyStatus,
 )
 from ackctl.config.units import format_duration, format_rate, format_size
 
@@ -141,9 +142,21 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         f"{format_count(cluster.connected_acker_count, 'acker')} connected, "
         f"{cluster.commit_rate:,.0f} commits/s{latency}",
         format_table(header, map(_format_instance, cluster.instances), indent="  "),
+        *map(format_retained_copy, cluster.retained_copies),
         *(f"  orphan:   {orphan.instance} on {orphan.host}" for orphan in cluster.orphans),
     ]
     return "\n".join(lines)
+
+
+def format_retained_copy(copy: RetainedCopyStatus) -> str:
+    terms = (
+        f"{copy.instance} on {copy.host}",
+        None if copy.size is None else format_size(copy.size),
+        f"for another {format_duration(copy.remaining_seconds)}",
+        "holds the log" if copy.holds_log else None,
+    )
+    choice = "reusable" if copy.is_reusable else "not reusable"
+    return f"  retained: {', '.join(filter(None, terms))}; {choice}: {copy.reason}"
 
 
 def _format_instance(instance: InstanceStatus) -> Sequence[str]:
@@ -225,7 +238,7 @@ def format_fleet(fleet: FleetResponse) -> str:
             f"{host.used_slots}/{host.slots}",
             host.clone_count,
             *(_format_disk(host.disk) if host.disk else "-" * len(_DISK_COLUMNS)),
-            format_names(host.instances, 8),
+            format_names([*host.instances, *(f"{name} (retained)" for name in host.retained_copies)], 8),
         )
         for host in fleet.hosts
     )

@@ -6,7 +6,14 @@ from collections.abc import Sequence
 import click
 
 from ackctl.api.types import ChangeResponse, ChangeResult, ClusterPlan, FleetPlan
-from ackctl.cli.render import MAX_DETAILED_CLUSTERS, format_count, format_names, format_state, format_table
+from ackctl.cli.render import (
+    MAX_DETAILED_CLUSTERS,
+    format_count,
+    format_names,
+    format_retained_copy,
+    format_state,
+    format_table,
+)
 from ackctl.cli.render_rollouts import format_rollout
 from ackctl.config.units import format_duration, format_size
 
@@ -111,6 +118,7 @@ def _format_cluster_plan(plan: ClusterPlan) -> str:
         lines.append(f"  new instances on: {', '.join(plan.hosts)}")
     if plan.hosts and plan.disk_size:
         lines.append(f"  disk space: {format_size(plan.disk_size)} for each new instance")
+    lines += map(format_retained_copy, plan.retained_copies)
     if plan.donors:
         lines.append(f"  donors: {', '.join(plan.donors)}")
     lines.append(f"  estimate: {_format_estimate(plan.estimated_seconds)}")

@@ -254,6 +254,10 @@ class Engine(ABC):
     async def stop(self) -> None:
         """End the process without reporting success for any waiting commit, also if it does not answer."""
 
+    def begin_shutdown(self) -> bool:
+        """Return whether a shutdown has begun that spares the next start its recovery. No commit may wait."""
+        return False
+
     @abstractmethod
     async def read_status(self) -> EngineStatus: ...
 

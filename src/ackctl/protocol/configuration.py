@@ -96,7 +96,7 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     write_mode: WriteMode = WriteMode.WRITABLE
     allowed_replicas: frozenset[str] = frozenset()
     retains_logs: bool = False
-    """A replica that is not attached needs the log, so only disk pressure purges it."""
+    """A replica whose position is unknown needs the log, so only disk pressure purges it."""
     is_donor: bool = False
     """A clone reads from this primary; commits that wait without a quorum would block that clone."""
     passed_barrier: Version = INITIAL_VERSION
@@ -189,6 +189,8 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     cluster_secret: str
     """The key from which drivers derive the passwords of the cluster's accounts. Never logged."""
     lifecycle: Lifecycle = Lifecycle.RUNNING
+    is_reusable: bool = False
+    """The stopped copy may be started again, so the agent shuts it down cleanly instead of killing it."""
     provisioning: Bootstrap | CloneOrder | None = None
     """How to obtain data. Ignored once the instance has had data: nothing overwrites a copy."""
     clones_abandoned_at: Version = INITIAL_VERSION

@@ -9,6 +9,7 @@ import operator
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.reuse import list_retained_copies, may_reuse_win
 from ackctl.protocol.view import ClusterView
 
 
@@ -22,15 +23,30 @@ def needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
     return since is None or view.now < since + view.record.spec.replace_after
 
 
+def get_position(view: ClusterView, instance: InstanceRecord) -> GtidSet | None:
+    """Return transactions that the instance has applied, or will have when it first starts."""
+    if observation := view.get_live_observation(instance):
+        return observation.applied_set
+    return instance.clone_base_set if instance.clone_order else instance.retained_set
+
+
 def get_released_set(view: ClusterView) -> GtidSet | None:
-    """Return what every instance that needs the log has applied, or None while a position is unknown.
+    """Return what all members and reusable copies have applied, or None while a position is unknown.
 
     A restart can lose received transactions, so only applied ones count.
     """
-    positions = []
+    positions = [
+        copy.retained_set
+        for copy in list_retained_copies(view)
+        if copy.retained_set is not None and may_reuse_win(view, copy)
+    ]
     for instance in view.instances:
+        position = get_position(view, instance)
         if needs_log(view, instance):
-            if (observation := view.get_live_observation(instance)) is None:
+            if position is None:
                 return None
-            positions.append(observation.applied_set)
+            positions.append(position)
+        elif position is not None and instance.is_leaving and not instance.is_defective:
+            # It is about to become a retained copy, and agents keep a release.
+            positions.append(position)
     return functools.reduce(operator.and_, positions) if positions else None

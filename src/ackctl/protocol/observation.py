@@ -97,6 +97,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The release of the running process, such as `8.4.2`. Empty if it is unknown."""
     continued_incarnations: tuple[str, ...] = ()
     """Earlier runs on the same files in the same boot. `held_set` includes all that they received."""
+    is_sealed: bool = False
+    """The instance is stopped, and its files are those that its last process left."""
     client_address: str = ""
     peer_address: str = ""
     held_set: GtidSet = EMPTY_GTID_SET

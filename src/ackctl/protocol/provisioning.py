@@ -25,6 +25,7 @@ class ProvisioningEvent(StrEnum):
     PROCESS_ANSWERED = "process_answered"
     SERVICE_STARTED = "service_started"
     ORDER_WITHDRAWN = "order_withdrawn"
+    COPY_REUSED = "copy_reused"
 
 
 class AttemptOrdered(Struct, frozen=True):
@@ -64,6 +65,7 @@ _TRANSITIONS = {
     (ProvisioningPhase.FAILED, ProvisioningEvent.ORDER_WITHDRAWN): ProvisioningPhase.EMPTY,
     (ProvisioningPhase.RECOVERING, ProvisioningEvent.PROCESS_ANSWERED): ProvisioningPhase.CATCHING_UP,
     (ProvisioningPhase.CATCHING_UP, ProvisioningEvent.SERVICE_STARTED): ProvisioningPhase.READY,
+    (ProvisioningPhase.READY, ProvisioningEvent.COPY_REUSED): ProvisioningPhase.CATCHING_UP,
 }
 
 

@@ -43,9 +43,17 @@ class ReplacementCause(StrEnum):
     ERRANT = "errant"
     WIPED = "wiped"
     LOG_PURGED = "log_purged"
+    REUSE_FAILED = "reuse_failed"
 
 
-DEFECTS = frozenset({ReplacementCause.ERRANT, ReplacementCause.WIPED, ReplacementCause.LOG_PURGED})
+DEFECTS = frozenset(
+    {
+        ReplacementCause.ERRANT,
+        ReplacementCause.WIPED,
+        ReplacementCause.LOG_PURGED,
+        ReplacementCause.REUSE_FAILED,
+    }
+)
 """An instance with one of these causes is never again an acker, a donor or a candidate."""
 
 
@@ -57,6 +65,12 @@ class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True, fo
 
 class RequestedRemoval(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """The declared replica count no longer includes the instance."""
+
+
+class ReuseProgress(Struct, frozen=True, forbid_unknown_fields=True):
+    sampled_at: float
+    backlog_count: int | None = None
+    """None until the copy has started."""
 
 
 class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -73,6 +87,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     clone_error: str | None = None
     """The cause of the last failed clone attempt."""
     clone_started_at: float = 0.0
+    clone_base_set: GtidSet | None = None
+    """What the donor had applied when the clone was ordered. The copy includes it."""
     clone_stalled_since: float | None = None
     """Since when the agent has reported, without interruption, that the clone does not progress."""
     needs_settings_check: bool = False
@@ -94,6 +110,10 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     is_leaving: bool = False
     """The removal has begun: the instance is detached and does not ack again."""
     stopped_at: float | None = None
+    retained_set: GtidSet | None = None
+    """What the instance had applied when it was stopped. None if it was not healthy then."""
+    reuse: ReuseProgress | None = None
+    """Set from the reuse of a retained copy until it has caught up."""
     notice_sequence: int = 0
 
     @property
@@ -130,6 +150,13 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     @property
     def replacement_cause(self) -> ReplacementCause | None:
         return ReplacementCause.REQUESTED if self.request and not self.is_defective else self.detected_cause
+
+    @property
+    def reuse_obstacle(self) -> ReplacementCause | None:
+        """A shrink or a drain implies nothing about the data. Every other cause of a removal can."""
+        if self.detected_cause not in (None, ReplacementCause.DRAINED):
+            return self.detected_cause
+        return ReplacementCause.REQUESTED if isinstance(self.request, RequestedReplacement) else None
 
     @property
     def replacement_host(self) -> str | None:

@@ -28,6 +28,11 @@ class Resources(Protocol):
     def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> DiskShortage | None:
         """Describe the best host if only disk space makes `choose_host` return None."""
 
+    def find_reuse_obstacle(
+        self, record: ClusterRecord, copy: InstanceRecord, engine_version: str
+    ) -> str | None:
+        """Return why the host of this stopped copy may not run it again, as a predicate of that host."""
+
     def should_evict(self, instance: InstanceRecord) -> bool:
         """Return whether the host needs the space of this stopped copy before `removal_retention` ends."""
 

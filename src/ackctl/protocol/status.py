@@ -50,7 +50,7 @@ def _is_degraded(view: ClusterView) -> bool:
         or view.get_live_observation(replica) is None
         or (view.get_problem(replica) is not None and (view.is_acker(replica) or not is_resizing))
         for replica in view.replicas
-        if replica.has_data and not replica.is_leaving
+        if replica.has_data and not replica.is_leaving and not (replica.reuse and is_resizing)
     )
 
 
@@ -66,6 +66,8 @@ def get_instance_state(
         return "removing"
     if observation is None:
         return "unreachable" if instance.has_data else "provisioning"
+    if observation.state is InstanceState.STOPPED:
+        return "recovering"
     if observation.state is InstanceState.DOWN:
         start = observation.activities.get(ActivityKind.START)
         return "recovering" if start and start.state is ActivityState.PROGRESSING else "down"

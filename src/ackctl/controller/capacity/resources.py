@@ -176,6 +176,30 @@ class FleetResources:
     def get_mysqld_version(self, host: str) -> str:
         return self.mysqld_versions.get(host, "")
 
+    def find_reuse_obstacle(
+        self, record: ClusterRecord, copy: InstanceRecord, engine_version: str
+    ) -> str | None:
+        name, hosts = copy.placement.host, self._rank_hosts(record, None)
+        if name not in hosts:
+            return self._explain_exclusion(record, name)
+        if not _can_clone(engine_version, version := self.get_mysqld_version(name)):
+            return f"has MySQL {version}"
+        if self.should_evict(copy):
+            return "is low on disk space"
+        ranks = rank_zones(record, {self.hosts[host].spec.zone: 0 for host in hosts})
+        if ranks[self.hosts[name].spec.zone].risks > min(ranks.values()).risks:
+            return "is in a zone that must wait until another has more members"
+        return None
+
+    def _explain_exclusion(self, record: ClusterRecord, name: str) -> str:
+        if (host := self.hosts.get(name)) is None or name in self.unreachable_since:
+            return "is unreachable"
+        if host.is_cordoned:
+            return "is draining" if host.is_draining else "is cordoned"
+        if record.spec.zones and host.spec.zone not in record.spec.zones:
+            return "is outside the cluster's zones"
+        return "has no free slot for this cluster"
+
     def should_evict(self, instance: InstanceRecord) -> bool:
         return self.space.should_evict(instance)
 
@@ -304,6 +328,7 @@ class RecordingResources:
         self.find_disk_shortage = resources.find_disk_shortage
         self.get_mysqld_version = resources.get_mysqld_version
         self.should_evict = resources.should_evict
+        self.find_reuse_obstacle = resources.find_reuse_obstacle
         self._resources = resources
         self._now = now
         self._refused_clones: dict[str, QueuedClone] = {}

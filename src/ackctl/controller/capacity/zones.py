@@ -17,6 +17,10 @@ class ZoneRank(NamedTuple):
     queued_wave_count: int
     member_count: int
 
+    @property
+    def risks(self) -> tuple[bool, bool, bool]:
+        return self.endangers_failover, self.is_single_point_of_failure, self.is_unbalanced
+
 
 def count_members(record: ClusterRecord) -> Counter[str]:
     """Count, by zone, the instances that stay in the cluster."""

@@ -26,6 +26,7 @@ from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.rollouts.status import add_rollouts, create_rollout_status
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredController
+from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import Observation
 from ackctl.store.interface import StoreError, StoreFullError, StoreUnavailableError
 from ackctl.transport.client import get_base_url
@@ -139,10 +140,13 @@ class QueryService:
         revision = await self._try_catch_up()
         resources, clusters = self._supervisor.resources, self._cache.clusters.values
         instances_by_host: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        retained_by_host: defaultdict[str, list[str]] = defaultdict(list)
         for cluster_name, cluster in clusters.items():
             for name, instance in cluster.record.instances.items():
                 if not instance.is_removed:
                     instances_by_host[instance.placement.host][name] = cluster_name
+                elif instance.configuration.lifecycle is Lifecycle.STOPPED:
+                    retained_by_host[instance.placement.host].append(name)
         membership, write_error = self._membership, self._cache.write_probe.error
         # A controller that starts on a full store cannot join, and its metrics must still report that.
         cluster_counts = Counter(
@@ -161,6 +165,7 @@ class QueryService:
                     is_draining=host.is_draining,
                     is_reachable=bool(self._supervisor.streams[name].is_reachable),
                     instances=tuple(sorted(instances_by_host[name])),
+                    retained_copies=tuple(sorted(retained_by_host[name])),
                     disk=create_host_disk_status(resources, name),
                     clusters=tuple(sorted(set(instances_by_host[name].values()))),
                 )

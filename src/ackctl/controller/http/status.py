@@ -1,5 +1,6 @@
 """Conversion of records and observations to the API's status types."""
 
+import time
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from ackctl.api.types import (
     OrphanStatus,
 )
 from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import ReplicaRole
@@ -21,6 +23,7 @@ from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.settings import describe_differences
 from ackctl.protocol.status import get_cluster_state, get_instance_state
+from ackctl.protocol.view import ClusterView
 
 UNOBSERVED_CODE = "unobserved"
 STEP_CODE = "storing_step"
@@ -87,6 +90,7 @@ def create_cluster_status(
         commit_rate=primary.apply_rate if primary else 0.0,
         queue_position=min(map(resources.get_position, cluster.queued_clones), default=None),
         controller=controller,
+        retained_copies=create_retained_statuses(ClusterView(record, observations, time.time()), resources),
         orphans=tuple(OrphanStatus(orphan.instance, orphan.host) for orphan in record.orphans),
         instances=tuple(
             _create_instance_status(

@@ -50,7 +50,10 @@ def preview_changes(
     now: float,
 ) -> FleetPlan:
     """Plan `records` together, assuming that no instance fails or recovers. This modifies `resources`."""
-    runs = {record.name: ClusterRun(record, observations.get(record.name, {}), now) for record in records}
+    runs = {
+        record.name: ClusterRun(record, observations.get(record.name, {}), resources, now)
+        for record in records
+    }
     pending = runs
     wait_times: Counter[str] = Counter()
     while pending:

@@ -4,8 +4,10 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from ackctl.controller.preview.durations import CloneDurations
+from ackctl.protocol import reuse
+from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
+from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.provisioning import ProvisioningPhase
@@ -18,6 +20,7 @@ _STATES_BY_LIFECYCLE = {Lifecycle.STOPPED: InstanceState.STOPPED, Lifecycle.DELE
 class ModeledAgents:
     def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation]) -> None:
         self._observed = observations
+        self._initial_record = record
         self._unreachable_names = {
             name
             for name, instance in record.instances.items()
@@ -59,15 +62,24 @@ class ModeledAgents:
                 configuration.version, observed.accepted_version if observed else configuration.version
             ),
         )
+        if configuration.lifecycle is Lifecycle.STOPPED and self._is_reusable(instance.name, now):
+            # Modeled GTIDs have no backlog, so the planner repeats the choice that the real ones imply.
+            return replace(observation, is_sealed=True, applied_set=history)
+        if instance.reuse and instance.name not in self._catch_up_times:
+            self._catch_up_times[instance.name] = now + self._estimate_reuse(instance, now)
         if instance.is_removed or not (instance.has_data or self._is_provisioned(record, instance, now)):
             return observation
         if (
             observed
             and instance.has_data
             and observed.state not in (InstanceState.RUNNING, InstanceState.PROVISIONING)
+            and not observed.is_sealed
             and not ClusterView(record, self._observed, now).is_starting(instance)
         ):
             return replace(observation, state=observed.state, error=observed.error)
+        if instance.reuse and now < self._catch_up_times[instance.name]:
+            start = {ActivityKind.START: Activity(ActivityState.PROGRESSING)}
+            return replace(observation, state=InstanceState.DOWN, activities=start)
         incarnation = (
             (observed and observed.incarnation) or configuration.incarnation or f"new-{instance.name}"
         )
@@ -83,6 +95,24 @@ class ModeledAgents:
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,
         )
+
+    def _is_reusable(self, name: str, now: float) -> bool:
+        copy, view = (
+            self._initial_record.instances.get(name),
+            ClusterView(self._initial_record, self._observed, now),
+        )
+        return (
+            copy is None
+            or not copy.is_removed
+            or isinstance(reuse.assess_data(view, copy), reuse.ReuseIsFaster)
+        )
+
+    def _estimate_reuse(self, copy: InstanceRecord, now: float) -> float:
+        view, observed = ClusterView(self._initial_record, self._observed, now), self._observed.get(copy.name)
+        if view.primary_observation is None or observed is None:
+            return self._durations.restart_seconds
+        applied_set = observed.applied_set | (copy.retained_set or EMPTY_GTID_SET)
+        return reuse.estimate_reuse(view, view.primary_observation, applied_set).reuse_seconds
 
     def _is_provisioned(self, record: ClusterRecord, instance: InstanceRecord, now: float) -> bool:
         if instance.configuration.provisioning is None:

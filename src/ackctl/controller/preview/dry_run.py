@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from ackctl.api.types import ClusterPlan, PlannedStep
 from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources, RecordingResources
+from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.controller.preview.convergence import find_divergence
@@ -14,6 +15,7 @@ from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Converged, Paused, Reason
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.reuse import assess_data
 from ackctl.protocol.view import ClusterView
 
 ROUND_TRIP_SECONDS = 0.03
@@ -24,9 +26,17 @@ _OMITTED_STEPS = steps.FinishProvisioning, steps.MarkCaughtUp, steps.MarkDurable
 
 
 class ClusterRun:
-    def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation], now: float) -> None:
+    def __init__(
+        self,
+        record: ClusterRecord,
+        observations: Mapping[str, Observation],
+        resources: FleetResources,
+        now: float,
+    ) -> None:
         self.step_count = 0
         self._record = self._initial_record = record
+        self._view = ClusterView(record, observations, now)
+        self._retained_copies = create_retained_statuses(self._view, resources)
         self._agents = ModeledAgents(record, observations)
         self._divergence = find_divergence(ClusterView(record, observations, now))
         self._started_at = self._last_step_at = now
@@ -85,6 +95,7 @@ class ClusterRun:
                 step.placement.host for step in self._reported_steps if isinstance(step, steps.AddInstance)
             ),
             donors=tuple(dict.fromkeys(step.order.donor.instance for step in clones)),
+            retained_copies=self._retained_copies,
             clone_count=len(clones),
             disk_size=resources.space.estimate_clone(self._initial_record).recipient_size,
             estimated_seconds=self._last_step_at - self._started_at,
@@ -111,6 +122,9 @@ class ClusterRun:
                 )
             case steps.RaiseAckCount() if not isinstance(step, steps.RestoreAckCount):
                 return f"{step.describe()} once every replica is caught up and acking"
+            case steps.ReuseInstance(instance=name):
+                reason = assess_data(self._view, self._initial_record.instances[name])
+                return steps.ReuseInstance(name, reason.describe()).describe()
             case steps.DeleteInstance(instance=name):
                 return f"prove the removal again and delete the data of {name}"
             case steps.PromoteWithDataLoss(member=member, missing_instances=names):

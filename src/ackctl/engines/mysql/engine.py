@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -247,6 +248,10 @@ class MysqlEngine(Engine):
     async def stop(self) -> None:
         await self._process.kill()
         await self.disconnect()
+
+    def begin_shutdown(self) -> bool:
+        self._process.send_signal(signal.SIGTERM)
+        return True
 
     async def read_status(self) -> EngineStatus:
         connection = self._connection

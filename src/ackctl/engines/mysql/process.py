@@ -123,10 +123,13 @@ class ServerProcess:
         """SIGKILL is the only safe signal: a graceful shutdown reports success for waiting commits."""
         # An adopted server can have a second process, which its former service started.
         while self._find_process():
-            with self._open_pidfd() as pidfd, contextlib.suppress(ProcessLookupError):
-                if pidfd is not None:
-                    signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+            self.send_signal(signal.SIGKILL)
             await self.wait_for_exit()
+
+    def send_signal(self, signal_number: int) -> None:
+        with self._open_pidfd() as pidfd, contextlib.suppress(ProcessLookupError):
+            if pidfd is not None:
+                signal.pidfd_send_signal(pidfd, signal_number)
 
     @contextlib.contextmanager
     def _open_pidfd(self) -> Iterator[int | None]:

@@ -24,6 +24,7 @@ EVENT_TIMEOUTS: dict[EngineName, str] = {"sim": "6s", "mysql": "20s"}
 
 INSTANCE_TARGETS = ("primary", "primary", "acker", "acker", "replica", "donor", "recipient")
 GROWTH_EVENTS = ("add_instance", "start_clone", "finish_provisioning", "start_acking")
+REUSE_EVENTS = ("reuse_instance", "register_incarnation", "start_acking")
 REMOVAL_EVENTS = ("begin_removal", "stop_acking", "stop_instance")
 FAILOVER_EVENTS = ("start_failover", "fence_instance", "promote")
 SWITCHOVER_EVENTS = ("gate_writes", "make_primary_read_only", "promote")
@@ -77,7 +78,7 @@ class ScenarioGenerator:
                 "long_transaction_duration": choose(("1s", "8s")),
             },
         }
-        return {
+        document: Table = {
             "seed": self._seed,
             "timeout": RECOVERY_TIMEOUTS[self._engine],
             "local": {"host_count": len(HOSTS), "controller_count": choose((1, 2)), "store": self._store},
@@ -90,6 +91,26 @@ class ScenarioGenerator:
                 for step in self._add_job(self._add_cut_crash(self._generate_round()))
             ],
         }
+        if cluster["removal_retention"] == "1h":
+            document["steps"] += self._generate_regrowth()
+        return document
+
+    def _generate_regrowth(self) -> list[Table]:
+        """The cluster shrinks, a retained copy is damaged, and a fault interrupts the regrowth."""
+        choose, ready = self._random.choice, self._wait_for("ready")
+        grow = {"resize": {"replicas": 4, "ack_count": 2, "ack_floor": 1}}
+        shrink = {"resize": {"replicas": 2, "ack_count": 1, "ack_floor": 1}}
+        damage = choose(("wipe", "restore_disk", "corrupt_disk", "foreign_disk"))
+        snapshot = {"fault": {"kind": "snapshot_disk", "target": "replicas"}, **self._wait_for("stable")}
+        return [
+            grow | ready,
+            *([snapshot] if damage == "restore_disk" else []),
+            shrink | ready,
+            {"fault": {"kind": damage, "target": "retained_instance"}, "is_optional": True},
+            grow,
+            self._schedule_fault(self._draw_fault(may_restart=True), REUSE_EVENTS),
+            {"wait": "healed"},
+        ]
 
     def _draw_counts(self) -> Table:
         replicas = self._random.choice((1, 2, *range(2, MAX_REPLICAS[self._engine] + 1)))

@@ -14,6 +14,7 @@ from ackctl.lab.faults.process import (
     StallApplier,
     Terminate,
 )
+from ackctl.lab.faults.retained import CorruptDisk, ForeignDisk
 from ackctl.lab.faults.store import BackUpStore, LoseStore, RestoreStore, StoreDown
 
 AnyFault = (
@@ -30,6 +31,8 @@ AnyFault = (
     | Destroy
     | SnapshotDisk
     | RestoreDisk
+    | CorruptDisk
+    | ForeignDisk
     | FullDisk
     | LimitDisk
     | StallDisk
@@ -50,12 +53,14 @@ __all__ = [
     "AnyFault",
     "BackUpStore",
     "ClockSkew",
+    "CorruptDisk",
     "CrashDuringCut",
     "Delay",
     "Destroy",
     "FailProvisioning",
     "Fault",
     "FaultInjector",
+    "ForeignDisk",
     "FullDisk",
     "HalfOpen",
     "Hold",

@@ -16,7 +16,18 @@ from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, Re
 Selector = str | tuple[str, ...]
 """A name or a role, or several. An `agent:` prefix selects the agent, and `host:` its instances too."""
 
-ROLES = ("primary", "replica", "acker", "donor", "recipient", "instance", "controller", "agent", "store")
+ROLES = (
+    "primary",
+    "replica",
+    "acker",
+    "donor",
+    "recipient",
+    "instance",
+    "retained_instance",
+    "controller",
+    "agent",
+    "store",
+)
 """Each selects one at random. Its plural, such as `replicas`, selects all."""
 
 
@@ -112,6 +123,8 @@ class TargetResolver:
 
 
 def select_by_role(instances: Sequence[LocalInstance], role: str) -> list[LocalInstance]:
+    if role == "retained_instance":
+        return [instance for instance in instances if instance.configuration.lifecycle is Lifecycle.STOPPED]
     instances = [instance for instance in instances if instance.configuration.lifecycle is Lifecycle.RUNNING]
     # A deposed primary whose agent is unreachable still has its old configuration.
     primary_by_cluster = {

@@ -78,11 +78,14 @@ def supervise_instance(world: World, name: str) -> bool:
     if node.incarnation is None:
         if not node.held or START_FAILS in node.conditions or log_tail.is_recovery_deferred(node):
             return False
+        if is_seal_broken(node):
+            return False
         log_tail.begin_recovery(world, node, configuration.tail_order)
         has_begun = durations.begin_work(world, node, ActivityKind.START, node.start_count)
         if durations.is_working(world, node):
             return has_begun
         node.start_count += 1
+        node.seal = None
         node.incarnation = create_incarnation_id(node)
         node.log_incarnations += (node.incarnation,)
         database.append_transactions(world, node, 0)
@@ -90,8 +93,13 @@ def supervise_instance(world: World, name: str) -> bool:
     return PAUSED not in node.conditions and _apply_configuration(world, node, configuration)
 
 
+def is_seal_broken(node: Node) -> bool:
+    return node.seal not in (None, (node.held, node.is_corrupt))
+
+
 def _remove_instance(node: Node, lifecycle: Lifecycle) -> bool:
     if node.incarnation is not None:
+        node.seal = node.held, node.is_corrupt
         database.end_process(node)
         return True
     if lifecycle is Lifecycle.DELETED and node.held:
@@ -259,7 +267,7 @@ def _get_state(node: Node, configuration: Configuration) -> InstanceState:
         return InstanceState.DELETED
     if configuration.lifecycle is not Lifecycle.RUNNING:
         return InstanceState.STOPPED
-    if node.held:
+    if node.held and not is_seal_broken(node):
         return InstanceState.DOWN
     return (
         InstanceState.WIPED if node.has_had_data or configuration.incarnation else InstanceState.PROVISIONING
@@ -295,6 +303,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
     if state is not InstanceState.RUNNING:
         has_sets = state in (InstanceState.UNRESPONSIVE, InstanceState.STOPPED)
         clone = node.clone if isinstance(configuration.provisioning, CloneOrder) else None
+        is_sealed = state is InstanceState.STOPPED and node.seal is not None and not is_seal_broken(node)
         has_start_failed = START_FAILS in node.conditions and state is not InstanceState.UNRESPONSIVE
         return Observation(
             cluster=configuration.cluster,
@@ -304,6 +313,8 @@ def observe_instance(world: World, node: Node) -> Observation | None:
             accepted_version=configuration.version,
             incarnation=node.incarnation,
             held_set=convert_to_gtid_set(world.origins, node.held if has_sets else 0),
+            applied_set=convert_to_gtid_set(world.origins, node.applied if is_sealed else 0),
+            is_sealed=is_sealed,
             exposure=node.exposure,
             clone=clone,
             is_recovery_deferred=state is InstanceState.DOWN and log_tail.is_recovery_deferred(node),

@@ -1,7 +1,6 @@
 """The modelled controllers and their streams. Every decision comes from the real planner and guard."""
 
-from collections import Counter
-
+from ackctl.controller.capacity.zones import count_members
 from ackctl.lab.model import agent, durations, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
@@ -33,11 +32,7 @@ class ModelResources:
             self._world.has_single_spare_host and self._is_spare_host_used(record)
         ):
             return None
-        zone_sizes = Counter(
-            instance.placement.zone
-            for instance in record.instances.values()
-            if instance.holds_slot and not instance.replacement_cause
-        )
+        zone_sizes = count_members(record)
         host = f"{record.name}-{record.last_instance_number + 1}"
         return Placement(host, min(ZONES, key=zone_sizes.__getitem__), host)
 
@@ -54,6 +49,14 @@ class ModelResources:
 
     def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> None:
         return None
+
+    def find_reuse_obstacle(
+        self, record: ClusterRecord, copy: InstanceRecord, engine_version: str
+    ) -> str | None:
+        best, zone_sizes = self.choose_host(record, None), count_members(record)
+        if best is None or self.is_draining(copy.placement.host):
+            return "is unavailable"
+        return "is in a full zone" if zone_sizes[copy.placement.zone] > zone_sizes[best.zone] else None
 
     def should_evict(self, instance: InstanceRecord) -> bool:
         return False

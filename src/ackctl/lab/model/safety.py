@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from ackctl.lab.model.state import Node, ViolationError, World, Write, combine_writes, get_gtid
-from ackctl.protocol.configuration import Lifecycle, PrimaryRole, Version, WriteMode
+from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, PrimaryRole, Version, WriteMode
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
@@ -91,8 +91,15 @@ def check_stored_record(world: World, previous_record: ClusterRecord) -> None:
         _check_ack_count(world, previous_record)
     for name, previous_instance in previous_record.instances.items():
         instance = record.instances.get(name)
-        if instance and instance.configuration.lifecycle is not previous_instance.configuration.lifecycle:
+        if instance is None:
+            continue
+        if (
+            instance.is_removed
+            and instance.configuration.lifecycle is not previous_instance.configuration.lifecycle
+        ):
             _check_removal(world, instance)
+        if world.nodes[name].is_corrupt and instance.configuration.role != FENCED_ROLE:
+            raise ViolationError("promise 1", f"{name} gets a role although its data is corrupt")
     if record.durability is not previous_record.durability:
         check_invariant(world, world.acknowledged_writes)
 

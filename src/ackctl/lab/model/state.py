@@ -93,6 +93,8 @@ class Node(Struct):
     released_at: Version | None = None
     log_incarnations: tuple[str, ...] = ()
     """The runs since the last reboot or restore that the agent has noticed."""
+    seal: tuple[int, bool] | None = None
+    """`held` and `is_corrupt` when the instance was stopped."""
     clone: CloneProgress | None = None
     clone_snapshot: int = 0
 
@@ -100,6 +102,8 @@ class Node(Struct):
     held: int = 0
     applied: int = 0
     purged: int = 0
+    is_corrupt: bool = False
+    """The rows differ from what the GTID sets imply."""
     is_unsynced: bool = False
     crashed_primary: str | None = None
     """The incarnation that has ended as a primary, until the next recovery."""

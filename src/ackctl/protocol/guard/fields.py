@@ -72,13 +72,14 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "placement": IMMUTABLE,
         "configuration": STEP,
         "is_repair": IMMUTABLE,
-        "added_generation": IMMUTABLE,
+        "added_generation": STEP,  # Policy
         "has_data": STEP,  # Rule 10
         "peer_address": STEP,  # Policy
         "failed_donors": STEP,  # Policy
         "clone_failed_at": STEP,  # Policy
         "clone_error": STEP,  # Policy
         "clone_started_at": STEP,  # Policy
+        "clone_base_set": STEP,  # Policy
         "clone_stalled_since": STEP,  # Policy
         "needs_settings_check": STEP,  # Policy
         "is_caught_up": STEP,  # Rule 3
@@ -91,6 +92,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "detected_cause": STEP,  # Rule 9
         "is_leaving": STEP,  # Policy
         "stopped_at": STEP,  # Policy
+        "retained_set": STEP,  # Policy
+        "reuse": STEP,  # Policy
         "notice_sequence": STEP,  # Policy
     },
     Configuration: {
@@ -102,6 +105,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "stores_password": STEP,  # Policy
         "cluster_secret": IMMUTABLE,
         "lifecycle": STEP,  # Rule 10
+        "is_reusable": STEP,  # Policy
         "provisioning": STEP,  # Rule 10
         "clones_abandoned_at": STEP,  # Policy
         "incarnation": STEP,  # Rule 3

@@ -14,7 +14,7 @@ from ackctl.protocol.guard.errors import UnsafeTransitionError, require
 from ackctl.protocol.guard.fields import STEP, check_changed_fields
 from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedReplacement
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedRemoval, RequestedReplacement
 
 NEXT_LIFECYCLE = {Lifecycle.RUNNING: Lifecycle.STOPPED, Lifecycle.STOPPED: Lifecycle.DELETED}
 
@@ -108,8 +108,10 @@ def _check_intent(before: ClusterRecord, after: ClusterRecord) -> None:
     for name, instance in before.instances.items():
         if (request := after.instances.get(name, instance).request) != instance.request:
             host = instance.replacement_host
+            is_removal_done = instance.is_removed and instance.request == RequestedRemoval()
             require(
-                host and request == RequestedReplacement(host, has_host_failed=True),
+                (host and request == RequestedReplacement(host, has_host_failed=True))
+                or (is_removal_done and request is None),
                 f"only a command gives {name} request={request}",
             )
 
@@ -251,6 +253,8 @@ def _check_acks(view: ClusterEvidence, after: ClusterRecord) -> None:
         instance = after.instances.get(name)
         if instance is None or instance.is_defective:
             raise UnsafeTransitionError(f"rule 8: {name} is unlisted or defective and must not attach")
+        is_removed = name in before.instances and before.instances[name].is_removed
+        require(not is_removed, f"rule 8: {name} is removed and must not attach")
         if instance.member not in active_members:
             role = instance.configuration.role
             require(isinstance(role, ReplicaRole) and not role.acking, f"rule 4: {name} acks outside ack_set")
@@ -430,13 +434,29 @@ def _check_tail_order(
 def _check_lifecycle(view: ClusterEvidence, old: InstanceRecord, new: InstanceRecord) -> None:
     """Rule 10: a copy is stopped and then deleted, each time with a proof."""
     previous, lifecycle = old.configuration.lifecycle, new.configuration.lifecycle
-    if lifecycle is not previous:
+    if (previous, lifecycle) == (Lifecycle.STOPPED, Lifecycle.RUNNING):
+        _check_reuse(view, old, new)
+    elif lifecycle is not previous:
         require(
             lifecycle is (NEXT_LIFECYCLE.get(previous) if new.has_data else Lifecycle.DELETED),
             f"rule 10: {new.name} cannot go from lifecycle={previous} to lifecycle={lifecycle}",
         )
         if new.has_data:
             _check_removal_proof(view, old)
+
+
+def _check_reuse(view: ClusterEvidence, old: InstanceRecord, new: InstanceRecord) -> None:
+    """Rule 10a. A confirmed stop has ended the recorded incarnation, so rule 3 governs the next one."""
+    name, observation = old.name, view.get_current_observation(old)
+    if observation is None or not observation.is_sealed:
+        raise UnsafeTransitionError(f"rule 10a: {name} is not confirmed as stopped with unchanged files")
+    require(
+        not (old.is_defective or view.get_errant_set(observation)), f"rule 10a: {name} is errant or defective"
+    )
+    require(
+        new.configuration.role == FENCED_ROLE and not new.is_caught_up,
+        f"rule 10a: {name} must return fenced and not caught up",
+    )
 
 
 def _check_removal_proof(view: ClusterEvidence, instance: InstanceRecord) -> None:

@@ -240,6 +240,7 @@ def _rank_donors(
         for replica in view.get_attachable_replicas()
         if (observation := view.get_live_observation(replica))
         and observation.clone_obstacle is None
+        and not replica.reuse
         and primary_observation.purged_set <= observation.applied_set
         and not view.is_past_grace_period(replica)
     ]

@@ -1,8 +1,11 @@
 """Rules 5 and 10: detach an instance, prove that the others hold its transactions, stop it, delete it."""
 
 from collections import Counter
+from collections.abc import Callable
+from functools import partial
 
 from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.settings import is_withheld_from_clients
@@ -52,7 +55,17 @@ def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
         )
     for replica in view.replicas:
         if replica.is_leaving:
-            yield _plan_with_proof(view, primary, replica, StopInstance)
+            create_step = partial(StopInstance, retained_set=_get_retained_set(view, replica))
+            yield _plan_with_proof(view, primary, replica, create_step)
+
+
+def _get_retained_set(view: ClusterView, replica: InstanceRecord) -> GtidSet | None:
+    """A copy that is removed again before it has started keeps its earlier set."""
+    if replica.is_unsynced:
+        return None
+    if (observation := view.get_live_observation(replica)) is None:
+        return replica.retained_set
+    return None if observation.is_applier_failed or observation.is_log_failed else observation.applied_set
 
 
 def _is_host_request_met(view: ClusterView, instance: InstanceRecord) -> bool:
@@ -112,7 +125,7 @@ def _plan_with_proof(
     view: ClusterView,
     primary: InstanceRecord,
     instance: InstanceRecord,
-    step_type: type[StopInstance | DeleteInstance],
+    create_step: Callable[[str, RemovalProof], Step],
 ) -> Step | Wait:
     record = view.record
     if any(member.instance == instance.name for member in record.durability.ack_set):
@@ -130,7 +143,7 @@ def _plan_with_proof(
         return Wait(CatchingUp(tuple(member.name for member in pending)))
     if view.now - record.barrier_requested_at > record.spec.max_replica_lag:
         return RequestBarrier(instance.name)
-    return step_type(instance.name, RemovalProof(barrier, tuple(holder.name for holder in holders)))
+    return create_step(instance.name, RemovalProof(barrier, tuple(holder.name for holder in holders)))
 
 
 def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resources) -> Decisions:
@@ -143,6 +156,9 @@ def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resour
         if state is InstanceState.DELETED or not resources.is_host_registered(instance.placement.host):
             yield ForgetInstance(name)
         elif instance.configuration.lifecycle is Lifecycle.DELETED or name not in view.observations:
+            continue
+        elif observation and view.is_starting(instance):
+            # A clean shutdown of a large buffer pool takes minutes, and no resize needs its end.
             continue
         elif state not in (InstanceState.STOPPED, InstanceState.WIPED):
             yield Wait(AwaitingConfirmation((name,)))

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
-from ackctl.protocol.log_retention import needs_log
+from ackctl.protocol.log_retention import get_position, needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining, needs_drain
@@ -17,6 +17,7 @@ from ackctl.protocol.steps import (
     DrainReaders,
     MarkCaughtUp,
     ReadmitReaders,
+    RecordCloneBase,
     RequestBarrier,
     ScheduleReplacement,
 )
@@ -93,6 +94,12 @@ def plan_settings(
     view: ClusterView, primary: InstanceRecord, role: PrimaryRole, observation: Observation
 ) -> Decisions:
     record = view.record
+    for replica in view.replicas:
+        # Only a report from before the order is stored is certain not to be ahead of the copy.
+        if (order := replica.clone_order) and replica.clone_started_at == view.now:
+            donor = view.get_live_observation(record.instances.get(order.donor.instance))
+            if donor and replica.clone_base_set is None:
+                yield RecordCloneBase(replica.name, donor.applied_set)
     passed_barrier = role.passed_barrier
     if observation.released_at is not None and observation.released_at >= passed_barrier:
         if record.durability.passed_barrier > observation.released_at:
@@ -105,7 +112,7 @@ def plan_settings(
         retains_logs=any(
             not replica.is_caught_up or view.is_past_grace_period(replica)
             for replica in view.replicas
-            if needs_log(view, replica)
+            if needs_log(view, replica) and get_position(view, replica) is None
         ),
         is_donor=primary.name in view.get_donor_names(),
         passed_barrier=passed_barrier,

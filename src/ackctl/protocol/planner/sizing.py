@@ -3,6 +3,7 @@
 from ackctl.config.units import format_size
 from ackctl.protocol.planner.cloning import find_clone_obstacle
 from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.planner.reuse import plan_fallback, plan_reuse
 from ackctl.protocol.reasons import (
     Blocked,
     HostUnavailable,
@@ -54,6 +55,8 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
         elif cause is None and is_draining:
             yield ScheduleReplacement(instance.name, ReplacementCause.DRAINED)
         elif cause is None and instance is not view.primary:
+            if instance.reuse:
+                yield from plan_fallback(view, instance, instance.reuse)
             yield from _plan_loss(view, instance, resources)
         elif (cause is ReplacementCause.DRAINED and not is_draining) or (
             cause is ReplacementCause.LOST and has_returned and can_cancel
@@ -116,7 +119,9 @@ def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:
 def _plan_addition(view: ClusterView, resources: Resources, host: str | None, obstacle: Reason) -> Decisions:
     record = view.record
     engine_version = view.primary_observation.engine_version if view.primary_observation else ""
-    if clone_obstacle := find_clone_obstacle(view):
+    if decision := plan_reuse(view, resources, host):
+        yield decision
+    elif clone_obstacle := find_clone_obstacle(view):
         yield Blocked(clone_obstacle)
     elif placement := resources.choose_host(record, host, engine_version):
         causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}

@@ -61,7 +61,7 @@ def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Dec
     incarnation = observation.incarnation
     # A deletion that a restored store has forgotten can arrive after the recovery.
     if observation.state in (InstanceState.WIPED, InstanceState.DELETED) and not instance.is_defective:
-        yield ScheduleReplacement(instance.name, ReplacementCause.WIPED)
+        yield ScheduleReplacement(instance.name, ReplacementCause.WIPED, observation.error)
     elif observation.state is InstanceState.RUNNING and incarnation not in (
         None,
         instance.configuration.incarnation,

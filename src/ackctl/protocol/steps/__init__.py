@@ -23,6 +23,7 @@ from ackctl.protocol.steps.membership import (
     EvictInstance,
     FailClone,
     ForgetInstance,
+    RecordCloneBase,
     RemovalProof,
     ScheduleReplacement,
     StartClone,
@@ -66,6 +67,7 @@ from ackctl.protocol.steps.replication import (
     UpdateEngineSettings,
     UpdateHealth,
 )
+from ackctl.protocol.steps.reuse import ReuseInstance, SampleBacklog
 
 __all__ = [
     "AbortFailover",
@@ -105,6 +107,7 @@ __all__ = [
     "PromoteWithDataLoss",
     "RaiseAckCount",
     "ReadmitReaders",
+    "RecordCloneBase",
     "RecordNotice",
     "RecoverPrimary",
     "RegisterIncarnation",
@@ -114,6 +117,8 @@ __all__ = [
     "RequestBarrier",
     "RestoreAckCount",
     "ResumePrimary",
+    "ReuseInstance",
+    "SampleBacklog",
     "ScheduleReplacement",
     "StartAcking",
     "StartClone",

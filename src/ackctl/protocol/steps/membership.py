@@ -75,6 +75,18 @@ class UpdateClone(StartClone, frozen=True):
         return f"update the limits and the chain of the clone of {self.instance}"
 
 
+class RecordCloneBase(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+    instance: str
+    base_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(record, self.instance, clone_base_set=self.base_set)
+
+    def describe(self) -> str:
+        return f"the clone of {self.instance} needs no log of {self.base_set}"
+
+
 class UpdateCloneStall(Step, frozen=True):
     is_reported: ClassVar[bool] = False
 
@@ -119,6 +131,7 @@ class FailClone(Step, frozen=True):
             clone_failed_at=now,
             clone_error=self.error,
             clone_started_at=0.0,
+            clone_base_set=None,
             clone_stalled_since=None,
         )
         return record_updates.configure_instance(record, self.instance, provisioning=None)
@@ -194,10 +207,25 @@ class RemovalProof(Struct, frozen=True):
 class StopInstance(Step, frozen=True):
     instance: str
     proof: RemovalProof
+    retained_set: GtidSet | None = None
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = record_updates.update_instance(record, self.instance, stopped_at=now, required_barrier=None)
-        return record_updates.configure_instance(record, self.instance, lifecycle=Lifecycle.STOPPED)
+        record = record_updates.update_instance(
+            record,
+            self.instance,
+            stopped_at=now,
+            required_barrier=None,
+            retained_set=self.retained_set,
+            reuse=None,
+        )
+        is_reusable = (
+            self.retained_set is not None
+            and record.spec.removal_retention > 0
+            and not record.instances[self.instance].reuse_obstacle
+        )
+        return record_updates.configure_instance(
+            record, self.instance, lifecycle=Lifecycle.STOPPED, is_reusable=is_reusable
+        )
 
     def describe(self) -> str:
         return f"stop {self.instance}: {self.proof.describe()}"

@@ -193,7 +193,9 @@ class MarkCaughtUp(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return record_updates.update_instance(record, self.instance, is_caught_up=True, required_barrier=None)
+        return record_updates.update_instance(
+            record, self.instance, is_caught_up=True, required_barrier=None, retained_set=None, reuse=None
+        )
 
     def describe(self) -> str:
         return f"{self.instance} has caught up"

@@ -84,9 +84,12 @@ class CloneDurations:
         changed_size, self._recovery_size = _estimate_changes(observations, self._data_size, self._copy_rate)
         self._clone_size = self._data_size + changed_size + self._recovery_size
         self.restart_seconds = _estimate_restart(timings, self._recovery_size)
+        recovery_sizes = [item.recovery_size for item in observations if item.data_size] or [0]
+        self.crash_recovery_seconds = _estimate_restart(timings, statistics.median(recovery_sizes))
         if isinstance(settings, SimSettings) and not any(item.clone_timing for item in observations):
             self.setup_seconds += settings.start_time
             self.restart_seconds += settings.start_time + settings.recovery_time
+            self.crash_recovery_seconds += settings.start_time + settings.recovery_time
         redo_rate = max((item.redo_rate for item in observations), default=0)
         min_apply_rate = MIN_APPLY_RATE
         if redo_rate and commit_rate:
@@ -95,6 +98,7 @@ class CloneDurations:
             [timing.apply_rate for timing in timings if timing.apply_rate > commit_rate * MIN_APPLY_FACTOR]
             or [max(commit_rate * DEFAULT_APPLY_FACTOR, min_apply_rate)]
         )
+        self.apply_rate = apply_rate
         # A copy includes the writes up to the start of its redo copy.
         backlog_seconds = self._recovery_size / self._copy_rate + self.restart_seconds
         self.catch_up_seconds = backlog_seconds * commit_rate / (apply_rate - commit_rate)

@@ -1,0 +1,141 @@
+"""The choice between a retained copy and a clone of 2 TB, which takes 10,000 s."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.controller.preview import preview_changes
+from ackctl.protocol import commands, record_updates, steps
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log_retention import get_released_set
+from ackctl.protocol.planner import advance_record
+from ackctl.protocol.planner.reuse import plan_fallback
+from ackctl.protocol.record import ReplacementCause, ReuseProgress
+from ackctl.protocol.view import ClusterView
+from tests.support.planned_cluster import PlannedCluster, get_kinds
+
+DAY = 86_400
+
+
+def create_shrunk_cluster(hosts="a1 b1 c1 a2 b2 c2"):
+    cluster = PlannedCluster(hosts)
+    cluster.declare(replicas=1, removal_retention=8 * DAY)
+    assert "stop_instance" in get_kinds(cluster.run_for(1))
+    return cluster
+
+
+def observe_backlog(cluster, commit_rate, backlog_count, **primary_changes):
+    """Declare 2 replicas. All instances but db-3 are `backlog_count` transactions ahead."""
+    cluster.declare(replicas=2, max_clone_rate=200 * 1000**2)
+    history = GtidSet.parse(f"new-db-1:1-{backlog_count + 1}")
+    fields = {
+        "held_set": history,
+        "applied_set": history,
+        "apply_rate": commit_rate,
+        "data_size": 2 * 1000**4,
+    }
+    observations = cluster.get_observations()
+    return observations | {
+        "db-1": replace(observations["db-1"], **fields, **primary_changes),
+        "db-2": replace(observations["db-2"], **fields),
+    }
+
+
+@pytest.mark.parametrize(
+    ("commit_rate", "backlog_count", "purged_set", "reason_code", "holds_log"),
+    [
+        (5, 5 * 7 * DAY, "", "reuse_is_faster", True),
+        (20_000, 20_000 * 3600, "", "reuse_is_faster", True),
+        (20_000, 20_000 * 4 * 3600, "", "clone_is_faster", True),
+        (20_000, 20_000 * DAY, "", "clone_is_faster", False),
+        (5, 100, "new-db-1:1-2", "backlog_purged", False),
+    ],
+)
+def test_planner_plan_and_log_hold_follow_the_estimate(
+    commit_rate, backlog_count, purged_set, reason_code, holds_log
+):
+    cluster = create_shrunk_cluster()
+    cluster.now += 7 * DAY
+    observations = observe_backlog(cluster, commit_rate, backlog_count, purged_set=GtidSet.parse(purged_set))
+    expected_kind = "reuse_instance" if reason_code == "reuse_is_faster" else "add_instance"
+    progress = advance_record(cluster.record, observations, cluster.now, cluster.resources)
+    assert progress.steps[0].kind == expected_kind
+    assert (len(get_released_set(ClusterView(cluster.record, observations, cluster.now))) == 1) == holds_log
+
+    [plan] = preview_changes([cluster.record], {"db": observations}, cluster.resources, cluster.now).clusters
+    assert (plan.steps[0].kind, plan.steps[0].description) == (expected_kind, progress.steps[0].describe())
+    assert (plan.retained_copies[0].reason_code, plan.blocked_reason) == (reason_code, None)
+    assert 3000 < plan.estimated_seconds < (4000 if expected_kind == "reuse_instance" else 11_000)
+
+
+@pytest.mark.parametrize("delay", [0.0, 1.0])
+def test_cancel_brings_back_a_copy_that_was_removed_by_name(delay):
+    cluster = PlannedCluster(replicas=3)
+    cluster.declare(removal_retention=DAY)
+    cluster.run_for(1)
+    cluster.record = commands.request_removal(cluster.record, "db-2")
+    cluster.declare(replicas=2)
+    while "stop_instance" not in get_kinds(cluster.run_for(0.01)):
+        pass
+    stale_observations = {"db-2": replace(cluster.get_observations()["db-2"], accepted_version=(1, 0))}
+    cluster.record, cluster.now = commands.cancel_resize(cluster.record), cluster.now + delay
+    observations = cluster.get_observations() | stale_observations
+    assert not advance_record(cluster.record, observations, cluster.now, cluster.resources).steps
+    kinds = get_kinds(cluster.run_for(5))
+    assert "reuse_instance" in kinds and "complete_resize" in kinds and "add_instance" not in kinds
+
+
+def test_repair_reuses_a_copy():
+    cluster = create_shrunk_cluster()
+    cluster.record = steps.ScheduleReplacement("db-2", ReplacementCause.WIPED).apply(
+        cluster.record, cluster.now
+    )
+    assert "add_instance" not in get_kinds(cluster.run_for(5))
+    assert cluster.record.instances["db-3"].is_caught_up
+
+
+@pytest.mark.parametrize("cause", list(ReplacementCause))
+def test_replaced_copy_returns_only_after_a_drain(cause):
+    cluster = create_shrunk_cluster()
+    cluster.record = record_updates.update_instance(cluster.record, "db-3", detected_cause=cause)
+    cluster.declare(replicas=2)
+    assert ("reuse_instance" in get_kinds(cluster.run_for(5))) == (cause is ReplacementCause.DRAINED)
+
+
+def test_copy_that_was_replaced_on_request_does_not_return():
+    cluster = PlannedCluster()
+    cluster.declare(removal_retention=DAY)
+    cluster.record = commands.request_replacement(cluster.record, "db-3")
+    assert "stop_instance" in get_kinds(cluster.run_for(5))
+    cluster.declare(replicas=5)
+    assert "reuse_instance" not in get_kinds(cluster.run_for(5))
+
+
+def test_copy_on_a_cordoned_host_does_not_return():
+    cluster = create_shrunk_cluster()
+    hosts, host = cluster.resources.hosts, cluster.record.instances["db-3"].placement.host
+    hosts[host] = replace(hosts[host], is_cordoned=True)
+    cluster.declare(replicas=2)
+    assert get_kinds(cluster.run_for(5)).startswith("add_instance")
+
+
+def test_reused_copy_is_no_donor_before_it_has_caught_up():
+    cluster = create_shrunk_cluster()
+    cluster.declare(replicas=5)
+    taken = cluster.run_for(10)
+    earlier_steps = taken[: taken.index(steps.MarkCaughtUp("db-3"))]
+    assert {step.order.donor.instance for step in earlier_steps if isinstance(step, steps.StartClone)} == {
+        "db-2"
+    }
+
+
+@pytest.mark.parametrize(
+    ("age", "previous_count", "expected_type"),
+    [(900, 1_000_000, "Timer"), (1100, 1_200_000, "SampleBacklog"), (1100, 1_100_000, "ScheduleReplacement")],
+)
+def test_catch_up_that_would_outlast_a_clone_is_abandoned(age, previous_count, expected_type):
+    cluster = PlannedCluster()
+    cluster.record = record_updates.detach_instance(cluster.record, "db-3", cluster.now)
+    observations = observe_backlog(cluster, 100, 1_000_000)
+    view = ClusterView(cluster.record, observations, cluster.now)
+    progress = ReuseProgress(cluster.now - age, previous_count)
+    assert type(next(plan_fallback(view, view.record.instances["db-3"], progress))).__name__ == expected_type
