@@ -10,6 +10,7 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol.disk import FileSystem, HostDisk, InstanceDisk
 from ackctl.protocol.reasons import Blocked
+from ackctl.protocol.record_updates import update_instance
 from tests.support.controller_records import create_placed_record, create_resources, start_clone
 from tests.support.fleet_files import format_fleet_file
 from tests.support.planned_cluster import PlannedCluster, get_kinds
@@ -99,7 +100,7 @@ def test_pressure_evicts_only_the_stopped_copies_that_it_requires(free_size, del
     assert sum(map(resources.should_evict, record.instances.values())) == expected_count
 
 
-def test_growth_that_lacks_the_space_of_its_own_stopped_copy_finishes_after_the_deletion():
+def test_growth_that_lacks_the_space_of_an_unusable_copy_finishes_after_the_deletion():
     cluster = PlannedCluster("a1 b1 c1")
     cluster.declare(replicas=1, removal_retention=20)
     cluster.run_for(5)
@@ -108,6 +109,7 @@ def test_growth_that_lacks_the_space_of_its_own_stopped_copy_finishes_after_the_
         cluster.resources, cluster.record.primary_instance.placement.host, 6000, "db-1", log_write_rate=0
     )
     set_disk(cluster.resources, stopped.placement.host, 2000, stopped.name, is_stopped=True)
+    cluster.record = update_instance(cluster.record, stopped.name, retained_set=None)
     cluster.declare(replicas=2)
     assert "add_instance" not in get_kinds(cluster.run_for(5))
     assert cluster.outcome.reason.code == "no_disk_space" and not isinstance(cluster.outcome, Blocked)

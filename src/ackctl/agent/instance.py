@@ -190,6 +190,7 @@ class Instance:
                 self.advance_provisioning(provisioning.ProvisioningEvent.SERVICE_STARTED)
         stored, durable, settings = self.state_file.current, self.state_file.durable, self.host.settings
         address = format_address(settings.advertised_host or settings.bind_host, stored.port)
+        is_catching_up = stored.provisioning.phase is provisioning.ProvisioningPhase.CATCHING_UP
         self.observation = Observation(
             cluster=self.cluster,
             instance=self.name,
@@ -202,6 +203,7 @@ class Instance:
             exposure=stored.exposure,
             released_at=stored.released_at,
             clone_obstacle=self.engine.get_clone_obstacle() if state is InstanceState.RUNNING else None,
+            storage_error=self.engine.read_storage_error() if is_catching_up else None,
             provisioning_phase=stored.provisioning.phase,
             clone_timing=stored.clone_timing,
             **fields,

@@ -236,6 +236,10 @@ class Engine(ABC):
         """End what earlier clones of this instance have left on it."""
         return
 
+    def read_storage_error(self) -> str | None:
+        """Return damage to the data files with which the process has started nevertheless."""
+        return None
+
     def read_last_error(self) -> str:
         """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""
         return f"see its log in {self.context.runtime_directory}"

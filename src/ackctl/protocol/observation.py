@@ -123,6 +123,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     settings: SettingsReport | None = None
     warnings: tuple[str, ...] = ()
     """Conditions that need an operator, but leave the instance healthy."""
+    storage_error: str | None = None
+    """The first error that the storage engine has logged in this run, until the instance serves."""
     is_log_failed: bool = False
     """The engine cannot write its log."""
     provisioning_phase: ProvisioningPhase = ProvisioningPhase.READY

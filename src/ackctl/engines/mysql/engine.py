@@ -168,6 +168,9 @@ class MysqlEngine(Engine):
     def has_complete_clone(self) -> bool:
         return clone.has_complete_clone(self.context.data_directory)
 
+    def read_storage_error(self) -> str | None:
+        return self._process.read_storage_error()
+
     def read_last_error(self) -> str:
         return self._process.read_errors()
 

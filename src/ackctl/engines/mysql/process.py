@@ -23,6 +23,7 @@ PID_FILE_NAME = "mysqld.pid"
 
 _SHUTDOWN_PATTERN = re.compile(rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
 """Received SHUTDOWN, received RESTART, normal shutdown, shutdown complete. No verbosity hides them."""
+_STORAGE_ERROR_PATTERN = re.compile(rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
 _READY_PATTERN = re.compile(rb"\[System\] \[MY-010931\]")
 
 
@@ -47,6 +48,7 @@ class ServerProcess:
         )
         self._has_begun_shutdown = False
         self._is_ready = False
+        self._storage_error: str | None = None
         self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
 
@@ -61,6 +63,7 @@ class ServerProcess:
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0
         self._has_begun_shutdown = self._is_ready = False
+        self._storage_error = None
         # mysqld refuses to start if the PID in a stale lock file has been reused.
         Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
         with self._error_log_path.open("ab") as error_log:
@@ -100,6 +103,10 @@ class ServerProcess:
                 ]
                 if starts:
                     self._error_log_offset, self._has_begun_shutdown = starts[-1], False
+
+    def read_storage_error(self) -> str | None:
+        self._read_shutdown_flag()
+        return self._storage_error
 
     def read_errors(self) -> str:
         """Return the first errors of the last run, which name the cause of a failed start."""
@@ -168,4 +175,6 @@ class ServerProcess:
             self._error_log_offset += new_text.rfind(b"\n") + 1
             self._has_begun_shutdown |= _SHUTDOWN_PATTERN.search(new_text) is not None
             self._is_ready |= _READY_PATTERN.search(new_text) is not None
+            if self._storage_error is None and (match := _STORAGE_ERROR_PATTERN.search(new_text)):
+                self._storage_error = match[1].decode(errors="replace")
         return self._has_begun_shutdown

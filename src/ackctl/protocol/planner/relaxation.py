@@ -8,6 +8,8 @@ from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import ConfigureReplica, MarkDurable, RelaxSyncs
 from ackctl.protocol.view import ClusterView
 
+MIN_REUSE_LAG = 60.0
+"""A reused copy applies a shorter backlog with fsyncs, because the final flush would cancel the gain."""
 FINAL_LAG_SHARE = 0.25
 """The syncs return at this part of `max_replica_lag`, which leaves the rest for the flush and a barrier."""
 
@@ -18,9 +20,10 @@ def plan_relaxation(view: ClusterView) -> Decisions:
         if not isinstance(role, ReplicaRole) or (replica.is_caught_up and not role.relaxed):
             continue
         lag, max_lag = view.get_lag(replica), view.record.spec.max_replica_lag
+        min_lag = max(max_lag, MIN_REUSE_LAG) if replica.reuse else max_lag
         if role.relaxed and (lag <= max_lag * FINAL_LAG_SHARE or not _is_dispensable(view, replica)):
             yield ConfigureReplica(replica.name, replace(role, relaxed=False))
-        elif not role.relaxed and role.source and lag > max_lag and _is_dispensable(view, replica):
+        elif not role.relaxed and role.source and lag > min_lag and _is_dispensable(view, replica):
             yield RelaxSyncs(replica.name, replace(role, relaxed=True))
 
 

@@ -48,11 +48,15 @@ def plan_reuse(view: ClusterView, resources: Resources, requested_host: str | No
 
 
 def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReuseProgress) -> Decisions:
-    """Replace a reused copy that cannot start, or whose measured catch-up would outlast a new clone."""
+    """Replace a reused copy that is damaged, or whose measured catch-up would outlast a new clone."""
     start = view.get_activity(replica, ActivityKind.START)
     if start and start.state is ActivityState.FAILED:
         yield ScheduleReplacement(replica.name, ReplacementCause.REUSE_FAILED, start.detail)
     primary, observation = view.primary_observation, view.get_live_observation(replica)
+    if observation:
+        is_apply_error = observation.is_applier_failed and observation.is_source_connected
+        if error := observation.storage_error or (observation.error if is_apply_error else None):
+            yield ScheduleReplacement(replica.name, ReplacementCause.REUSE_FAILED, error)
     # It acks before it has caught up only if commits need it.
     if primary is None or observation is None or view.is_acker(replica):
         return

@@ -1,0 +1,52 @@
+# Retained copies
+
+## Problem
+
+A regrowth cloned beside the data that the shrink had just retained. With about 400 MB at 20 MB/s, going from 5 replicas
+to 2 and back took 46 to 64 s.
+
+## The same name or a new one
+
+A new name would keep lifecycles one-way, but needs a rename that is atomic with two state files. With the same name the
+existing version check already rejects a delayed stop or deletion, a recovery's new epoch does so across stores, and
+rule 3 treats the start as any restart. The copy keeps `has_data`, so it is never deleted without a proof.
+
+## What a cheap check proves of 2 TB
+
+| Option | Result |
+|---|---|
+| GTID sets alone | They show an old or foreign copy, but not one restored table file or an unlogged write. |
+| Hash all content at the reuse | Not built. 2 TB take over half an hour at 1 GB/s. |
+| Hash a sample | Not built. A sample of 1 GB finds one bad page in 2 TB once in 2,000 times. |
+| Digest of inodes and change times | Chosen. It shows every change through the file system, for one `stat` of each file. |
+| Scrub at rest | Not built. Running replicas have the same unread pages, so a scrub belongs to all copies. |
+
+The files are synced before the seal, since a power loss changes content without changing inodes.
+
+## Where the time went
+
+`python -m benchmarks.regrowth --gap-seconds 10 --repeats 1`, MySQL 8.4, 500 MB, three alternating runs on an idle machine:
+
+| Variant | Start, s | Catch-up, s | Regrowth, s |
+|---|---|---|---|
+| Stop by SIGKILL, catch-up without fsyncs | 2.06, 1.79, 1.92 | 2.36, 1.27, 1.45 | 4.53, 3.17, 3.50 |
+| Clean shutdown, catch-up with fsyncs | 0.90, 0.79, 0.92 | 1.29, 1.32, 1.34 | 2.28, 2.23, 2.40 |
+
+- The clean shutdown saves 1 s of crash recovery. The shrink does not wait for it, but an immediate regrowth does.
+- Omitting fsyncs gains nothing for 2,000 transactions, and its flush once cost a second. A reused copy now omits them
+  only above a lag of 60 s. That threshold is a guess; the break-even point was not measured.
+- On the simulator, a regrowth 3 s after the shrink took 3.8 s, of which 3.0 s lay between the catch-up and the first ack.
+  The primary's agent had counted the downtime as a late report. It now starts afresh for each incarnation.
+
+## Wrong guesses
+
+- InnoDB was expected to refuse to start on damaged table files. It does in a crash recovery, but after a clean shutdown
+  it logs an error and skips them. The test for damage below the file system showed this. Such an error now ends the reuse.
+- The first estimate took a clone's restart time for the start. That includes the redo of the copy, and so predicted 29 hours
+  for a backlog of 30,000 transactions under a low cap.
+
+## Estimate and fallback
+
+The backlog is counted in transactions, since no report has its size in bytes. A migration in the backlog is therefore
+underestimated, and the fallback bounds that mistake by measuring the catch-up over a tenth of a clone's duration.
+The log hold uses the estimate for an idle cluster, because a purge during a short peak could not be undone.
