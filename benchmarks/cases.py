@@ -278,7 +278,7 @@ CASES = {
     "grow-to-8": Case(
         "Grow from 2 replicas at K=1 to 8 at K=2",
         create_grow_procedure(replicas=8, ack_count=2),
-        targets=(*SCALE_UP_TARGETS, Target("grow", "clone_durations", 2.4)),
+        targets=(*SCALE_UP_TARGETS, Target("grow", "clone_durations", 1.1)),
         systems=(PRODUCT, CAPPED_RUNBOOK),
     ),
     "single-steps": Case(

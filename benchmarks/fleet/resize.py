@@ -4,15 +4,20 @@ import argparse
 import contextlib
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
+from unittest import mock
 
 import tomli_w
+from msgspec.structs import asdict
 
 from ackctl.api import types as api
 from ackctl.config.fleet_file import parse_fleet_file
+from ackctl.config.limits import FleetLimits
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.faults import Kill, Pause
 from ackctl.lab.fleet import FleetOptions, LocalFleet
+from ackctl.lab.local import layout
 from ackctl.lab.waiting import wait_until
 from benchmarks.deployment import SIM_RATES
 from benchmarks.fleet.cpu_affinity import reserve_cores
@@ -31,6 +36,7 @@ HOT_CLUSTER = "hot"
 CLONE_DURATION = 10.0
 DATA_SIZE, HOT_DATA_SIZE = 2 * MIB, 100 * MIB
 CLONES_PER_HOST = 4
+UNEVEN_ZONES = tuple("abacababac")
 FAULT_DURATION = 6.0
 RESIZE_TIMEOUT = 600.0
 STATUS_SAMPLE_COUNT = 5
@@ -45,12 +51,12 @@ CHANGES = {
 """(replicas, ack_count) before and after. The hot cluster grows."""
 
 
-def assign_changes(cluster_count: int) -> dict[str, str]:
-    changes = [list(CHANGES)[index % len(CHANGES)] for index in range(cluster_count)]
+def assign_changes(cluster_count: int, kinds: Sequence[str] = tuple(CHANGES)) -> dict[str, str]:
+    changes = [kinds[index % len(kinds)] for index in range(cluster_count)]
     return {f"{change}{index}" if index else HOT_CLUSTER: change for index, change in enumerate(changes)}
 
 
-def format_fleet_file(changes: dict[str, str], clone_budget: int, *, is_resized: bool) -> str:
+def format_fleet_file(changes: dict[str, str], clone_budget: int | None, *, is_resized: bool) -> str:
     clusters = {}
     for name, change in changes.items():
         replicas, ack_count = CHANGES[change][is_resized]
@@ -64,6 +70,8 @@ def format_fleet_file(changes: dict[str, str], clone_budget: int, *, is_resized:
             "sim": {"data_size": f"{data_size}B"},
         }
     limits = {"clones_per_host": CLONES_PER_HOST, "clones_per_fleet": clone_budget if is_resized else 128}
+    if is_resized and clone_budget is None:
+        limits = asdict(FleetLimits())
     defaults = {"engine": "sim", "ack_floor": 1, "removal_retention": "0s"}
     return tomli_w.dumps({"defaults": defaults, "limits": limits, "clusters": clusters})
 
@@ -107,7 +115,7 @@ def measure_status(fleet: LocalFleet) -> str:
     return f"command {min(durations):.2f} to {max(durations):.2f} s, request at most {request_duration:.2f} s"
 
 
-def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: int) -> None:
+def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: int | None) -> None:
     fleet, fleet_file = experiment.fleet, format_fleet_file(changes, clone_budget, is_resized=True)
     for name, spec in parse_fleet_file(fleet_file.encode()).clusters.items():
         experiment.checker.record_spec(name, replicas=spec.replicas, ack_count=spec.ack_count, ack_floor=1)
@@ -120,16 +128,21 @@ def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: 
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
-    changes = assign_changes(options.clusters)
+    changes = assign_changes(options.clusters, ("grow",) if options.grow_all else tuple(CHANGES))
+    clone_budget = None if options.grow_all else options.clone_budget
     clone_count = sum({"grow": 2, "replace": 1}.get(change, 0) for change in changes.values())
-    bound = max(1, clone_count / options.clone_budget) * CLONE_DURATION
-    fleet_file = format_fleet_file(changes, options.clone_budget, is_resized=False)
+    # Each hop counts at two hosts. The use of the zones' budgets depends on the placement.
+    default_budget = min(FleetLimits().clones_per_fleet, options.hosts * FleetLimits().clones_per_host // 2)
+    bound = max(1, clone_count / (clone_budget or default_budget)) * CLONE_DURATION
+    fleet_file = format_fleet_file(changes, clone_budget, is_resized=False)
     fleet_options = FleetOptions(controller_count=3, host_count=options.hosts, store="etcd")
     hot_rate = options.hot_rate or SIM_RATES[options.workload]
     traffic = Traffic(
         rate=options.other_rate, cluster_rates={HOT_CLUSTER: hot_rate}, workload=options.workload
     )
     with contextlib.ExitStack() as stack:
+        if options.grow_all:
+            stack.enter_context(mock.patch.object(layout, "ZONES", UNEVEN_ZONES))
         experiment = stack.enter_context(
             run_experiment(directory, fleet_file, fleet_options, traffic, print_line=lambda _: None)
         )
@@ -147,7 +160,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
 
         experiment.begin_phase("resize")
         started_at = time.monotonic()
-        start_resize(experiment, changes, options.clone_budget)
+        start_resize(experiment, changes, clone_budget)
         inject_control_plane_faults(experiment)
         meter = UsageMeter(fleet)
         wait_until_ready(fleet.client, RESIZE_TIMEOUT)
@@ -185,6 +198,9 @@ def main() -> int:
     parser.add_argument("--clusters", type=int, default=400, help="number of clusters")
     parser.add_argument("--hosts", type=int, default=40, help="number of agents")
     parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
+    parser.add_argument(
+        "--grow-all", action="store_true", help="grow every cluster, with default budgets and zones of 5:3:2"
+    )
     parser.add_argument("--workload", choices=SIM_RATES, default="production")
     parser.add_argument("--hot-rate", type=float, help=f"writes/s on the hot cluster; by default {SIM_RATES}")
     parser.add_argument(

@@ -1,5 +1,6 @@
 """The primary's verdicts and the transfers that follow them, against a model of a disk. No clock is read."""
 
+import itertools
 import random
 import statistics
 
@@ -40,9 +41,10 @@ def simulate_transfers(
     return shares, queue_delays
 
 
-def test_whole_cap_is_used_with_headroom():
+def test_whole_cap_is_used_with_headroom_except_for_half_a_second_each_minute():
     shares, _ = simulate_transfers(lambda now: 2.0, duration=300)
-    assert statistics.mean(shares[2 * WINDOWS_PER_SECOND :]) > 0.99
+    runs = [(share, len(list(run))) for share, run in itertools.groupby(shares[2 * WINDOWS_PER_SECOND :])]
+    assert [run for run in runs if run[0] != 1.0] == 4 * [(MIN_SHARE, WINDOWS_PER_SECOND // 2)]
 
 
 @pytest.mark.parametrize(("capacity", "count"), [(0.05, 1), (0.3, 1), (0.7, 1), (0.97, 1), (0.7, 6)])
@@ -104,6 +106,22 @@ def test_share_has_a_minimum_and_leaves_it_without_feedback():
     assert controller.share == MIN_SHARE
     controller.update_share({}, 1.0, INTERVAL)
     assert controller.share == START_SHARE
+
+
+@pytest.mark.parametrize(
+    ("baseline", "has_waiting_commits", "expected"),
+    [(0.38, True, "slow"), (0.39, True, "normal"), (0.38, False, "idle")],
+)
+def test_commit_that_waits_through_a_window_is_its_latency(baseline, has_waiting_commits, expected):
+    """The two baselines give thresholds of 0.494 and 0.507 s, around the window of 0.5 s."""
+    history = AckWaitHistory()
+    for index in range(10):
+        history.add_sample(
+            sample := AckWaitSample(index, 10 * index, 10 * index * baseline, has_waiting_commits)
+        )
+    history.request_verdict(9)
+    history.add_sample(sample._replace(sampled_at=9.5))
+    assert history.request_verdict(9.5).state == expected
 
 
 def test_threshold_needs_several_windows_and_covers_their_spread():

@@ -1,9 +1,12 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.config.limits import FleetLimits
+from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, count_required_claims
 from ackctl.protocol.record import Member, ReplacementCause, RequestedReplacement
 from ackctl.protocol.record_updates import configure_instance, update_instance
 from tests.support.controller_records import SPEC, create_placed_record, create_resources, start_clone
+from tests.support.planned_cluster import PlannedCluster
 
 
 def get_position(resources, record):
@@ -116,3 +119,21 @@ def test_hosts_that_return_from_a_mass_failure_get_time_to_attach():
     resources.mark_host_reachable("a1", 1100.0)
     holds = [resources.get_rebuild_hold(host) for host in ("a1", "a2", "a3", "b1")]
     assert holds == [1220.0, 1220.0, 1220.0, None]
+
+
+@pytest.mark.parametrize(
+    ("limits", "expected_count"),
+    [({}, 6), ({"clones_per_host": 1}, 2), ({"clones_per_fleet": 4}, 4)],
+)
+def test_each_hop_of_a_chain_counts_against_the_budgets(limits, expected_count):
+    cluster = PlannedCluster()
+    resources = cluster.resources
+    resources.limits = FleetLimits(**limits)
+    cluster.declare(replicas=8)
+    cluster.run_for(0.1)
+    counts = count_required_claims(cluster.record)
+    assert counts[FLEET_CLONE_POOL] == expected_count
+    assert (
+        sum(count for pool, count in counts.items() if pool.startswith(HOST_CLONE_POOL)) == 2 * expected_count
+    )
+    assert all(count <= resources.get_limit(pool) for pool, count in counts.items())

@@ -23,6 +23,7 @@ from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import STATE_FILE_NAME, StateFile, StoredState
 from ackctl.agent.supervisor import Supervisor
 from ackctl.agent.transfer.donor import CloneSources
+from ackctl.agent.transfer.start_pacer import pace_first_start
 from ackctl.engines.interface import Engine, InstanceContext
 from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration
@@ -165,6 +166,7 @@ class Host:
         self.clone_sources[instance.name] = sources = CloneSources(instance)
         self._instance_tasks[instance.name] = [
             self._start_task(sources.throttle_forever()),
+            self._start_task(pace_first_start(instance)),
             self._start_task(Supervisor(instance).run()),
             self._start_task(self.disk.monitor_instance(instance)),
         ]

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
 
+import psutil
 from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
@@ -215,6 +216,9 @@ class Engine(ABC):
     @abstractmethod
     def get_process_state(self) -> ProcessState:
         """Work also for a process that an earlier agent started."""
+
+    def find_process(self) -> psutil.Process | None:
+        return None
 
     def read_start_sample(self) -> ActivitySample | None:
         """Return None unless a process exists and is starting, recovering or shutting down."""

@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
@@ -161,6 +162,9 @@ class MysqlEngine(Engine):
 
     def get_process_state(self) -> ProcessState:
         return self._process.get_state()
+
+    def find_process(self) -> psutil.Process | None:
+        return self._process.find_process()
 
     def read_start_sample(self) -> ActivitySample | None:
         return self._process.read_start_sample()

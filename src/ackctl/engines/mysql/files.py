@@ -46,7 +46,7 @@ EARLIER_UUID_COUNT = 3
 DEFAULT_OPTIONS = {
     # Workers commit in order, so their number bounds how many transactions share an fsync.
     "replica_parallel_workers": "64",
-    # With several threads, a clone stays above its rate limit.
+    # A relay carries one stream.
     "clone_max_concurrency": "1",
     # The longest interruption of the network, in minutes, after which MySQL can resume a clone.
     "clone_donor_timeout_after_network_failure": "30",

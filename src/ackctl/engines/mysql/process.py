@@ -82,13 +82,13 @@ class ServerProcess:
 
     def get_state(self) -> ProcessState:
         # The log is read second: a process that exits in between has already logged its shutdown.
-        is_running = self._find_process() is not None
+        is_running = self.find_process() is not None
         if self._read_shutdown_flag():
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
     def read_start_sample(self) -> ActivitySample | None:
-        process, has_begun_shutdown = self._find_process(), self._read_shutdown_flag()
+        process, has_begun_shutdown = self.find_process(), self._read_shutdown_flag()
         if process is None or (self._is_ready and not has_begun_shutdown):
             return None
         position = self._work_meter.read_position(process.pid)
@@ -129,7 +129,7 @@ class ServerProcess:
     async def kill(self) -> None:
         """SIGKILL is the only safe signal: a graceful shutdown reports success for waiting commits."""
         # An adopted server can have a second process, which its former service started.
-        while self._find_process():
+        while self.find_process():
             self.send_signal(signal.SIGKILL)
             await self.wait_for_exit()
 
@@ -141,7 +141,7 @@ class ServerProcess:
     @contextlib.contextmanager
     def _open_pidfd(self) -> Iterator[int | None]:
         pidfd = None
-        if process := self._find_process():
+        if process := self.find_process():
             with contextlib.suppress(ProcessLookupError):
                 pidfd = os.pidfd_open(process.pid)
         try:
@@ -150,7 +150,7 @@ class ServerProcess:
             if pidfd is not None:
                 os.close(pidfd)
 
-    def _find_process(self) -> psutil.Process | None:
+    def find_process(self) -> psutil.Process | None:
         with contextlib.suppress(psutil.Error, FileNotFoundError, ValueError):
             if self._process is None:
                 candidate = psutil.Process(int((self._directory / PID_FILE_NAME).read_text()))

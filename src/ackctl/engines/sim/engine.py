@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import psutil
 
 from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
@@ -125,6 +126,12 @@ class SimEngine(Engine):
         if (self._runtime_directory / SHUTDOWN_FILE).exists():
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
+
+    def find_process(self) -> psutil.Process | None:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if pid := sim_process.find_pid(self._runtime_directory):
+                return psutil.Process(pid)
+        return None
 
     def read_start_sample(self) -> ActivitySample | None:
         state = self.get_process_state()
