@@ -18,7 +18,7 @@ from ackctl.agent.gate_policy import (
 from ackctl.agent.leases import GRANT_DURATION
 from ackctl.lab.model.gate import EMPTY_ENGINE_STATUS
 from ackctl.protocol.activity import ActivityKind, ActivitySample
-from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.configuration import PrimaryRole, WriteMode
 from ackctl.protocol.gtid import GtidSet
 
 REPLICAS = frozenset("ab")
@@ -207,3 +207,15 @@ def test_commits_that_block_the_log_are_released_unless_no_replica_reports(is_is
         primary.grantors, primary.replicas = (), {}
     actions = [action for _ in range(200) for action in primary.decide()]
     assert any(isinstance(action, gate_policy.ReleaseCommits) for action in actions) != is_isolated
+
+
+def test_read_only_primary_keeps_its_readers_until_it_has_lost_its_ackers():
+    primary = Primary()
+    primary.role = replace(primary.role, write_mode=WriteMode.READ_ONLY)
+
+    def keep_sessions():
+        primary.engine = replace(primary.engine, is_read_only=True, is_gate_open=True)
+
+    assert primary.run_until_closure(keep_sessions) is None
+    primary.grantors = ()
+    assert primary.run_until_closure(keep_sessions) == (ClosureCause.LEASE_EXPIRED, 3.75)

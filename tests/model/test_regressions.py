@@ -4,7 +4,7 @@ import pytest
 
 from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution, list_system_actions
-from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
 from ackctl.protocol.reasons import FailoverUnsafe
 
 
@@ -69,7 +69,7 @@ def test_recovery_keeps_the_writes_that_a_primary_with_an_old_disk_has_lost():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)
     commands.request_switchover(world, "db-2")
-    run_until(world, lambda: world.nodes["db-1"].role == FENCED_ROLE)
+    run_until(world, lambda: world.nodes["db-1"].role == ReplicaRole(serving=True))
     faults.restore_old_disk(world, "db-2", 100)
     restore.restore_store(world, world.record)
     liveness.run_until_idle(Execution(world))

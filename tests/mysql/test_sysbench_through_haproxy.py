@@ -3,24 +3,19 @@
 import asyncio
 import contextlib
 import itertools
-import re
-import socket
 import subprocess
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import pytest
 
 from ackctl.engines.mysql.sessions import Session, connect_as_root
-from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
+from benchmarks.clients.deployment import EXAMPLE_DIRECTORY, TIMEOUT, run_haproxy, run_process
 from tests.support.programs import find_utility
 
-EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "haproxy"
-TIMEOUT = 600.0
 THREAD_COUNT = 8
 FLEET_FILE = (
     "".join(f'[hosts.host-{number}]\naddress = "127.0.0.1:{number}"\nslots = 1\n' for number in range(1, 8))
@@ -40,27 +35,6 @@ class Write(NamedTuple):
     row_id: int
     started_at: float
     ended_at: float
-
-
-@contextlib.contextmanager
-def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen]:
-    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-def write_haproxy_file(fleet: LocalFleet, port: int, path: Path) -> None:
-    """Replace only the addresses of the example."""
-    text = re.sub(r"(?m)^ +server .*\n", "", (EXAMPLE_DIRECTORY / "haproxy.cfg").read_text())
-    text = text.replace("bind 127.0.0.1:3306", f"bind 127.0.0.1:{port}")
-    for agent in fleet.layout.get_nodes("agent"):
-        for instance_port in agent.ports[1:]:
-            text += (
-                f"    server {agent.name}-{instance_port} {agent.host}:{instance_port} port {agent.port}\n"
-            )
-    path.write_text(text)
 
 
 def read_writes(directory: Path) -> list[Write]:
@@ -88,16 +62,13 @@ def test_only_the_switchover_fails_writes_and_no_acknowledged_row_is_missing(sta
     fleet = start_fleet(FLEET_FILE)
     output_directory = tmp_path / "writes"
     output_directory.mkdir()
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    write_haproxy_file(fleet, port, tmp_path / "haproxy.cfg")
     account = ensure_application_account(fleet.directory)
     (tmp_path / "sysbench.cfg").write_text(f"[general]\n[mysql]\nmysql-password={account.password}\n")
     sysbench_command = [
         find_utility("sysbench"),
         str(EXAMPLE_DIRECTORY / "recorded_insert.lua"),
         f"--config-file={tmp_path / 'sysbench.cfg'}",
-        *("--mysql-host=127.0.0.1", f"--mysql-port={port}", "--mysql-user=app", "--mysql-db=app"),
+        *("--mysql-host=127.0.0.1", "--mysql-user=app", "--mysql-db=app"),
         *(f"--threads={THREAD_COUNT}", "--rate=200", "--time=0", f"--output_directory={output_directory}"),
     ]
     phases: dict[str, tuple[float, float]] = {}
@@ -120,16 +91,8 @@ def test_only_the_switchover_fails_writes_and_no_acknowledged_row_is_missing(sta
         wait_until(has_every_thread_written, lambda: f"writes after {name}", TIMEOUT, 0.2)
         phases[name] = (started_at, time.monotonic())
 
-    with run_process(
-        [find_utility("haproxy"), "-f", str(tmp_path / "haproxy.cfg")], tmp_path / "haproxy.log"
-    ):
-        # HAProxy treats every server as up until its first check.
-        server_count = sum(agent.extra_port_count for agent in fleet.layout.get_nodes("agent"))
-        wait_until(
-            lambda: (tmp_path / "haproxy.log").read_text().count(" is DOWN") >= server_count - 1,
-            lambda: f"the first health checks; {(tmp_path / 'haproxy.log').read_text()}",
-            TIMEOUT,
-        )
+    with run_haproxy(fleet, find_utility("haproxy")) as deployment:
+        sysbench_command.append(f"--mysql-port={deployment.primary.port}")
         subprocess.run([*sysbench_command, "prepare"], check=True)
         with run_process([*sysbench_command, "run"], tmp_path / "sysbench.log") as sysbench:
             run_phase("start")

@@ -42,7 +42,7 @@ EMPTY = {"held_set": EMPTY_GTID_SET, **UNAPPLIED}
 
 ADD = steps.AddInstance("db-5", get_placement("c3"))
 FAILOVER = [steps.StartFailover("test"), *(steps.FenceInstance(f"db-{number}") for number in (1, 2, 3, 4))]
-SWITCHOVER = [steps.GateWrites("db-2"), steps.MakePrimaryReadOnly()]
+SWITCHOVER = [steps.GateWrites("db-2")]
 PROMOTE = steps.Promote(get_member("db-2"), HISTORY)
 RESTART = steps.RegisterIncarnation(Member("db-4", "next"), "db-4")
 UNCONFIRMED_FLOOR = [set_spec(ack_count=3, ack_floor=3), steps.RaiseAckCount(3)]
@@ -174,6 +174,11 @@ PROMOTION_REFUSALS = [
     ),
     Refusal("claims a barrier that db-2 has yet to write", [PROMOTE, pass_barrier], FAILOVER),
     Refusal("the failover outlasts the promotion", [PROMOTE, FAILOVER[0]], FAILOVER),
+    Refusal(
+        "the deposed primary db-1 is not fenced",
+        [PROMOTE, configure_instance("db-1", role=ReplicaRole(draining=True))],
+        FAILOVER,
+    ),
     Refusal("db-2 is not fenced", [PROMOTE], FAILOVER[:2]),
     Refusal(
         "the lease of the old primary",
@@ -194,7 +199,11 @@ PROMOTION_REFUSALS = [
         FAILOVER,
         {"db-3": None, "db-4": {"held_set": LONGER_HISTORY}},
     ),
-    Refusal("db-1 is not confirmed as read-only", [PROMOTE], SWITCHOVER[:1]),
+    Refusal(
+        "db-1 is not confirmed as read-only",
+        [PROMOTE],
+        [*SWITCHOVER, configure_primary(write_mode=WriteMode.GATED)],
+    ),
     Refusal("db-1 is not confirmed as read-only", [PROMOTE], SWITCHOVER, {"db-1": UNCONFIRMED}),
     Refusal("db-2 lacks new-db-1:2", [PROMOTE], SWITCHOVER, {"db-1": {"held_set": LONGER_HISTORY}}),
 ]

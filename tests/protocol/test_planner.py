@@ -36,7 +36,7 @@ def test_resize_steps(initial, declared, expected):
 
 @pytest.mark.parametrize(
     ("instance", "handover"),
-    [("db-2", ""), ("db-1", "start_switchover gate_writes make_primary_read_only promote")],
+    [("db-2", ""), ("db-1", "start_switchover gate_writes promote")],
 )
 def test_replacement_grows_before_it_shrinks(instance, handover):
     cluster = PlannedCluster()

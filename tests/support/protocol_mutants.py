@@ -143,6 +143,15 @@ def rule_11_promote_without_final_barrier(original, view, primary, target):
     return original(view, primary, target)
 
 
+@register_mutant(agent, "apply_primary_role")
+def rule_11_confirm_read_only_while_writes_wait(original, world, node, role):
+    """Disable semi-sync without closing the sessions."""
+    if role.write_mode is WriteMode.READ_ONLY:
+        for write in node.waiting_writes:
+            safety.record_success(world, node, write)
+    original(world, node, role)
+
+
 @register_mutant(steps.MarkExposed, "apply")
 def ignore_exposure(original, step, record, now):
     record = original(step, record, now)

@@ -13,7 +13,7 @@ from enum import StrEnum
 from msgspec import Struct
 from msgspec.structs import replace
 
-from ackctl.engines.interface import EngineStatus
+from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineStatus
 from ackctl.protocol.activity import ActivityKind, extend_stall_timeout
 from ackctl.protocol.configuration import PrimaryRole, Version, WriteMode
 from ackctl.protocol.gtid import GtidSet
@@ -168,10 +168,16 @@ def decide_gate(
     engine, actions = status.engine, list[GateAction]()
     state = _track_progress(state, role, status, now)
     phase, cause = state.phase, _find_closure_cause(state, role, status, now)
-    if engine.is_gate_open and cause:
+    takes_writes = engine.is_gate_open and not engine.is_read_only
+    has_only_readers = engine.keeps_readers or (engine.is_gate_open and engine.is_read_only)
+    # In a switchover both primaries serve reads, for as long as a replica would without its source.
+    if has_only_readers and (state.lease.overdue_seconds or 0.0) >= REPLICATION_TIMEOUT:
+        phase = Closed(engine.held_set, ClosureCause.LEASE_EXPIRED)
+        actions.append(CloseGate(ClosureCause.LEASE_EXPIRED))
+    elif takes_writes and cause:
         phase = Closed(engine.held_set, cause, _find_late_replicas(state, role, status, cause))
         actions.append(CloseGate(cause))
-    elif engine.is_gate_open:
+    elif takes_writes:
         phase = Open()
     elif isinstance(phase, Open):
         phase = Closed(engine.held_set)

@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ackctl.agent.activities import ActivityTracker, select_reported_activities
+from ackctl.agent.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_continuity import continue_log
@@ -16,6 +17,7 @@ from ackctl.agent.predecessor import PredecessorFence, find_predecessor
 from ackctl.agent.provisioning import abort_abandoned_clones
 from ackctl.agent.replica_monitor import ReplicaMonitor
 from ackctl.agent.roles import (
+    DemotionBlockedError,
     apply_role,
     close_gate,
     find_differences,
@@ -76,6 +78,9 @@ class IncarnationMonitor:
         self._apply_meter = RateMeter()
         self._warning_filter = WarningFilter()
         self._replica_monitor = ReplicaMonitor(instance)
+        self._clients = ClientMonitor(instance)
+        self._refused_demotion: tuple[Configuration, str] | None = None
+        """The configuration and its blocker. Each further attempt would stall the writes again."""
         self._no_op_writer = NoOpWriter(instance)
         self._safe_applied_set: GtidSet | None = None
         self._marker_set = EMPTY_GTID_SET
@@ -192,8 +197,16 @@ class IncarnationMonitor:
         if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
             self._withdraw_confirmation()
-        if configuration is not self._applied_configuration:
-            status = await self._apply_configuration(configuration, status)
+        if self._refused_demotion and (
+            self._refused_demotion[0] is not configuration or not status.is_gate_open
+        ):
+            self._refused_demotion = None
+        if configuration is not self._applied_configuration and self._refused_demotion is None:
+            try:
+                status = await self._apply_configuration(configuration, status)
+            except DemotionBlockedError as error:
+                self._refused_demotion = configuration, str(error)
+                status = await self._check_guarantee(await self._read_status())
         if isinstance(self._role, PrimaryRole):
             status = await self._enforce_gate_policy(self._role, status)
             self._no_op_writer.start_missing_commits(self._role, status)
@@ -202,6 +215,7 @@ class IncarnationMonitor:
             await self._replica_monitor.enforce_policy(
                 self._role, status, is_source_leased=self._is_source_leased()
             )
+        await self._clients.enforce_policy(configuration.preparation, self._role, status)
         self._error = None
         self._publish_status(status)
         return status
@@ -210,7 +224,8 @@ class IncarnationMonitor:
         """Close the gate and record an exposure if a client may have had a success without its acks."""
         guarantee = self._instance.state_file.current.guarantee
         cause = find_guarantee_violation(guarantee, status) if guarantee else None
-        if guarantee and self._applied_configuration and isinstance(self._role, PrimaryRole):
+        is_role_applied = self._applied_configuration or self._refused_demotion
+        if guarantee and is_role_applied and isinstance(self._role, PrimaryRole):
             admitted_replicas = status.allowed_replicas | status.connected_replicas
             if unknown_replicas := admitted_replicas - self._role.allowed_replicas:
                 cause = cause or f"replicas {sorted(unknown_replicas)} were admitted without a configuration"
@@ -230,6 +245,7 @@ class IncarnationMonitor:
         if not isinstance(role, PrimaryRole) and isinstance(self._role, PrimaryRole):
             self._gate.cancel_markers()
             self._gate = WriteGate(self._instance)
+            self._replica_monitor = ReplicaMonitor(self._instance)
         self._withdraw_confirmation()
         if await needs_stop_for_demotion(self._instance, configuration.tail_order):
             await self._instance.engine.stop()
@@ -252,6 +268,10 @@ class IncarnationMonitor:
         self._replication_backoff.reset()
         return status
 
+    def _is_held(self, role: ReplicaRole) -> bool:
+        """A failover fences the replica, and may need all that it has received."""
+        return self._instance.configuration.is_held and role.source is not None
+
     def _is_receiver_missing(self, role: Role, status: EngineStatus) -> bool:
         return status.source_address is None and get_source_address(self._settings, role) is not None
 
@@ -264,9 +284,14 @@ class IncarnationMonitor:
                 return await self._read_status()
         now = time.monotonic()
         needs_applier = role.source is not None or status.held_set != status.applied_set
+        needs_applier &= not self._is_held(role)
         if self._is_receiver_missing(role, status) or (needs_applier and not status.is_applier_running):
             if now >= self._replication_backoff.retry_at:
                 self._replication_backoff.schedule_retry(now)
+                if status.source_address and not status.is_applier_running and not status.replication_error:
+                    self._instance.add_notice(
+                        "applier_restarted", "restarting the stopped applier; `ackctl hold` leaves it stopped"
+                    )
                 source_address = get_source_address(self._settings, role)
                 await self._instance.engine.set_source(source_address, acking=role.acking)
                 return await self._read_status()
@@ -305,7 +330,7 @@ class IncarnationMonitor:
                 "connected_replicas": status.connected_replicas,
                 "connected_acker_count": status.connected_acker_count,
                 "late_replicas": self._gate.late_replicas,
-                "is_gate_open": status.is_gate_open,
+                "is_gate_open": status.is_gate_open and not status.is_read_only,
                 "commit_latency": instance.ack_waits.get_recent_latency(),
             }
         else:
@@ -314,7 +339,8 @@ class IncarnationMonitor:
             is_applier_stopped = not status.is_applier_running and (has_backlog or bool(self._role.source))
             role_fields = {
                 "is_source_connected": status.is_source_connected,
-                "is_applier_failed": is_applier_stalled or is_applier_stopped,
+                "is_applier_failed": (is_applier_stalled or is_applier_stopped)
+                and not self._is_held(self._role),
                 "lag_seconds": self._replica_monitor.get_lag(status),
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.
@@ -337,6 +363,9 @@ class IncarnationMonitor:
             continued_incarnations=continuity.predecessors if continuity else (),
             is_source_agent_lost=self._grantor.is_source_agent_lost(now),
             is_lease_granted=self._role == FENCED_ROLE and now < self._grantor.grant_expires_at,
+            preparation_blocker=self._refused_demotion[1]
+            if self._refused_demotion
+            else self._clients.blocker,
             settings=status.settings,
             warnings=tuple(warning.message for warning in status.warnings),
             held_set=status.held_set,
@@ -375,6 +404,8 @@ class IncarnationMonitor:
             )
         if is_pending:
             interval = min(interval, get_wait_poll_interval(now - self._role_changed_at))
+        if self._clients.blocker:
+            interval = min(interval, PREPARATION_POLL_INTERVAL)
         if watches := self._instance.watches:
             interval = min(interval, get_wait_poll_interval(now - watches.added_at))
         return interval

@@ -79,6 +79,9 @@ class Instance:
         """None until the agent has examined the instance."""
         self.is_observed = asyncio.Event()
         self.is_serving_reads = False
+        self.drain_started_at: float | None = None
+        self.replica_checked_at = -math.inf
+        """When a health check last found that the instance serves reads."""
         self._verified_marker: tuple[int, int] | None = None
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""

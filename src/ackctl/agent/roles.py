@@ -11,11 +11,26 @@ from ackctl.agent.settings import AgentSettings
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import ApplierMode, EngineError, EngineStatus
-from ackctl.protocol.configuration import Peer, Predecessor, PrimaryRole, ReplicaRole, Role, WriteMode
+from ackctl.protocol.configuration import (
+    Peer,
+    Predecessor,
+    Preparation,
+    PreparationKind,
+    PrimaryRole,
+    ReplicaRole,
+    Role,
+    WriteMode,
+)
 
 DRAIN_TIMEOUT = 0.05
 """How long waiting commits get to receive their acks before a change to read-only releases them."""
 READ_ONLY_TIMEOUT = 0.25
+RUNNING_WRITE_TIMEOUT = 1.25
+"""How long a planned change to read-only waits for running writes. New writes are queued meanwhile."""
+
+
+class DemotionBlockedError(EngineError):
+    """Running writes have kept the primary from becoming read-only. It is still writable."""
 
 
 class LocalPeer(Peer, frozen=True):
@@ -53,7 +68,7 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
         values["read_only"] = (status.is_read_only, is_read_only)
         values["draining"] = (bool(status.is_draining), False)
         allowed_replicas = role.allowed_replicas
-        if role.write_mode is not WriteMode.WRITABLE:
+        if role.write_mode is WriteMode.GATED:
             values["gate_open"] = (status.is_gate_open, False)
         if is_read_only:
             values["waiting_commits"] = (status.has_waiting_commits, False)
@@ -115,8 +130,8 @@ def find_guarantee_violation(guarantee: AckGuarantee, status: EngineStatus) -> s
 
 
 async def disable_semi_sync(instance: Instance, status: EngineStatus, purpose: str) -> None:
-    """Release every waiting commit. `status` must show a closed gate."""
-    assert not status.is_gate_open
+    """Release every waiting commit. `status` must show a closed gate, or that no commit can wait."""
+    assert not status.is_gate_open or _is_quiescent(status)
     _end_guarantee(instance, status)
     if status.has_waiting_commits:
         instance.state_file.update(released_at=instance.configuration.version)
@@ -143,7 +158,9 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
         await end_blocking_sessions(instance, "the promotion")
     if status.is_draining:
         await engine.set_draining(is_draining=False)
-    if status.is_gate_open and (is_promotion or role.write_mode is not WriteMode.WRITABLE):
+    if role.write_mode is not WriteMode.WRITABLE:
+        status = await _refuse_writes(instance, instance.configuration.preparation, status)
+    elif status.is_gate_open and is_promotion and (status.keeps_readers is None or not status.is_read_only):
         status = await close_gate(instance)
     if status.source_address is not None:
         await engine.set_source(None, acking=False)
@@ -155,7 +172,7 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
     ):
         await engine.set_source(None, acking=False)
         raise EngineError(f"the promotion waits for the applier; unapplied transactions: {unapplied}")
-    if role.write_mode is WriteMode.READ_ONLY:
+    if role.write_mode is WriteMode.READ_ONLY and not _is_quiescent(status):
         status = await _make_read_only(instance, status)
     await _apply_allow_list(instance, role.allowed_replicas, status)
     if status.ack_count != role.ack_count and role.write_mode is not WriteMode.READ_ONLY:
@@ -166,7 +183,31 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
     if status.is_read_only and role.write_mode is not WriteMode.READ_ONLY:
         if role.predecessor and role.predecessor.may_be_reachable and status.ack_count is None:
             await _fence_predecessor(instance, role.predecessor)
-        await engine.set_read_only(is_read_only=False)
+        await (engine.admit_markers() if status.is_gate_open else engine.set_read_only(is_read_only=False))
+
+
+def _is_quiescent(status: EngineStatus) -> bool:
+    """No commit waits and none can start, so no client gets a success when semi-sync is disabled."""
+    return status.is_read_only and not status.has_waiting_commits and not status.unsafe_settings
+
+
+async def _refuse_writes(
+    instance: Instance, preparation: Preparation | None, status: EngineStatus
+) -> EngineStatus:
+    """In a prepared demotion, each running write gets its acks and its answer, and no session ends."""
+    if status.is_gate_open and preparation and preparation.kind is PreparationKind.DEMOTION:
+        may_end_sessions = preparation.is_forced or not preparation.timeout
+        try:
+            async with asyncio.timeout(READ_ONLY_TIMEOUT if may_end_sessions else RUNNING_WRITE_TIMEOUT):
+                await instance.engine.set_read_only(is_read_only=True)
+        except TimeoutError:
+            if not (may_end_sessions or status.is_read_only):
+                await instance.engine.set_read_only(is_read_only=False)
+                raise DemotionBlockedError(f"writes that ran for over {RUNNING_WRITE_TIMEOUT:g} s") from None
+        else:
+            if _is_quiescent(status := await instance.engine.read_status()):
+                return status
+    return await close_gate(instance) if status.is_gate_open or status.keeps_readers else status
 
 
 async def _fence_predecessor(instance: Instance, predecessor: Predecessor) -> None:
@@ -198,7 +239,8 @@ async def _make_read_only(instance: Instance, status: EngineStatus) -> EngineSta
 async def _apply_replica_role(instance: Instance, role: ReplicaRole, status: EngineStatus) -> None:
     engine = instance.engine
     is_demotion = not status.is_read_only or status.ack_count is not None or status.has_waiting_commits
-    if status.is_gate_open and (is_demotion or not role.serving):
+    keeps_sessions = role.serving and (not is_demotion or _is_quiescent(status))
+    if (status.is_gate_open or status.keeps_readers) and not keeps_sessions:
         status = await close_gate(instance)
     if is_demotion:
         await disable_semi_sync(instance, status, "to become a replica")

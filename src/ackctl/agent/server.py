@@ -82,10 +82,10 @@ class AgentRoutes:
         return web.Response(text="ok\n", headers=self._id_headers)
 
     async def check_primary(self, request: web.Request) -> web.Response:
-        return check_health(self._host, request, is_writable_primary)
+        return await check_health(self._host, request, is_writable_primary)
 
     async def check_replica(self, request: web.Request) -> web.Response:
-        return check_health(self._host, request, is_serving_replica)
+        return await check_health(self._host, request, is_serving_replica)
 
 
 @asynccontextmanager

@@ -16,6 +16,7 @@ from ackctl.engines.mysql.takeover.report import ImportReport
 
 MAX_REQUEST_SIZE = 8 * 1024**2
 MAX_POLL_TIMEOUT = 60.0
+MAX_HOLD_DURATION = 7 * 86400.0
 MAX_NAME_COUNT = 20_000
 
 ClusterStateName = Literal["ready", "resizing", "degraded", "blocked", "paused"]
@@ -150,6 +151,16 @@ class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
     accept_data_loss: bool = False
 
 
+class HoldRequest(ClusterChange, frozen=True, kw_only=True):
+    instance: Name
+    duration: Annotated[float, Meta(ge=0, le=MAX_HOLD_DURATION)]
+    """0 ends the hold."""
+
+
+class SkipWaitRequest(ClusterChange, frozen=True, kw_only=True):
+    """The current waits for clients and cache loads end. Later ones are not affected."""
+
+
 class PauseRequest(ClusterChange, frozen=True, kw_only=True):
     """Failover, readmission and the K policy continue."""
 
@@ -246,6 +257,8 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     zone: str
     address: str
     """The client port. Empty while the instance is unreachable."""
+    agent_address: str = ""
+    """Where a load balancer checks the instance."""
     engine_version: str = ""
     """The release of the running MySQL server. Empty if it is unknown, and for the simulator."""
     pending_options: tuple[str, ...] = ()
@@ -477,6 +490,8 @@ RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change repl
 REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
 SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, "Promote a replica")
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
+HOLD = Route("POST", "/v1/hold", HoldRequest, ChangeResponse, "Hold a replica for maintenance")
+SKIP_WAIT = Route("POST", "/v1/skip-wait", SkipWaitRequest, ChangeResponse, "End the waits for clients")
 PAUSE = Route("POST", "/v1/pause", PauseRequest, ChangeResponse, "Pause resize steps, clones and deletions")
 RESUME = Route("POST", "/v1/resume", ResumeRequest, ChangeResponse, "Resume paused clusters")
 CANCEL = Route("POST", "/v1/cancel", CancelRequest, ChangeResponse, "Declare the previous spec again")
@@ -504,6 +519,8 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     REPLACE,
     SWITCHOVER,
     FAILOVER,
+    HOLD,
+    SKIP_WAIT,
     PAUSE,
     RESUME,
     CANCEL,

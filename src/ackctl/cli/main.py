@@ -30,6 +30,9 @@ _SECTIONS = {
         "resume": "changes.resume_clusters",
         "cancel": "changes.cancel_resizes",
         "rollout": "rollouts.rollout_group",
+        "skip-wait": "maintenance.skip_waits",
+        "hold": "maintenance.hold_instance",
+        "unhold": "maintenance.end_hold",
         "adopt": "adopt.adopt_clusters",
         "delete-orphan": "adopt.delete_orphan",
     },
@@ -42,6 +45,7 @@ _SECTIONS = {
     "Administer": {
         "controller": "administration.start_controller",
         "agent": "administration.start_agent",
+        "haproxy": "haproxy.follow_backends",
         "certificates": "administration.certificates_group",
         "store": "administration.store_group",
         "schema": "administration.print_schema",

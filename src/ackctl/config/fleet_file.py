@@ -17,6 +17,8 @@ FLEET_UNITS = {
     "replace_after": DURATION,
     "max_replica_lag": DURATION,
     "clone_stall_timeout": DURATION,
+    "drain_timeout": DURATION,
+    "warm_up_timeout": DURATION,
     "mass_failure_grace": DURATION,
     "long_transaction_duration": DURATION,
     "max_clone_rate": RATE,

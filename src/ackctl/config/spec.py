@@ -48,6 +48,10 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """The lag at which a replica is caught up, and above which it is drained if a fresher one serves."""
     clone_stall_timeout: float = 60.0
     """A clone without progress for this duration is stalled. See `planner.cloning` for its retry."""
+    drain_timeout: float = 60.0
+    """How long a switchover or a stop waits for the work of clients."""
+    warm_up_timeout: float = 600.0
+    """How long a new or restarted replica may load its cache before it serves."""
     cross_zone_acks: bool = False
     """Only replicas outside the primary's zone ack."""
     zones: tuple[str, ...] | UnsetType = UNSET

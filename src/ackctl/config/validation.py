@@ -101,7 +101,8 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
         return
     yield from _find_count_problems(spec)
     yield from _check_range("commit_timeout", spec.commit_timeout, 0.01, 3600, "s")
-    yield from _check_range("removal_retention", spec.removal_retention, 0, _YEAR, "s")
+    for key in ("removal_retention", "drain_timeout", "warm_up_timeout"):
+        yield from _check_range(key, getattr(spec, key), 0, _YEAR, "s")
     for key in ("replace_after", "max_replica_lag", "clone_stall_timeout"):
         yield from _check_range(key, getattr(spec, key), 0.01, _YEAR, "s")
     yield from _check_range("max_clone_rate", spec.max_clone_rate, 1000, _MAX_BYTES, "B/s")

@@ -77,6 +77,21 @@ class ApplierMode(StrEnum):
     MANY_WORKERS = "many_workers"
 
 
+class ClientSession(Struct, frozen=True, kw_only=True):
+    session_id: int
+    user: str
+    activity: str
+    duration: float = 0.0
+    """Seconds since its statement or transaction began."""
+    is_idle: bool = False
+    """It has no statement, transaction or lock. A log reader has received the whole log."""
+    is_operator: bool = False
+    """It belongs to an administrator, a backup or a log reader."""
+    is_writing: bool = False
+    holds_backup_lock: bool = False
+    was_write_refused: bool = False
+
+
 class EngineStatus(Struct, frozen=True, kw_only=True):
     """Effective values, read from the running engine."""
 
@@ -99,6 +114,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     warnings: tuple[EngineWarning, ...] = ()
     is_gate_open: bool
     is_read_only: bool
+    keeps_readers: bool | None = None
+    """`admit_markers` has closed the gate, so clients still read. None if the process cannot do that."""
     is_log_failed: bool
     unsafe_settings: tuple[str, ...]
     """Fixed settings that have drifted, such as the ack timeout, each as `name=value`."""
@@ -304,6 +321,28 @@ class Engine(ABC):
     async def set_applier_mode(self, mode: ApplierMode) -> None:
         """It has no effect on a serial applier, nor while a long transaction keeps the applier running."""
         return
+
+    async def list_client_sessions(self) -> list[ClientSession]:
+        return []
+
+    async def end_sessions(self, session_ids: set[int]) -> None:
+        """Close those of the sessions that run no statement."""
+        return
+
+    async def warm_up_cache(self) -> str | None:
+        """Begin or continue to load the cache. Return what remains to be done, or None."""
+        return None
+
+    async def prepare_promotion(self, replicas: frozenset[str]) -> None:
+        """Shorten a later promotion to which `replicas` attach. This admits none of them."""
+        return
+
+    async def admit_markers(self) -> None:
+        """Make a serving, read-only engine writable behind a gate that is closed only to writes.
+
+        It ends no session, and needs `EngineStatus.keeps_readers`. Any `set_gate` ends this state.
+        """
+        raise EngineError(f"{type(self).__name__} cannot keep its readers")
 
     async def end_blocking_sessions(self) -> int:
         """End the sessions whose locks block the applier or would block writes, and return their number."""

@@ -153,6 +153,21 @@ def request_switchover(record: ClusterRecord, target: str | None, now: float) ->
     return replace(record, switchover=Switchover(requested_at=now, target=target))
 
 
+def hold_instance(record: ClusterRecord, name: str, duration: float, now: float) -> ClusterRecord:
+    """A `duration` of 0 ends the hold."""
+    if _get_instance(record, name) is record.primary_instance and duration:
+        raise CommandError(f"{record.name}: {name} is the primary, and only a replica can be held")
+    holds = {other: until for other, until in record.holds.items() if other != name and until > now}
+    return replace(record, holds=holds | ({name: now + duration} if duration else {}))
+
+
+def skip_waits(record: ClusterRecord, now: float) -> ClusterRecord:
+    is_waiting = any(
+        item.configuration.preparation for item in record.instances.values() if not item.is_removed
+    )
+    return replace(record, waits_skipped_at=now) if is_waiting else record
+
+
 def order_failover(record: ClusterRecord, accepts_data_loss: bool, now: float) -> ClusterRecord:
     _require_primary(record)
     failover = Failover(

@@ -73,7 +73,7 @@ class WriteMode(StrEnum):
     WRITABLE = "writable"
     """The gate is open while `ack_count` ackers respond. Heartbeats and barriers are written."""
     GATED = "gated"
-    """The gate is closed and heartbeats are stopped. Barriers are written."""
+    """The gate is closed and only barriers are written. Only controllers of release 0.2 order this."""
     READ_ONLY = "read_only"
     """Nothing is written, no commit waits, and `ack_count` is not applied. The allowed replicas attach."""
 
@@ -126,6 +126,29 @@ class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
 FENCED_ROLE = ReplicaRole()
 
 Role = PrimaryRole | ReplicaRole
+
+
+class PreparationKind(StrEnum):
+    SERVICE = "service"
+    """Load the cache."""
+    STOP = "stop"
+    """Fail the health check, and close each reader's session when it is idle."""
+    DEMOTION = "demotion"
+    """Report long writes and backups. Sessions stay open through the change to read-only."""
+    PROMOTION = "promotion"
+    """Report backups, and do the work of a promotion that needs no stall."""
+
+
+class Preparation(Struct, frozen=True, forbid_unknown_fields=True):
+    """It is complete when the agent confirms it without a `preparation_blocker`."""
+
+    kind: PreparationKind
+    started_at: float
+    timeout: float
+    replicas: frozenset[str] = frozenset()
+    """The instances that will attach after the promotion."""
+    is_forced: bool = False
+    """The planner waits no longer, and the agent may end sessions."""
 
 
 def derive_id(cluster_secret: str, subject: str) -> str:
@@ -206,6 +229,9 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
     Only configurations from that release have True. The planner clears it, on the primary first.
     """
+    preparation: Preparation | None = None
+    is_held: bool = False
+    """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
     manifest: Manifest | None = None
     """Attached when the configuration is sent, so that a changed member list causes no new version."""
 

@@ -120,6 +120,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Why the last attempt to provision, start or configure the instance failed."""
     activities: dict[ActivityKind, Activity] = {}
     """Omits idle activities, and those that progress without a detail."""
+    preparation_blocker: str | None = None
+    """What the `Preparation` of the confirmed version waits for."""
     settings: SettingsReport | None = None
     warnings: tuple[str, ...] = ()
     """Conditions that need an operator, but leave the instance healthy."""

@@ -358,6 +358,36 @@ class SettingsDiffer(Reason, frozen=True):
     differences: tuple[str, ...]
 
 
+class AwaitingClients(Reason, frozen=True):
+    message_template = "the {operation} of {instance} waits up to {timeout:g} s for {blocker}"
+    action_template = "wait, or run `ackctl skip-wait {cluster}`"
+    cluster: str
+    instance: str
+    operation: str
+    blocker: str
+    timeout: float
+
+
+class WarmingUp(AwaitingClients, frozen=True):
+    message_template = "{instance} waits up to {timeout:g} s for {blocker} before it serves"
+
+
+class SwitchoverBlocked(Reason, frozen=True):
+    message_template = "after drain_timeout={timeout:g}s, a switchover would end {blocker} on {instance}"
+    action_template = "let the session finish, or end it with `ackctl skip-wait {cluster}`"
+    cluster: str
+    instance: str
+    blocker: str
+    timeout: float
+
+
+class InstanceHeld(Reason, frozen=True):
+    message_template = "waiting for the maintenance hold of {instance} to end"
+    action_template = "wait, or run `ackctl unhold {cluster} {instance}`"
+    cluster: str
+    instance: str
+
+
 class NoSwitchoverTarget(Reason, frozen=True):
     message_template = "the switchover waits for a healthy, caught-up target and a full quorum"
 

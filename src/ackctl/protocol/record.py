@@ -11,6 +11,8 @@ from ackctl.protocol.configuration import (
     CloneOrder,
     Configuration,
     Lifecycle,
+    Preparation,
+    PreparationKind,
     PrimaryRole,
     ReplicaRole,
     Version,
@@ -130,6 +132,10 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
         """The clone that holds a claim on the clone budgets."""
         provisioning = self.configuration.provisioning
         return provisioning if isinstance(provisioning, CloneOrder) else None
+
+    def get_preparation(self, kind: PreparationKind) -> Preparation | None:
+        preparation = self.configuration.preparation
+        return preparation if preparation and preparation.kind is kind else None
 
     @property
     def is_relaxed(self) -> bool:
@@ -287,6 +293,10 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """The current barrier was requested in this generation or a later one."""
     failover: Failover | None = None
     switchover: Switchover | None = None
+    holds: dict[str, float] = {}
+    """Until when each replica is held for maintenance."""
+    waits_skipped_at: float | None = None
+    """An operator has ended the waits for clients that began before this time."""
     mode: Mode = Managed()
     abandoned_cluster_ids: tuple[str, ...] = ()
     """Other clusters of this name, against which an operator has decided."""

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from enum import StrEnum
 
 from ackctl.protocol.activity import ActivityKind, ActivityState
-from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.configuration import FENCED_ROLE, PreparationKind
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait
@@ -86,6 +86,12 @@ def get_instance_state(
         return "stalled"
     if not observation.is_source_connected:
         return "disconnected"
+    if instance.configuration.is_held:
+        return "held"
+    if instance.get_preparation(PreparationKind.STOP):
+        return "draining"
+    if instance.get_preparation(PreparationKind.SERVICE) and not instance.is_caught_up:
+        return "warming_up"
     if observation.get_apply_detail():
         return "busy"
     if not instance.is_caught_up:

@@ -47,6 +47,7 @@ class Admin:
             "data_size": storage.bulk_size + storage.snapshot_size,
             "is_gate_open": database.is_gate_open,
             "is_read_only": database.is_read_only,
+            "keeps_readers": database.keeps_readers,
             "is_log_failed": storage.log.is_failed,
             "ack_count": committer.effective_ack_count or None,
             "ack_timeout": committer.ack_timeout,
@@ -78,13 +79,18 @@ class Admin:
 
     def set_gate(self, is_open: bool) -> None:
         database = self._database
-        database.is_gate_open = is_open
+        database.is_gate_open, database.keeps_readers = is_open, False
         if not is_open:
             message = (
                 f"UNKNOWN the write gate closed ({database.describe_acks()}); the write may still commit"
             )
             database.committer.abandon_writers(encode_error(message))
         self._evidence.write_event("gate_open", is_open)
+
+    async def admit_markers(self) -> None:
+        self.set_gate(False)
+        self._database.keeps_readers = True
+        await self.set_read_only(False)
 
     def set_relaxed(self, is_relaxed: bool) -> None:
         self._database.storage.is_relaxed = is_relaxed

@@ -146,7 +146,7 @@ class ClientConnection(asyncio.Protocol):
             "instance": database.options.instance,
             "run_id": database.incarnation,
             "process_id": os.getpid(),
-            "role": "replica" if database.is_read_only else "primary",
+            "role": "replica" if database.is_read_only or database.keeps_readers else "primary",
             "gate_open": int(database.is_gate_open),
             "ack_count": database.committer.effective_ack_count,
             "connected_replicas": len(database.source.sessions),

@@ -21,6 +21,8 @@ class Database:
         self.incarnation = str(uuid.uuid4())
         self.is_gate_open = False
         self.is_read_only = True
+        self.keeps_readers = False
+        """The gate is closed only to writes, and readers still see a replica."""
         self.is_draining = False
         self._read_only_request: object | None = None
         self.faults = Faults()
@@ -69,7 +71,7 @@ class Database:
     def get_read_refusal(self) -> str | None:
         if self.is_draining:
             return f"LOADING {self.options.instance} lags behind the primary; read from another instance"
-        if self.is_gate_open:
+        if self.is_gate_open or self.keeps_readers:
             return None
         if self.is_read_only:
             return f"LOADING {self.options.instance} is not serving clients"

@@ -61,6 +61,9 @@ class ClusterLink:
         Return whether a reachable agent has yet to accept a configuration.
         """
         primary = observations.get(record.primary.instance) if record.primary else None
+        watched_set = primary.barrier_set if primary else None
+        if primary and record.switchover and record.switchover.gated_at is not None:
+            watched_set = primary.held_set
         now = time.monotonic()
         sent_configurations: dict[str, tuple[object, float]] = {}
         sent_watches: dict[str, object] = {}
@@ -77,10 +80,10 @@ class ClusterLink:
                     stream.send_message(name, Configure(attach_manifest(record, name)))
                     sent_at = now
                 sent_configurations[name] = (identity, sent_at)
-            if primary and primary.barrier_set and observation and observation is not primary:
-                identity = (stream.connection_count, observation.incarnation, primary.barrier_set)
+            if watched_set and observation and observation is not primary:
+                identity = (stream.connection_count, observation.incarnation, watched_set)
                 if self._sent_watches.get(name) != identity and not instance.is_removed:
-                    stream.send_message(name, Watch(name, primary.barrier_set))
+                    stream.send_message(name, Watch(name, watched_set))
                 sent_watches[name] = identity
         self._sent_configurations, self._sent_watches = sent_configurations, sent_watches
         return bool(sent_configurations)

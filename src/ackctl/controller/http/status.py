@@ -127,6 +127,7 @@ def _create_instance_status(
         host=instance.placement.host,
         zone=instance.placement.zone,
         address=observation.client_address,
+        agent_address=instance.placement.agent_address,
         engine_version=observation.engine_version,
         pending_options=observation.settings.pending_options if observation.settings else (),
         differing_settings=describe_differences(

@@ -50,6 +50,7 @@ async def update_accounts(
             )
         if new_users:
             await _create_accounts(session, context, new_users, is_stored=stores_password)
+            await unlock_accounts(session, new_users)
     return True
 
 
@@ -69,7 +70,19 @@ async def _create_accounts(
     )
     # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
     await session.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {names}", *users)
-    await session.execute(f"ALTER USER {names} ACCOUNT UNLOCK", *users)
+
+
+async def create_locked_accounts(
+    session: Session, context: InstanceContext, users: Set[str], *, stores_password: bool
+) -> None:
+    async with suspend_super_read_only(session):
+        await update_accounts(session, context, set(), stores_password=stores_password)
+        await _create_accounts(session, context, users, is_stored=stores_password)
+
+
+async def unlock_accounts(session: Session, users: Collection[str]) -> None:
+    async with suspend_super_read_only(session):
+        await session.execute(f"ALTER USER {', '.join(['%s'] * len(users))} ACCOUNT UNLOCK", *users)
 
 
 async def _end_pending_logins(session: Session) -> None:

@@ -95,7 +95,7 @@ async def _sample_long_transaction(session: Session, applied_count: int) -> Acti
         return ActivitySample(position=(applied_count,))
     oldest = workers[0]
     has_statement = oldest["statement"] not in (None, "BEGIN")
-    detail = _format_statement(oldest["statement"]) if has_statement else f"transaction {oldest['gtid']}"
+    detail = format_statement(oldest["statement"]) if has_statement else f"transaction {oldest['gtid']}"
     states = (worker["state"] or "" for worker in workers)
     state = next(filter(_BLOCKED_STATE_PATTERN.match, states), None)
     if holders := await list_applier_blockers(session):
@@ -108,7 +108,7 @@ async def _sample_long_transaction(session: Session, applied_count: int) -> Acti
     return ActivitySample(position=(applied_count, cpu_ticks), detail=detail)
 
 
-def _format_statement(statement: str) -> str:
+def format_statement(statement: str) -> str:
     """Omit string literals, which can hold user data."""
     return " ".join(_STRING_LITERAL_PATTERN.sub("?", statement).split())[:MAX_STATEMENT_LENGTH]
 

@@ -13,6 +13,7 @@ from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.engines.interface import (
     ApplierMode,
+    ClientSession,
     CloneStatus,
     Engine,
     EngineError,
@@ -25,6 +26,7 @@ from ackctl.engines.interface import (
 )
 from ackctl.engines.mysql import (
     allow_list,
+    client_sessions,
     clone,
     donor,
     export,
@@ -110,6 +112,9 @@ class MysqlEngine(Engine):
         self._stores_password = context.stores_password
         self._declared_settings = context.settings
         self._needs_password_check = True
+        self._prepared_users: set[str] = set()
+        self._keeps_readers = False
+        """read_only stands in for offline_mode. After a new `connect`, the promotion is repeated."""
         self._is_empty_recipient = False
         """True from the initialization for a clone until the next start, which only receives that clone."""
 
@@ -246,6 +251,7 @@ class MysqlEngine(Engine):
 
     async def disconnect(self) -> None:
         connection, self._current_connection = self._current_connection, None
+        self._keeps_readers, self._prepared_users = False, set()
         if connection:
             connection.clone_recipient.detach()
             connection.maintenance.cancel_tasks()
@@ -264,7 +270,7 @@ class MysqlEngine(Engine):
         connection = self._connection
         async with connection.status.acquire() as session:
             settings = await connection.maintenance.read_settings(session)
-            status = await connection.status_reader.read_status(session)
+            status = await connection.status_reader.read_status(session, keeps_readers=self._keeps_readers)
         return msgspec.structs.replace(
             status, settings=settings, warnings=connection.maintenance.get_warnings()
         )
@@ -295,6 +301,9 @@ class MysqlEngine(Engine):
             # Each assignment of ON kills the logins in progress, those of replicas too.
             if bool(await session.read_value("SELECT @@global.offline_mode")) == is_open:
                 await session.execute("SET GLOBAL offline_mode = %s", int(not is_open))
+            if self._keeps_readers:
+                await session.execute("SET GLOBAL read_only = OFF")
+                self._keeps_readers = False
             self._connection.maintenance.handle_gate_change(is_open=is_open)
             if not is_open:
                 # offline_mode spares a session that had CONNECTION_ADMIN at its login, also after a REVOKE.
@@ -325,6 +334,34 @@ class MysqlEngine(Engine):
         async with self._connection.control.acquire() as session:
             await relaxed.set_applier_mode(session, self.context, mode)
 
+    async def list_client_sessions(self) -> list[ClientSession]:
+        async with self._connection.status.acquire() as session:
+            return await client_sessions.list_sessions(session)
+
+    async def end_sessions(self, session_ids: set[int]) -> None:
+        async with self._connection.gate.acquire() as session:
+            await client_sessions.end_idle_sessions(session, session_ids)
+
+    async def warm_up_cache(self) -> str | None:
+        return await self._connection.maintenance.buffer_pool.load_pages()
+
+    async def prepare_promotion(self, replicas: frozenset[str]) -> None:
+        users = {get_replica_user(self.context, instance) for instance in replicas}
+        async with self._connection.control.acquire() as session:
+            await replication.rotate_log_for_promotion(session)
+            await allow_list.create_locked_accounts(
+                session, self.context, users, stores_password=self._stores_password
+            )
+        self._prepared_users = users
+
+    async def admit_markers(self) -> None:
+        async with self._connection.control.acquire() as session:
+            await replication.discard_partial_transaction(session)
+            await replication.prepare_channel(session, self.context)
+            self._keeps_readers = True
+            await session.execute("SET GLOBAL super_read_only = OFF")
+            await remote_gate.ensure_fence_account(session, self.context)
+
     async def end_blocking_sessions(self) -> int:
         async with self._connection.gate.acquire() as session:
             return await locks.end_blocking_sessions(session)
@@ -340,6 +377,9 @@ class MysqlEngine(Engine):
             await session.execute(
                 "SET GLOBAL super_read_only = ON" if is_read_only else "SET GLOBAL read_only = OFF"
             )
+            self._keeps_readers = False
+            if not is_read_only:
+                self._connection.maintenance.events.request_start()
             await remote_gate.ensure_fence_account(session, self.context)
 
     async def set_ack_count(self, ack_count: int | None) -> None:
@@ -365,7 +405,10 @@ class MysqlEngine(Engine):
             unlocked_users = await allow_list.list_unlocked_users(session)
             if users and not unlocked_users:
                 await replication.rotate_log_for_promotion(session)
-            if unlocked_users != users:
+            prepared_users, self._prepared_users = self._prepared_users, set()
+            if users and not unlocked_users and users <= prepared_users:
+                await allow_list.unlock_accounts(session, users)
+            elif unlocked_users != users:
                 await allow_list.update_accounts(
                     session, self.context, users, stores_password=self._stores_password
                 )
@@ -410,7 +453,7 @@ class MysqlEngine(Engine):
                 await session.execute(f"SET GLOBAL {name} = {SAFE_SETTINGS[name]}")
 
     async def write_marker(self) -> GtidSet:
-        return await self._connection.marker_writer.write_marker()
+        return await self._connection.marker_writer.write_marker(passes_read_only=self._keeps_readers)
 
     async def are_markers(self, gtid_set: GtidSet) -> bool:
         async with self._connection.logs.acquire() as session:

@@ -50,6 +50,8 @@ DEFAULT_OPTIONS = {
     "clone_max_concurrency": "1",
     # The longest interruption of the network, in minutes, after which MySQL can resume a clone.
     "clone_donor_timeout_after_network_failure": "30",
+    # A clone and a restart load the listed pages before they serve.
+    "innodb_buffer_pool_dump_pct": "100",
     "max_connections": "1000",
     # A replica that connects cannot ack until the primary has scanned one log file from its start.
     "max_binlog_size": "128M",

@@ -19,7 +19,8 @@ _EXPLICIT_LOCK_QUERIES = f"""
     SELECT thread_id AS thread_id, processlist_id AS id, MIN(owner_event_id) AS event_id,
         MAX(lock_type != 'SHARED_READ') AS is_explicit
     FROM performance_schema.metadata_locks JOIN {_CLIENT_THREADS} ON thread_id = owner_thread_id
-    WHERE lock_type IN ('SHARED_READ', 'SHARED_READ_ONLY', 'SHARED_NO_READ_WRITE')
+    WHERE lock_type IN ('SHARED_READ_ONLY', 'SHARED_NO_READ_WRITE')
+        OR (lock_type = 'SHARED_READ' AND object_schema NOT IN ('performance_schema', 'information_schema'))
         OR (object_type = 'GLOBAL' AND lock_type = 'SHARED')
     GROUP BY thread_id, processlist_id
 """

@@ -7,6 +7,7 @@ from dataclasses import replace
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import EngineWarning, InstanceContext
 from ackctl.engines.mysql import allow_list, files, replication
+from ackctl.engines.mysql.buffer_pool import BufferPool
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import get_replica_instance
 from ackctl.engines.mysql.effective_settings import SettingsReader
@@ -36,6 +37,7 @@ class Maintenance:
         self._settings_reader = SettingsReader(context)
         self._tasks: dict[str, PeriodicTask] = {}
         self.events = EventScheduler(connector, session, is_declared_on=_is_scheduler_declared_on(context))
+        self.buffer_pool = BufferPool(session)
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
     async def start_tasks(self, control: SerialSession) -> None:
@@ -52,6 +54,7 @@ class Maintenance:
                 ("connection_limit", lambda: self._limiter.enforce_limits(self._session, control)),
                 ("scheduled_event", self.events.reconcile_events),
                 ("receiver", lambda: self._repair_receiver(control)),
+                ("buffer_pool", self.buffer_pool.dump_page_list),
                 ("unmanaged_copy", self._find_copies),
             )
         }

@@ -12,8 +12,8 @@ IDLE_SESSION_COUNT = 2
 
 # The condition holds the marker back while an account statement has lifted super_read_only on a replica.
 _INSERT_MARKER = (
-    "INSERT INTO ackctl.markers (written_at) SELECT UTC_TIMESTAMP(6) FROM DUAL WHERE NOT @@global.read_only; "
-    "SELECT ROW_COUNT()"
+    "INSERT INTO ackctl.markers (written_at) SELECT UTC_TIMESTAMP(6) FROM DUAL "
+    "WHERE %s OR NOT @@global.read_only; SELECT ROW_COUNT()"
 )
 _COMMIT_MARKER = (
     "DELETE FROM ackctl.markers WHERE id = LAST_INSERT_ID(); COMMIT; SELECT @@global.gtid_executed"
@@ -32,13 +32,13 @@ class MarkerWriter:
         while len(self._idle_sessions) < IDLE_SESSION_COUNT:
             self._idle_sessions.append(await self._connector.open_session(MARKER_USER))
 
-    async def write_marker(self) -> GtidSet:
+    async def write_marker(self, *, passes_read_only: bool) -> GtidSet:
         """With binlog_order_commits, gtid_executed after the commit has every earlier transaction."""
         session = self._idle_sessions.pop() if self._idle_sessions else None
         session = session or await self._connector.open_session(MARKER_USER)
         try:
             await session.execute("BEGIN")
-            if not await session.read_value(_INSERT_MARKER):
+            if not await session.read_value(_INSERT_MARKER, passes_read_only):
                 raise EngineError("cannot write a marker: read_only is ON")
             gtid_set = GtidSet.parse(await session.read_value(_COMMIT_MARKER))
         except BaseException:

@@ -74,7 +74,7 @@ SMALL_FOOTPRINT_OPTIONS = {
     "performance_schema_users_size": "0",
     "performance_schema_events_stages_history_long_size": "0",
     "performance_schema_events_statements_history_long_size": "0",
-    "performance_schema_events_statements_history_size": "0",
+    "performance_schema_events_statements_history_size": "4",
     "performance_schema_events_transactions_history_long_size": "0",
     "performance_schema_events_waits_history_long_size": "0",
     "performance_schema_max_statement_stack": "1",

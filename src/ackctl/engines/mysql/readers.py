@@ -11,14 +11,14 @@ _REFUSAL = (
 )
 """As a prefix of init_connect, it fails for a reader. The server skips it for CONNECTION_ADMIN and SUPER."""
 
-_OPERATOR_USERS_QUERY = (
+OPERATOR_USERS_QUERY = (
     "SELECT user FROM mysql.user WHERE 'Y' IN (process_priv, reload_priv, super_priv) "
     "UNION SELECT user FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN'"
 )
 _READERS_QUERY = f"""
     SELECT processlist_id AS id
     FROM performance_schema.threads
-    WHERE connection_type IS NOT NULL AND processlist_user NOT IN ({_OPERATOR_USERS_QUERY})
+    WHERE connection_type IS NOT NULL AND processlist_user NOT IN ({OPERATOR_USERS_QUERY})
         AND thread_id NOT IN (
             SELECT thread_id FROM performance_schema.events_transactions_current
             WHERE state = 'ACTIVE' AND timer_wait / 1e12 > %s

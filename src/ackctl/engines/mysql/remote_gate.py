@@ -19,7 +19,8 @@ FENCE_USER = "ackctl_fence"
 async def ensure_fence_account(session: Session, context: InstanceContext) -> None:
     """Create the account on a writable server. `session` does not log its statements."""
     if await session.read_value(
-        "SELECT @@global.read_only OR EXISTS (SELECT 1 FROM mysql.global_grants WHERE user = %s)", FENCE_USER
+        "SELECT @@global.super_read_only OR EXISTS (SELECT 1 FROM mysql.global_grants WHERE user = %s)",
+        FENCE_USER,
     ):
         return
     await session.execute(

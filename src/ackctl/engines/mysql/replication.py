@@ -13,6 +13,8 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.transport.addresses import parse_address
 
 _MAX_RETRY_COUNT = 2**31 - 1
+_MAX_SCANNED_LOG_SIZE = 256 * 1024
+"""A scan of this many bytes takes less time than a rotation."""
 _LOGIN_OPTIONS = (
     "SOURCE_USER = %s, SOURCE_PASSWORD = '', SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
     "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s"
@@ -127,7 +129,9 @@ async def rotate_log_for_promotion(session: Session) -> None:
 
     With semi-sync enabled the server is already a primary, where a waiting commit would block the rotation.
     """
-    if not await session.read_value("SELECT @@global.rpl_semi_sync_source_enabled"):
+    if await session.read_value("SELECT @@global.rpl_semi_sync_source_enabled"):
+        return
+    if (await session.execute("SHOW BINARY LOG STATUS"))[0]["Position"] > _MAX_SCANNED_LOG_SIZE:
         await session.execute("FLUSH LOCAL BINARY LOGS")
 
 

@@ -143,7 +143,7 @@ class StatusReader:
         self._applier_reader = ApplierReader()
         self._no_op_reader = NoOpReader(read_earlier_uuids(context))
 
-    async def read_status(self, session: Session) -> EngineStatus:
+    async def read_status(self, session: Session, *, keeps_readers: bool = False) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
             await self._refresh_data_size()
             await self._write_volume.read_counters(session)
@@ -151,6 +151,9 @@ class StatusReader:
         counter_rows, accounts, threads, channels, (owned,), (variables,) = await session.execute_batch(
             _STATUS_QUERIES
         )
+        keeps_readers = keeps_readers and bool(variables["read_only"]) and not variables["super_read_only"]
+        if keeps_readers:
+            variables |= {"read_only": 0, "offline_mode": 1}
         counters = {row["Variable_name"].removeprefix("Rpl_semi_sync_"): row["Value"] for row in counter_rows}
         channel = channels[0] if channels else {}
         is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
@@ -196,6 +199,7 @@ class StatusReader:
             page_write_rate=self._write_volume.page_write_rate,
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
+            keeps_readers=keeps_readers,
             is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=_list_unsafe_settings(variables, is_relaxed=is_relaxed),
             is_relaxed=is_relaxed,

@@ -15,6 +15,7 @@ from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import (
     REPLICATION_TIMEOUT,
+    ClientSession,
     CloneStatus,
     Engine,
     EngineError,
@@ -218,6 +219,17 @@ class SimEngine(Engine):
 
     async def _set_syncs(self, *, is_relaxed: bool) -> None:
         await self._call_method("set_relaxed", is_relaxed=is_relaxed)
+
+    async def list_client_sessions(self) -> list[ClientSession]:
+        """Each request is answered at once, so only a simulated backup has a session that lasts."""
+        if not (await self._call_method("read_status")).get("has_read_lock"):
+            return []
+        return [
+            ClientSession(session_id=1, user="backup", activity="holds a read lock", holds_backup_lock=True)
+        ]
+
+    async def admit_markers(self) -> None:
+        await self._call_method("admit_markers")
 
     async def end_blocking_sessions(self) -> int:
         if not (await self._call_method("read_status")).get("has_read_lock"):

@@ -27,7 +27,7 @@ GROWTH_EVENTS = ("add_instance", "start_clone", "finish_provisioning", "start_ac
 REUSE_EVENTS = ("reuse_instance", "register_incarnation", "start_acking")
 REMOVAL_EVENTS = ("begin_removal", "stop_acking", "stop_instance")
 FAILOVER_EVENTS = ("start_failover", "fence_instance", "promote")
-SWITCHOVER_EVENTS = ("gate_writes", "make_primary_read_only", "promote")
+SWITCHOVER_EVENTS = ("gate_writes", "promote")
 
 
 def generate_scenario(seed: int, engine: EngineName, round_count: int = 3) -> str:

@@ -33,6 +33,7 @@ from ackctl.protocol.configuration import (
     CloneOrder,
     Configuration,
     Lifecycle,
+    PreparationKind,
     PrimaryRole,
     ReplicaRole,
     WriteMode,
@@ -164,11 +165,20 @@ def _apply_configuration(world: World, node: Node, configuration: Configuration)
     elif isinstance(node.role, ReplicaRole) and node.held != node.applied:
         # A promotion stops the receiver and waits for the applier.
         return _fence_without_confirmation(world, node)
+    elif node.is_gate_open and _is_prepared_demotion(configuration, role):
+        # Waiting writes can still succeed. The next step stands for their end, or for the timeout.
+        node.is_gate_open, node.has_lease, node.confirmed_version = False, False, None
+        return True
     else:
         safety.record_effective_ack_count(world, node, configuration.version, role)
         apply_primary_role(world, node, role)
     node.confirmed_version = configuration.version
     return True
+
+
+def _is_prepared_demotion(configuration: Configuration, role: PrimaryRole) -> bool:
+    kind = configuration.preparation.kind if configuration.preparation else None
+    return role.write_mode is WriteMode.READ_ONLY and kind is PreparationKind.DEMOTION
 
 
 def _is_configuration_failing(node: Node, configuration: Configuration) -> bool:
@@ -187,6 +197,10 @@ def _fence_without_confirmation(world: World, node: Node) -> bool:
 
 def _apply_replica_role(world: World, node: Node, role: ReplicaRole) -> None:
     if isinstance(node.role, PrimaryRole):
+        if role.serving and node.role.write_mode is WriteMode.READ_ONLY:
+            # The sessions stay open while semi-sync is disabled, so a write that still waited would succeed.
+            for write in node.waiting_writes:
+                safety.record_success(world, node, write)
         release_waiting_commits(node)
     if not isinstance(node.role, ReplicaRole) or node.role.source != role.source:
         node.attached_at = world.transaction_count

@@ -55,6 +55,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "barrier_generation": STEP,  # Policy
         "failover": STEP | COMMAND | REBUILD,  # Intent
         "switchover": STEP | COMMAND | REBUILD,  # Policy
+        "holds": COMMAND,
+        "waits_skipped_at": COMMAND,
         "mode": COMMAND | SUSPENSION | REBUILD,
         "abandoned_cluster_ids": REBUILD,
         "orphans": COMMAND | ORPHAN | REBUILD,
@@ -112,6 +114,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "role": STEP,  # Rule 9
         "errant_set": STEP,  # Rule 9
         "tail_order": STEP,  # Rule 15
+        "preparation": STEP,  # Policy
+        "is_held": STEP,  # Policy
         "manifest": IMMUTABLE,
     },
     PrimaryRole: {

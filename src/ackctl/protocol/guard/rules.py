@@ -304,6 +304,11 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
         require(not after.failover, f"rule 9: the failover outlasts the promotion of {name}")
         require(candidate.configuration.role == FENCED_ROLE, f"rule 9: {name} is not fenced")
         require(not view.may_primary_hold_lease(), "rule 13: the lease of the old primary has not expired")
+        old_primary_name = before.primary.instance if before.primary else name
+        require(
+            old_primary_name == name or after.instances[old_primary_name].configuration.role == FENCED_ROLE,
+            f"rule 9: the deposed primary {old_primary_name} is not fenced",
+        )
         if not accepts_data_loss:
             _check_failover(view, candidate, held_set)
     elif before.primary:
@@ -390,7 +395,9 @@ def _check_replica(
             primary and view.record.version < new.required_barrier <= primary.configuration.version,
             f"rule 2: required_barrier={new.required_barrier} of {name} is not a new version of the primary",
         )
-    if new.is_caught_up and not old.is_caught_up:
+    # Rule 11 proves that the successor of a read-only primary holds what that primary holds.
+    is_demotion = old is view.primary and after.primary != view.record.primary and not view.record.failover
+    if new.is_caught_up and not old.is_caught_up and not is_demotion:
         barrier = view.get_barrier()
         require(
             barrier is not None and view.has_applied(old, barrier),

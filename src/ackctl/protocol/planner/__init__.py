@@ -17,6 +17,7 @@ from ackctl.protocol.planner import (
     failover,
     failure_detection,
     lag,
+    preparation,
     relaxation,
     removal,
     replication,
@@ -189,6 +190,8 @@ def _plan_with_primary(
     yield from replication.plan_purged_replicas(view, observation)
     yield from acks.plan_ackers(view)
     yield from replication.plan_attachment(view, primary, role)
+    yield from preparation.plan_holds(view)
+    yield from preparation.plan_preparation_ends(view, removal.get_unwanted_names(view))
     yield from sizing.plan_replacements(view, resources)
     if not record.is_paused:
         yield from sizing.plan_additions(view, resources)

@@ -4,10 +4,11 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.configuration import Lifecycle, PreparationKind
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
+from ackctl.protocol.planner.preparation import plan_reader_drain
 from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
 from ackctl.protocol.planner.switchover import get_switchover_targets
@@ -68,6 +69,14 @@ def _get_retained_set(view: ClusterView, replica: InstanceRecord) -> GtidSet | N
     return None if observation.is_applier_failed or observation.is_log_failed else observation.applied_set
 
 
+def get_unwanted_names(view: ClusterView) -> set[str]:
+    """Return the replicas that `plan_removals` removes once it is safe."""
+    if view.record.is_paused:
+        return set()
+    surplus = _choose_surplus_replica(view)
+    return {replica.name for replica in view.replicas if replica.replacement_cause or replica is surplus}
+
+
 def _is_host_request_met(view: ClusterView, instance: InstanceRecord) -> bool:
     return instance.replacement_host is None or any(
         other.placement.host == instance.replacement_host and (other is view.primary or view.is_ready(other))
@@ -96,6 +105,8 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             replica.is_caught_up and view.get_problem(replica) is None,
             not is_withheld_from_clients(view, replica),
             replica.name == switchover_target,
+            replica.configuration.is_held,
+            not replica.get_preparation(PreparationKind.STOP),
             not view.is_lagging(replica),
             view.is_ack_eligible(replica),
             -zone_sizes[replica.placement.zone],
@@ -116,8 +127,10 @@ def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
     withheld_names = {other.name for other in view.replicas if is_withheld_from_clients(view, other)}
     if withheld_names and replica.name not in withheld_names and view.is_ready(replica):
         return Wait(RemovalHeld(replica.name))
-    return check_lag(view, remaining_ackers, required_count, spec.max_replica_lag) or BeginRemoval(
-        replica.name
+    return (
+        check_lag(view, remaining_ackers, required_count, spec.max_replica_lag)
+        or plan_reader_drain(view, replica)
+        or BeginRemoval(replica.name)
     )
 
 

@@ -7,6 +7,7 @@ from ackctl.protocol.log_retention import get_position, needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining, needs_drain
+from ackctl.protocol.planner.preparation import plan_warm_up
 from ackctl.protocol.planner.settings import may_serve_clients
 from ackctl.protocol.reasons import CatchingUp, CatchUpDiverging, Wait
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
@@ -54,10 +55,18 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
             # A receiver that the primary refuses retries only after a delay, so the primary goes first.
             if role != desired_role and (is_attached or view.get_evidence(primary)):
                 yield ConfigureReplica(replica.name, desired_role)
-        elif role != FENCED_ROLE:
-            yield ConfigureReplica(replica.name, FENCED_ROLE)
+        elif role != (detached_role := _get_detached_role(replica)):
+            yield ConfigureReplica(replica.name, detached_role)
         elif view.get_evidence(replica):
             yield AllowReplica(replica.name)
+
+
+def _get_detached_role(replica: InstanceRecord) -> ReplicaRole:
+    """Only after a switchover is a replica caught up although the primary does not admit it."""
+    role = replica.configuration.role
+    if replica.is_caught_up and isinstance(role, ReplicaRole):
+        return ReplicaRole(serving=role.serving, draining=role.draining)
+    return FENCED_ROLE
 
 
 def plan_catch_up(view: ClusterView, primary_observation: Observation) -> Decisions:
@@ -75,8 +84,10 @@ def plan_catch_up(view: ClusterView, primary_observation: Observation) -> Decisi
             continue
         if replica.required_barrier is None:
             yield RequestBarrier(replica.name)
-        decision = check_lag(view, [replica], 1, view.record.spec.max_replica_lag) or MarkCaughtUp(
-            replica.name
+        decision = (
+            check_lag(view, [replica], 1, view.record.spec.max_replica_lag)
+            or plan_warm_up(view, replica)
+            or MarkCaughtUp(replica.name)
         )
         yield _explain_divergence(view, evidence, primary_observation, decision)
 

@@ -1,11 +1,21 @@
 """Rule 11: move the primary role without losing a transaction."""
 
-from ackctl.protocol.configuration import WriteMode
+from ackctl.protocol.configuration import PreparationKind, WriteMode
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
+from ackctl.protocol.planner.preparation import explain_hold, is_wait_skipped, plan_preparation
 from ackctl.protocol.planner.settings import find_differences
-from ackctl.protocol.reasons import AwaitingConfirmation, CatchingUp, NoSwitchoverTarget, SettingsDiffer, Wait
+from ackctl.protocol.reasons import (
+    AwaitingBarrier,
+    AwaitingConfirmation,
+    Blocked,
+    CatchingUp,
+    NoSwitchoverTarget,
+    SettingsDiffer,
+    SwitchoverBlocked,
+    Wait,
+)
 from ackctl.protocol.record import InstanceRecord, Switchover
-from ackctl.protocol.steps import AbortSwitchover, GateWrites, MakePrimaryReadOnly, Promote
+from ackctl.protocol.steps import AbortSwitchover, EndClientWait, GateWrites, PostponeSwitchover, Promote
 from ackctl.protocol.view import ClusterView
 
 TARGET_LAG = 0.1
@@ -29,7 +39,9 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
     return [
         replica
         for replica in ready_replicas
-        if count_ackers(replica) >= view.record.ack_count and not find_differences(view, replica)
+        if count_ackers(replica) >= view.record.ack_count
+        and not find_differences(view, replica)
+        and not replica.get_preparation(PreparationKind.STOP)
     ]
 
 
@@ -40,6 +52,9 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
         for replica in get_switchover_targets(view)
         if replica.name == switchover.target or (switchover.target is None and not replica.replacement_cause)
     ]
+    if wait := _explain_unavailable_replica(view, has_target=bool(targets)):
+        yield wait
+        return
     if not targets:
         deadline = switchover.requested_at + TARGET_TIMEOUT
         is_overdue = view.now >= deadline
@@ -51,12 +66,54 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
         return
     elapsed = max(0.0, view.now - switchover.requested_at)
     max_lag = min(view.record.spec.max_replica_lag, TARGET_LAG + TARGET_LAG_GROWTH * elapsed)
-    if decision := check_lag(view, targets, 1, max_lag):
+    # A backup lock on the primary blocks barriers too, so its sessions are examined first.
+    if decision := _wait_for_sessions(view, view.primary, PreparationKind.DEMOTION) or check_lag(
+        view, targets, 1, max_lag
+    ):
         yield decision
-    elif barrier := view.get_barrier():
+    elif (barrier := view.get_barrier()) and view.has_barrier_passed():
         donors = view.get_donor_names()
-        current_targets = [replica for replica in targets if view.has_applied(replica, barrier)]
-        yield GateWrites(min(current_targets, key=lambda replica: replica.name in donors).name)
+        target = min(
+            (replica for replica in targets if view.has_applied(replica, barrier)),
+            key=lambda replica: (
+                replica.name in donors,
+                not replica.get_preparation(PreparationKind.PROMOTION),
+            ),
+        )
+        yield _wait_for_sessions(view, target, PreparationKind.PROMOTION) or GateWrites(target.name)
+    else:
+        yield Wait(AwaitingBarrier(view.record.ack_count))
+
+
+def _explain_unavailable_replica(view: ClusterView, *, has_target: bool) -> Wait | None:
+    """A change of source starts a held applier. A target is not ready until it confirms each version."""
+    for replica in view.replicas:
+        if wait := explain_hold(view, replica):
+            return wait
+        is_awaited = replica.get_preparation(PreparationKind.PROMOTION) or not has_target
+        observation = view.get_live_observation(replica)
+        if is_awaited and observation and not observation.error and not view.get_evidence(replica):
+            return Wait(AwaitingConfirmation((replica.name,)))
+    return None
+
+
+def _wait_for_sessions(
+    view: ClusterView, instance: InstanceRecord | None, kind: PreparationKind
+) -> Decision | None:
+    """A migration or a backup can have run for hours, so only an operator ends it, never a timeout."""
+    decision = plan_preparation(view, instance, kind) if instance else None
+    if not isinstance(decision, EndClientWait) or decision.preparation is None:
+        return decision
+    record = view.record
+    if is_wait_skipped(view, decision.preparation) or not record.spec.drain_timeout:
+        return decision
+    reason = SwitchoverBlocked(record.name, decision.instance, decision.blocker, record.spec.drain_timeout)
+    # The planner would start the switchover of a replacement again at once.
+    return (
+        Blocked(reason)
+        if view.primary and view.primary.replacement_cause
+        else AbortSwitchover(reason.describe())
+    )
 
 
 def plan_gated_switchover(
@@ -71,18 +128,30 @@ def plan_gated_switchover(
     yield Timer(gated_at + GATE_TIMEOUT)
 
 
+def _plan_refused_demotion(view: ClusterView, primary: InstanceRecord) -> Decision | None:
+    """A long write can begin after the preparation. The agent then leaves the primary writable."""
+    observation, preparation = view.get_current_observation(primary), primary.configuration.preparation
+    if observation is None or observation.preparation_blocker is None or preparation is None:
+        return None
+    if preparation.is_forced:
+        return None
+    cause = f"{primary.name} cannot become read-only because of {observation.preparation_blocker}"
+    is_overdue = view.now >= preparation.started_at + view.record.spec.drain_timeout
+    return AbortSwitchover(cause) if is_overdue else PostponeSwitchover(cause)
+
+
 def _plan_handover(view: ClusterView, primary: InstanceRecord, target: InstanceRecord) -> Decision:
     role, primary_evidence, evidence = (
         view.record.primary_role,
         view.get_evidence(primary),
         view.get_evidence(target),
     )
+    if role and role.write_mode is not WriteMode.READ_ONLY:
+        return PostponeSwitchover("an earlier release has begun it")
+    if primary_evidence is None and (decision := _plan_refused_demotion(view, primary)):
+        return decision
     if role is None or primary_evidence is None or evidence is None or target.member is None:
         return Wait(AwaitingConfirmation((primary.name, target.name)))
-    if role.write_mode is WriteMode.GATED:
-        barrier = view.get_barrier()
-        if barrier is not None and view.has_barrier_passed() and view.has_applied(target, barrier):
-            return MakePrimaryReadOnly()
-    elif primary_evidence.held_set | evidence.held_set <= evidence.applied_set:
+    if primary_evidence.held_set | evidence.held_set <= evidence.applied_set:
         return Promote(target.member, evidence.held_set)
     return Wait(CatchingUp((target.name,)))

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
-from ackctl.protocol.configuration import Predecessor, PrimaryRole, WriteMode
+from ackctl.protocol.configuration import Predecessor, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log_tail import CutTail, HoldTail, KeepTail
 from ackctl.protocol.record import ClusterRecord, Durability, Failover, Member, Switchover
@@ -121,10 +121,18 @@ class Promote(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         predecessor = _find_unfenced_predecessor(record)
         record = _order_tail_cut(record, self.held_set)
-        if record.primary:
+        if record.primary and record.failover:
             record = record_updates.fence_instance(record, record.primary.instance)
-        for name in record.instances:
-            record = record_updates.update_instance(record, name, is_caught_up=False, required_barrier=None)
+        elif record.primary:
+            # After a switchover every instance holds a prefix of the history, so readers stay.
+            name = record.primary.instance
+            record = record_updates.update_instance(record, name, is_caught_up=True)
+            record = record_updates.configure_instance(record, name, role=ReplicaRole(serving=True))
+        for name, instance in record.instances.items():
+            is_caught_up = instance.is_caught_up and not record.failover and name != self.member.instance
+            record = record_updates.update_instance(
+                record, name, is_caught_up=is_caught_up, required_barrier=None
+            )
             record = record_updates.clear_ack_failures(record, name)
         record = record_updates.update_instance(
             record, self.member.instance, is_leaving=False, unhealthy_since=None, needs_settings_check=False
@@ -199,19 +207,26 @@ class GateWrites(Step, frozen=True):
     target: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = replace(record, switchover=Switchover(requested_at=now, target=self.target, gated_at=now))
-        return record_updates.configure_primary(record, now, write_mode=WriteMode.GATED)
+        switchover = replace(
+            record.switchover or Switchover(requested_at=now), target=self.target, gated_at=now
+        )
+        return record_updates.configure_primary(
+            replace(record, switchover=switchover), now, write_mode=WriteMode.READ_ONLY
+        )
 
     def describe(self) -> str:
-        return f"close the write gate for the switchover to {self.target}"
+        return f"make the primary read-only for the switchover to {self.target}"
 
 
-class MakePrimaryReadOnly(Step, frozen=True):
+class PostponeSwitchover(Step, frozen=True):
+    cause: str
+
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return record_updates.configure_primary(record, now, write_mode=WriteMode.READ_ONLY)
+        record = replace(record, switchover=record.switchover and replace(record.switchover, gated_at=None))
+        return record_updates.configure_primary(record, now, write_mode=WriteMode.WRITABLE)
 
     def describe(self) -> str:
-        return "the target has applied the final barrier; make the primary read-only"
+        return f"switchover is postponed: {self.cause}"
 
 
 class AbortSwitchover(Step, frozen=True):

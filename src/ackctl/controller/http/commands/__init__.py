@@ -27,6 +27,8 @@ COMMAND_HANDLERS = dict(
         _bind_handler(api.REPLACE, clusters.handle_replace),
         _bind_handler(api.SWITCHOVER, clusters.handle_switchover),
         _bind_handler(api.FAILOVER, clusters.handle_failover),
+        _bind_handler(api.HOLD, clusters.handle_hold),
+        _bind_handler(api.SKIP_WAIT, clusters.handle_skip_wait),
         _bind_handler(api.PAUSE, clusters.handle_pause),
         _bind_handler(api.RESUME, clusters.handle_resume),
         _bind_handler(api.CANCEL, clusters.handle_cancel),

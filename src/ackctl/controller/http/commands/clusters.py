@@ -64,6 +64,21 @@ async def handle_failover(context: CommandContext, request: api.FailoverRequest)
     )
 
 
+async def handle_hold(context: CommandContext, request: api.HoldRequest) -> list[Edit]:
+    return create_cluster_edits(
+        context.cache,
+        "hold",
+        request,
+        lambda record: commands.hold_instance(record, request.instance, request.duration, time.time()),
+    )
+
+
+async def handle_skip_wait(context: CommandContext, request: api.SkipWaitRequest) -> list[Edit]:
+    return create_cluster_edits(
+        context.cache, "skip_wait", request, lambda record: commands.skip_waits(record, time.time())
+    )
+
+
 async def handle_pause(context: CommandContext, request: api.PauseRequest) -> list[Edit]:
     return create_cluster_edits(
         context.cache, "pause", request, lambda record: commands.set_paused(record, True)

@@ -1,0 +1,1 @@
+"""What applications see of planned work on MySQL behind HAProxy."""

@@ -1,0 +1,168 @@
+"""`ackctl haproxy`: keeps the server slots of a running HAProxy equal to the clusters' instances."""
+
+import socket
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+import click
+
+from ackctl.api import types
+from ackctl.api.client import ApiError, Client
+from ackctl.cli import options
+from ackctl.cli.errors import CommandFailedError
+from ackctl.transport.addresses import parse_address
+
+SYNC_INTERVAL = 1.0
+SOCKET_TIMEOUT = 5.0
+BACKEND_SUFFIXES = ("primary", "replicas")
+_FORCED_MAINTENANCE = 0x01
+_FORCED_DRAIN = 0x08
+
+
+class Endpoint(NamedTuple):
+    address: str
+    port: int
+    agent_address: str
+    agent_port: int
+
+
+Slots = dict[str, Endpoint | None]
+"""By server name. A free slot has None."""
+
+
+def run_commands(socket_path: Path, *commands: str) -> str:
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(SOCKET_TIMEOUT)
+        connection.connect(str(socket_path))
+        connection.sendall(f"{'; '.join(commands)}\n".encode())
+        with connection.makefile() as reply:
+            return reply.read()
+
+
+def read_backends(socket_path: Path) -> dict[str, Slots]:
+    lines = run_commands(socket_path, "show servers state").strip().splitlines()
+    if len(lines) < 2 or not lines[1].startswith("# be_id"):
+        raise CommandFailedError(f"socket={socket_path} does not answer like an HAProxy stats socket")
+    backends: dict[str, Slots] = {}
+    for line in lines[2:]:
+        row = dict(zip(lines[1].split()[1:], line.split(), strict=False))
+        endpoint = Endpoint(
+            row["srv_addr"], int(row["srv_port"]), row["srv_check_addr"], int(row["srv_check_port"])
+        )
+        is_free = int(row["srv_admin_state"]) & (_FORCED_MAINTENANCE | _FORCED_DRAIN)
+        if row["be_name"].rpartition("-")[2] in BACKEND_SUFFIXES and row["srv_name"].startswith("ackctl"):
+            backends.setdefault(row["be_name"], {})[row["srv_name"]] = None if is_free else endpoint
+    return backends
+
+
+def plan_slot_changes(
+    slots: Slots, endpoints: Mapping[str, Endpoint | None]
+) -> Iterator[tuple[str, Endpoint | None]]:
+    """An instance whose endpoint is unknown may be in any slot, so none is freed then."""
+    free_names = [name for name, endpoint in slots.items() if endpoint is None]
+    for name, endpoint in slots.items():
+        if endpoint and endpoint not in endpoints.values() and all(endpoints.values()):
+            free_names.append(name)
+            yield name, None
+    for instance, endpoint in endpoints.items():
+        if endpoint and endpoint not in slots.values():
+            if not free_names:
+                raise CommandFailedError(
+                    f"none of {len(slots)} slots is free for {instance}; enlarge server-template"
+                )
+            yield free_names.pop(0), endpoint
+
+
+def _assign_slot(socket_path: Path, backend: str, name: str, endpoint: Endpoint | None) -> None:
+    settings = ["state maint"]
+    if endpoint:
+        # A server that leaves maintenance counts as up until its first check.
+        settings += [
+            f"addr {endpoint.address} port {endpoint.port}",
+            f"check-addr {endpoint.agent_address} port {endpoint.agent_port}",
+            "state drain",
+            "health down",
+            "state ready",
+        ]
+    reply = run_commands(socket_path, *(f"set server {backend}/{name} {setting}" for setting in settings))
+    if read_backends(socket_path).get(backend, {}).get(name) != endpoint:
+        raise CommandFailedError(f"HAProxy did not change {backend}/{name}: {' '.join(reply.split())}")
+    click.echo(f"{backend}/{name}: {f'{endpoint.address} port {endpoint.port}' if endpoint else 'free'}")
+
+
+def _resolve_address(address: str) -> tuple[str, int]:
+    host, port = parse_address(address)
+    return str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0]), port
+
+
+class BackendSynchronizer:
+    """Keeps the last known endpoints, to refill a reloaded HAProxy while no controller answers."""
+
+    def __init__(self, client: Client, socket_path: Path) -> None:
+        self._client = client
+        self._socket_path = socket_path
+        self._endpoints: dict[str, dict[str, Endpoint | None]] = {}
+
+    def synchronize_backends(self) -> list[str]:
+        """Return the errors. One cluster's error does not affect the others."""
+        try:
+            backends = read_backends(self._socket_path)
+        except (OSError, CommandFailedError) as error:
+            return [f"cannot read the servers from socket={self._socket_path}: {error}"]
+        errors = (
+            []
+            if backends
+            else ["no backend CLUSTER-primary or CLUSTER-replicas has `server-template ackctl`"]
+        )
+        for cluster in dict.fromkeys(backend.rpartition("-")[0] for backend in backends):
+            try:
+                self._read_endpoints(cluster)
+            except (ApiError, OSError) as error:
+                errors.append(f"{cluster}: {error}")
+                if isinstance(error, ApiError) and error.code == "unavailable":
+                    break
+        for backend, slots in backends.items():
+            if (endpoints := self._endpoints.get(backend.rpartition("-")[0])) is None:
+                continue
+            try:
+                for name, endpoint in plan_slot_changes(slots, endpoints):
+                    _assign_slot(self._socket_path, backend, name, endpoint)
+            except (OSError, CommandFailedError) as error:
+                errors.append(f"{backend}: {error}")
+        return errors
+
+    def _read_endpoints(self, cluster: str) -> None:
+        (status,) = self._client.call(types.STATUS, types.Selection(clusters=(cluster,))).clusters
+        self._endpoints[cluster] = {
+            instance.name: Endpoint(
+                *_resolve_address(instance.address), *_resolve_address(instance.agent_address)
+            )
+            if instance.address and instance.agent_address
+            else self._endpoints.get(cluster, {}).get(instance.name)
+            for instance in status.instances
+        }
+
+
+@click.command("haproxy")
+@click.argument("socket_path", type=options.PATH, metavar="SOCKET")
+@click.option("--once", is_flag=True, help="Update the servers once and exit.")
+@options.config_option
+def follow_backends(socket_path: Path, once: bool, config: Path | None) -> None:
+    """Keep the servers of HAProxy's backends CLUSTER-primary and CLUSTER-replicas up to date.
+
+    SOCKET is a stats socket with `level admin`. Read-only credentials suffice.
+    """
+    synchronizer = BackendSynchronizer(options.create_client(config), socket_path)
+    if once:
+        if errors := synchronizer.synchronize_backends():
+            raise CommandFailedError("\n".join(errors))
+        return
+    errors = []
+    while True:
+        previous_errors, errors = errors, synchronizer.synchronize_backends()
+        for error in errors:
+            if error not in previous_errors:
+                click.echo(f"warning: {error}", err=True)
+        time.sleep(SYNC_INTERVAL)

@@ -1,0 +1,82 @@
+"""Lists the sessions of applications and operators, and closes them between two statements."""
+
+from collections.abc import Collection
+
+from ackctl.engines.interface import ClientSession
+from ackctl.engines.mysql.applier import format_statement
+from ackctl.engines.mysql.locks import list_explicit_lock_holders
+from ackctl.engines.mysql.options import IS_OWN_USER
+from ackctl.engines.mysql.readers import OPERATOR_USERS_QUERY
+from ackctl.engines.mysql.sessions import Row, Session
+
+_READ_ONLY_ERRORS = (1290, 1836)
+_IDLE_LOG_READER_STATE = "has sent all binlog"
+_QUERIES = f"""
+    SELECT thread_id AS thread_id, processlist_id AS id, processlist_user AS user,
+        processlist_command AS command, processlist_state AS state, processlist_time AS seconds,
+        LEFT(processlist_info, 1000) AS statement, processlist_user IN ({OPERATOR_USERS_QUERY}) AS is_operator
+    FROM performance_schema.threads WHERE connection_type IS NOT NULL AND processlist_command != 'Killed'
+    HAVING NOT {IS_OWN_USER};
+    SELECT thread_id AS thread_id, timer_wait / 1e12 AS seconds
+    FROM performance_schema.events_transactions_current WHERE state = 'ACTIVE';
+    SELECT DISTINCT owner_thread_id AS thread_id, object_type = 'BACKUP LOCK' AS is_backup
+    FROM performance_schema.metadata_locks
+    WHERE lock_type LIKE 'SHARED_WRITE%'
+        OR (object_type, lock_type) IN (('GLOBAL', 'INTENTION_EXCLUSIVE'), ('BACKUP LOCK', 'SHARED'));
+    SELECT DISTINCT thread_id AS thread_id FROM performance_schema.events_statements_history
+    WHERE mysql_errno IN {_READ_ONLY_ERRORS}
+"""
+_COMMAND_QUERY = "SELECT processlist_command FROM performance_schema.threads WHERE processlist_id = %s"
+
+
+async def list_sessions(session: Session) -> list[ClientSession]:
+    threads, transactions, locks, refusals = await session.execute_batch(_QUERIES)
+    lock_holder_ids = await list_explicit_lock_holders(session) if threads else set()
+    transaction_seconds = {row["thread_id"]: row["seconds"] or 0.0 for row in transactions}
+    writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
+    backup_threads = {row["thread_id"] for row in locks if row["is_backup"]}
+    refused_threads = {row["thread_id"] for row in refusals}
+
+    def create_session(row: Row) -> ClientSession:
+        thread_id = row["thread_id"]
+        if row["command"].startswith("Binlog Dump"):
+            is_idle = _IDLE_LOG_READER_STATE in (row["state"] or "")
+            return ClientSession(
+                session_id=row["id"],
+                user=row["user"],
+                activity="reads the log",
+                is_idle=is_idle,
+                is_operator=True,
+            )
+        holds_lock = row["id"] in lock_holder_ids or thread_id in backup_threads
+        is_running = row["command"] != "Sleep"
+        if is_running:
+            activity = format_statement(row["statement"] or row["command"])
+        elif holds_lock:
+            activity = "holds a table or backup lock"
+        else:
+            activity = "in a transaction" if thread_id in transaction_seconds else "idle"
+        return ClientSession(
+            session_id=row["id"],
+            user=row["user"],
+            activity=activity,
+            duration=max(transaction_seconds.get(thread_id, 0.0), _get_statement_duration(row) * is_running),
+            is_idle=not (is_running or holds_lock or thread_id in transaction_seconds),
+            is_operator=bool(row["is_operator"]),
+            is_writing=thread_id in writing_threads,
+            holds_backup_lock=holds_lock,
+            was_write_refused=thread_id in refused_threads,
+        )
+
+    return list(map(create_session, threads))
+
+
+def _get_statement_duration(row: Row) -> float:
+    """Return a lower bound. processlist_time is the difference of two times in whole seconds."""
+    return max(0.0, (row["seconds"] or 0) - 1.0)
+
+
+async def end_idle_sessions(session: Session, session_ids: Collection[int]) -> None:
+    for session_id in session_ids:
+        if await session.read_value(_COMMAND_QUERY, session_id) == "Sleep":
+            await session.kill_threads([session_id])

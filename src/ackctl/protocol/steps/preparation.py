@@ -1,0 +1,47 @@
+"""Steps that prepare an instance's clients for planned work. No promise depends on them."""
+
+from typing import ClassVar
+
+from ackctl.protocol import record_updates
+from ackctl.protocol.configuration import Preparation
+from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.steps.base import Step
+
+
+class SetPreparation(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    preparation: Preparation | None
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.configure_instance(record, self.instance, preparation=self.preparation)
+        is_primary = record.primary is not None and record.primary.instance == self.instance
+        return record_updates.configure_primary(record, now) if is_primary else record
+
+    def describe(self) -> str:
+        if self.preparation is None:
+            return f"end the preparation of {self.instance}"
+        return f"prepare {self.instance} for its {self.preparation.kind}"
+
+
+class EndClientWait(SetPreparation, frozen=True):
+    is_reported: ClassVar[bool] = True
+
+    blocker: str
+
+    def describe(self) -> str:
+        return f"{self.instance} no longer waits for {self.blocker}"
+
+
+class SetHold(Step, frozen=True):
+    instance: str
+    is_held: bool
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(record, self.instance, is_held=self.is_held)
+
+    def describe(self) -> str:
+        if self.is_held:
+            return f"{self.instance} is held for maintenance, so its applier may stay stopped"
+        return f"the hold of {self.instance} ends"

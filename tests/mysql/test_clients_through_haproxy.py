@@ -1,0 +1,102 @@
+"""What applications see of planned work, behind the example HAProxy configuration."""
+
+import contextlib
+
+import pymysql
+import pytest
+
+from ackctl.lab.waiting import wait_until
+from benchmarks.clients.deployment import CLUSTER, fetch_rows, run_haproxy
+from benchmarks.clients.scenarios import run_refresh, run_switchovers
+from tests.support.fleet_files import format_fleet_file
+from tests.support.programs import find_utility
+from tests.support.scenario import assert_throughout
+
+pytestmark = pytest.mark.mysql
+
+
+@pytest.fixture
+def start_deployment(start_fleet):
+    with contextlib.ExitStack() as cleanup:
+
+        def start(host_count, **settings):
+            fleet = start_fleet(format_fleet_file(engine="mysql", **settings), host_count=host_count)
+            return cleanup.enter_context(run_haproxy(fleet, find_utility("haproxy")))
+
+        yield start
+
+
+def is_connected(connection):
+    with contextlib.suppress(pymysql.OperationalError):
+        return bool(fetch_rows(connection, "SELECT 1"))
+    return False
+
+
+def test_switchovers_give_every_write_a_definite_outcome_and_keep_readers(start_deployment):
+    run_switchovers(start_deployment(3), count=6, rate=100)
+
+
+def test_refresh_ends_no_query_and_change_capture_gets_every_row_once(start_deployment):
+    run_refresh(start_deployment(6, replicas=1), rate=50, query_duration=2.5)
+
+
+def test_switchover_waits_for_a_hold_a_backup_and_a_long_write(start_deployment):
+    deployment = start_deployment(3, drain_timeout="10m")
+    fleet = deployment.fleet
+    primary, target, other = (instance.name for instance in fleet.get_status(CLUSTER).instances)
+    deployment.primary.run_query("CREATE TABLE item (id INT PRIMARY KEY)")
+    writer, backup = deployment.primary.open_connection(), deployment.open_root_connection(other)
+
+    def wait_for_reason(text):
+        fleet.wait_for_status(CLUSTER, lambda status: text in status.reason)
+        assert fleet.get_status(CLUSTER).primary == primary
+
+    def is_applier_running():
+        query = "SELECT service_state FROM performance_schema.replication_applier_status"
+        return fetch_rows(backup, query) == (("ON",),)
+
+    deployment.change_cluster("hold", other)
+    fetch_rows(backup, "STOP REPLICA SQL_THREAD")
+    fetch_rows(writer, "BEGIN")
+    fetch_rows(writer, "INSERT INTO item VALUES (1)")
+    fleet.run_command("switchover", CLUSTER, "--to", target)
+    wait_for_reason(f"hold of {other}")
+    assert_throughout(2.0, lambda: not is_applier_running())
+    fleet.run_command("unhold", CLUSTER, other)
+    wait_until(is_applier_running, "the restart of the applier")
+
+    wait_for_reason(f"session {writer.thread_id()} of user app (in a transaction)")
+    with deployment.open_root_connection(target) as backup:
+        fetch_rows(backup, "LOCK INSTANCE FOR BACKUP")
+        fleet.run_command("skip-wait", CLUSTER)
+        wait_for_reason(f"promotion of {target} waits up to 600 s for session {backup.thread_id()}")
+    fleet.wait_for_status(CLUSTER, lambda status: status.primary == target and status.state == "ready")
+    with pytest.raises(pymysql.OperationalError, match="1290"):
+        fetch_rows(writer, "COMMIT")
+    wait_until(lambda: not is_connected(writer), "the end of the refused session", 60.0, 0.5)
+
+
+def test_new_replica_loads_the_pages_of_its_donor_before_it_serves(start_deployment):
+    deployment = start_deployment(3, replicas=1)
+    fleet = deployment.fleet
+    deployment.primary.run_query("CREATE TABLE item (id INT PRIMARY KEY, payload VARBINARY(1000))")
+    rows = ",".join(f"({key}, RANDOM_BYTES(1000))" for key in range(5000))
+    deployment.primary.run_query(f"INSERT INTO item VALUES {rows}")
+
+    def read_cached_pages(instance):
+        query = (
+            "SELECT CONCAT(space, ',', page_number) FROM information_schema.innodb_buffer_page "
+            "JOIN information_schema.innodb_tablespaces USING (space) WHERE name = 'app/item'"
+        )
+        with deployment.open_root_connection(instance.name) as root:
+            return {page for (page,) in fetch_rows(root, query)}
+
+    def has_listed_pages(instance):
+        path = fleet.get_instance(instance.name).data_directory / "ib_buffer_pool"
+        return path.exists() and len(read_cached_pages(instance) & set(path.read_text().split())) > 300
+
+    wait_until(
+        lambda: all(map(has_listed_pages, fleet.get_status(CLUSTER).instances)), "the lists", 60.0, 0.5
+    )
+    deployment.change_cluster("resize", "--replicas", "2")
+    assert len(read_cached_pages(fleet.get_status(CLUSTER).instances[-1])) > 300
