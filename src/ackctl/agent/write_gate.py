@@ -110,6 +110,9 @@ class WriteGate:
             actions = [action for action in actions if isinstance(action, CloseGate)]
         elif not isinstance(self._state.phase, Closed):
             await self._store_guarantee(role, status)
+        elif status.keeps_readers:
+            # The agent's loop syncs this while the ackers connect, instead of just before the gate opens.
+            self._update_guarantee(role, status)
         for action in actions:
             await self._run_action(action, role, status)
         return any(not isinstance(action, WriteMarker) for action in actions)
@@ -142,13 +145,17 @@ class WriteGate:
                     markers.add(marker)
                     marker.add_done_callback(markers.discard)
 
-    async def _store_guarantee(self, role: PrimaryRole, status: EngineStatus) -> None:
+    def _update_guarantee(self, role: PrimaryRole, status: EngineStatus) -> AckGuarantee:
         state_file = self._instance.state_file
         guarantee = state_file.current.guarantee
         fallback_count = guarantee.fallback_count if guarantee else status.fallback_count
         guarantee = AckGuarantee(role.ack_count, fallback_count)
         if guarantee != state_file.current.guarantee:
             state_file.update(guarantee=guarantee)
+        return guarantee
+
+    async def _store_guarantee(self, role: PrimaryRole, status: EngineStatus) -> None:
+        state_file, guarantee = self._instance.state_file, self._update_guarantee(role, status)
         if state_file.durable is None or state_file.durable.guarantee != guarantee:
             await state_file.flush()
 

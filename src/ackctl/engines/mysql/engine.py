@@ -406,8 +406,9 @@ class MysqlEngine(Engine):
             if users and not unlocked_users:
                 await replication.rotate_log_for_promotion(session)
             prepared_users, self._prepared_users = self._prepared_users, set()
-            if users and not unlocked_users and users <= prepared_users:
-                await allow_list.unlock_accounts(session, users)
+            if unlocked_users < users <= prepared_users:
+                await allow_list.unlock_accounts(session, users - unlocked_users)
+                self._prepared_users = prepared_users
             elif unlocked_users != users:
                 await allow_list.update_accounts(
                     session, self.context, users, stores_password=self._stores_password

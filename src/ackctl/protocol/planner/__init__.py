@@ -188,8 +188,8 @@ def _plan_with_primary(
     elif not observation.is_gate_open and record.established_ack_count:
         yield gate_wait
     yield from replication.plan_purged_replicas(view, observation)
-    yield from acks.plan_ackers(view)
-    yield from replication.plan_attachment(view, primary, role)
+    yield from switchover.defer_spare_admissions(view, acks.plan_ackers(view))
+    yield from switchover.defer_spare_admissions(view, replication.plan_attachment(view, primary, role))
     yield from preparation.plan_holds(view)
     yield from preparation.plan_preparation_ends(view, removal.get_unwanted_names(view))
     yield from sizing.plan_replacements(view, resources)

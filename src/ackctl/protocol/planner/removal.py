@@ -4,8 +4,8 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.configuration import Lifecycle, PreparationKind
+from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import plan_reader_drain

@@ -1,6 +1,6 @@
 """Rule 11: move the primary role without losing a transaction."""
 
-from ackctl.protocol.configuration import PreparationKind, WriteMode
+from ackctl.protocol.configuration import PreparationKind, ReplicaRole, WriteMode
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, is_wait_skipped, plan_preparation
 from ackctl.protocol.planner.settings import find_differences
@@ -15,7 +15,15 @@ from ackctl.protocol.reasons import (
     Wait,
 )
 from ackctl.protocol.record import InstanceRecord, Switchover
-from ackctl.protocol.steps import AbortSwitchover, EndClientWait, GateWrites, PostponeSwitchover, Promote
+from ackctl.protocol.steps import (
+    AbortSwitchover,
+    AllowReplica,
+    EndClientWait,
+    GateWrites,
+    PostponeSwitchover,
+    Promote,
+    StartAcking,
+)
 from ackctl.protocol.view import ClusterView
 
 TARGET_LAG = 0.1
@@ -24,6 +32,7 @@ TARGET_LAG_GROWTH = 0.05
 TARGET_TIMEOUT = 30.0
 GATE_TIMEOUT = 5.0
 """Seconds after which a switchover is rolled back: without a target, and with the gate closed."""
+ADMISSION_DELAY = 0.5
 
 
 def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
@@ -126,6 +135,22 @@ def plan_gated_switchover(
     if view.now >= gated_at + GATE_TIMEOUT:
         yield AbortSwitchover(f"it did not finish within {GATE_TIMEOUT:g} s of closing the gate")
     yield Timer(gated_at + GATE_TIMEOUT)
+
+
+def defer_spare_admissions(view: ClusterView, decisions: Decisions) -> Decisions:
+    """Admit the former primary after the gate opens, unless the quorum needs it.
+
+    An admission is a new version of the primary, and no replica attaches until that is confirmed.
+    """
+    deadline, primary = view.record.promoted_at + ADMISSION_DELAY, view.primary_observation
+    is_stalled = view.record.promoted_at <= view.now < deadline and primary and not primary.is_gate_open
+    for decision in decisions:
+        if is_stalled and isinstance(decision, StartAcking | AllowReplica) and view.has_ack_quorum():
+            name = decision.member.instance if isinstance(decision, StartAcking) else decision.instance
+            if view.record.instances[name].configuration.role == ReplicaRole(serving=True):
+                yield Timer(deadline)
+                continue
+        yield decision
 
 
 def _plan_refused_demotion(view: ClusterView, primary: InstanceRecord) -> Decision | None:
