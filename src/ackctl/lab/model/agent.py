@@ -198,6 +198,8 @@ def _fence_without_confirmation(world: World, node: Node) -> bool:
 def _apply_replica_role(world: World, node: Node, role: ReplicaRole) -> None:
     if isinstance(node.role, PrimaryRole):
         if role.serving and node.role.write_mode is WriteMode.READ_ONLY:
+            # It held the whole history when the switchover ended.
+            world.caught_up_incarnations |= {str(node.incarnation)}
             # The sessions stay open while semi-sync is disabled, so a write that still waited would succeed.
             for write in node.waiting_writes:
                 safety.record_success(world, node, write)
