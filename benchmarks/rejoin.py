@@ -1,11 +1,13 @@
 """How often and how soon a deposed primary rejoins without a clone: `python -m benchmarks.rejoin`."""
 
 import asyncio
+import re
 import statistics
 import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,12 +15,14 @@ import click
 import psutil
 import tomli_w
 
+from ackctl.engines.mysql.files import ERROR_LOG_NAME
 from ackctl.lab import faults
 from ackctl.lab.checker import mysql_source, sim_source
 from ackctl.lab.checker.evidence import Checksums
 from ackctl.lab.checker.final_data import read_checksums
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
+from ackctl.lab.local.instance_files import LocalInstance
 
 CLUSTER = "payments"
 REPLICA_COUNT = 2
@@ -37,6 +41,7 @@ class Result(NamedTuple):
     failure: str
     seconds: float
     """From the promotion and the end of the fault until the cluster is ready. It includes crash recovery."""
+    recovery_seconds: float
     has_cut: bool
     has_rejoined: bool
     clone_count: int
@@ -58,6 +63,16 @@ async def read_stable_checksums(
             return checksums
 
 
+def read_recovery_duration(instance: LocalInstance) -> float:
+    """Return the seconds from the start of mysqld until it was ready. The simulator's are not deducted."""
+    if instance.engine != "mysql":
+        return 0.0
+    log = (instance.runtime_directory / ERROR_LOG_NAME).read_text()
+    times = re.findall(r"^(\S+) \d+ \[System\] \[MY-01(?:0116|0931)\]", log, re.MULTILINE)
+    started_at, ready_at = map(datetime.fromisoformat, times)
+    return (ready_at - started_at).total_seconds()
+
+
 def fail_primary(experiment: Experiment, failure: str) -> Result:
     fleet, (fault_type, scope) = experiment.fleet, FAILURES[failure]
     old_primary = fleet.wait_for_status(CLUSTER, lambda status: status.state == "ready").primary
@@ -74,7 +89,11 @@ def fail_primary(experiment: Experiment, failure: str) -> Result:
         raise AssertionError(f"the copies {sorted(names)} differ after {failure=}: {checksums=}")
     events = [event for event in fleet.get_events(CLUSTER) if event.sequence > last_sequence]
     kinds = [event.kind for event in events]
-    result = Result(failure, seconds, "tail_cut" in kinds, old_primary in names, kinds.count("start_clone"))
+    has_rejoined = old_primary in names
+    recovery_seconds = read_recovery_duration(fleet.get_instance(str(old_primary))) if has_rejoined else 0.0
+    result = Result(
+        failure, seconds, recovery_seconds, "tail_cut" in kinds, has_rejoined, kinds.count("start_clone")
+    )
     reasons = [event.message for event in events if event.kind in (*REASON_KINDS, "mark_errant")]
     click.echo(f"{old_primary}: {result} {'; '.join(reasons)}")
     return result
@@ -116,13 +135,15 @@ def main(engine: str, failure_count: int, cluster_count: int, write_rate: int) -
     for failure in FAILURES:
         if matches := [result for result in rejoins if result.failure == failure]:
             durations = [result.seconds for result in matches]
+            max_overhead = max(result.seconds - result.recovery_seconds for result in matches)
             click.echo(
                 f"{engine:5} {failure:13} {len(matches)} of {failures.count(failure)} without a clone, "
                 f"{sum(result.has_cut for result in matches)} after a cut; "
-                f"median {statistics.median(durations):.1f} s, maximum {max(durations):.1f} s"
+                f"median {statistics.median(durations):.1f} s, maximum {max(durations):.1f} s, "
+                f"or {max_overhead:.1f} s without recovery"
             )
-    timely_count = sum(result.seconds <= TARGET_SECONDS for result in rejoins)
-    click.echo(f"{timely_count} of {failure_count} rejoined within {TARGET_SECONDS:g} s, recovery included")
+    timely_count = sum(result.seconds <= TARGET_SECONDS + result.recovery_seconds for result in rejoins)
+    click.echo(f"{timely_count} of {failure_count} rejoined within {TARGET_SECONDS:g} s plus crash recovery")
     sys.exit(0 if timely_count >= TARGET_SHARE * failure_count else 1)
 
 

@@ -219,3 +219,18 @@ def test_read_only_primary_keeps_its_readers_until_it_has_lost_its_ackers():
     assert primary.run_until_closure(keep_sessions) is None
     primary.grantors = ()
     assert primary.run_until_closure(keep_sessions) == (ClosureCause.LEASE_EXPIRED, 3.75)
+
+
+def test_old_report_from_a_healed_partition_releases_no_commit():
+    def has_released(answer_delay):
+        primary.replicas = {
+            "a": ReplicaProgress(granted_at=0.0, held_set=create_set(10), answer_delay=answer_delay)
+        }
+        return any(isinstance(action, gate_policy.ReleaseCommits) for action in primary.decide())
+
+    primary = Primary()
+    primary.set_log(11, 10)
+    primary.grantors = ()
+    for _ in range(2):
+        assert not any(has_released(index * POLL_INTERVAL) for index in range(160))
+    assert any(has_released(0.0) for _ in range(160))

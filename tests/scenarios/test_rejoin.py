@@ -4,8 +4,12 @@ from base64 import b64encode
 from pathlib import Path
 from typing import get_args
 
+import pytest
+
+from ackctl.agent.state_file import STATE_FILE_NAME, StateFile
 from ackctl.lab import faults
 from ackctl.lab.local.crash_points import CutStep
+from ackctl.lab.waiting import wait_until
 from tests.support.scenario import CLUSTER, SUCCESS
 
 
@@ -62,3 +66,19 @@ def test_replica_that_has_applied_unacknowledged_markers_is_not_errant(start_sce
         wait_for_rejoin(scenario, scenario.primary)
         assert scenario.get_events("accept_no_ops")[0].details["instance"] == scenario.replicas[0]
         scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
+
+
+@pytest.mark.parametrize(("engine", "has_crashed"), [("sim", False), ("sim", True)])
+def test_tail_that_was_committed_without_acks_is_not_cut(start_scenario, has_crashed):
+    with start_scenario() as scenario:
+        state_path = scenario.fleet.get_instance(scenario.primary).directory / STATE_FILE_NAME
+        with scenario.inject(faults.Partition(scenario.primary)):
+            scenario.wait_for_events("promote")
+            assert scenario.write(scenario.primary) != SUCCESS
+            scenario.disable_semi_sync(scenario.primary)
+            wait_until(lambda: StateFile.load(state_path).current.exposure, "the agent to store the exposure")
+            if has_crashed:
+                scenario.inject(faults.Kill(scenario.primary))
+        scenario.wait_for_events("mark_errant")
+        assert "committed" in scenario.get_events("tail_not_cut")[0].message
+        assert not scenario.get_events("tail_cut")

@@ -35,6 +35,8 @@ LOST_ACK_TIMEOUT = 0.09
 LOG_PROBE_INTERVAL = 1.0
 """While one session commits for this long, a marker shows whether the log still accepts other commits."""
 BLOCKED_LOG_TIMEOUT = 2.0
+MIN_CONTACT_DURATION = 3.0
+"""Reports must arrive for this long to end an isolation, because a healed partition delivers old ones."""
 MAX_MARKER_INTERVAL = 2.0
 MAX_PENDING_MARKER_COUNT = 32
 """Each pending marker occupies a database session."""
@@ -136,7 +138,8 @@ class GateState(Struct, frozen=True, kw_only=True):
     committed_at: float = -math.inf
     decided_at: float = -math.inf
     previous_status: EngineStatus | None = None
-    has_had_replica_reports: bool = False
+    isolated_at: float | None = None
+    """The last time at which no replica's agent reported. None until the first report."""
 
     def reset_marker_schedule(self) -> "GateState":
         return replace(self, marker_schedule=MarkerSchedule())
@@ -228,8 +231,15 @@ def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now
         committed_at=now if has_committed else state.committed_at,
         decided_at=now,
         previous_status=engine,
-        has_had_replica_reports=state.has_had_replica_reports or bool(status.replicas),
+        isolated_at=_track_isolation(state.isolated_at, status, now),
     )
+
+
+def _track_isolation(isolated_at: float | None, status: GateStatus, now: float) -> float | None:
+    if isolated_at is None:
+        return -math.inf if status.replicas else None
+    has_report = any(replica.answer_delay < LEASE_RENEWAL_TIMEOUT for replica in status.replicas.values())
+    return isolated_at if has_report else now
 
 
 def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> Lease:
@@ -352,8 +362,7 @@ def _find_release_cause(
         return ReleaseCause.CLONE_BLOCKED
     if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= BLOCKED_LOG_TIMEOUT:
         return ReleaseCause.LOGINS_BLOCKED
-    delays = (replica.answer_delay for replica in status.replicas.values())
-    if state.has_had_replica_reports and min(delays, default=math.inf) >= LEASE_RENEWAL_TIMEOUT:
+    if state.isolated_at is not None and now - state.isolated_at < MIN_CONTACT_DURATION:
         # No replica could ack after the release, and a deposed primary would need a clone for it (rule 15).
         return None
     if _get_age(state.unlogged_marker_since, now) >= BLOCKED_LOG_TIMEOUT:

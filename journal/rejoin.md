@@ -1,0 +1,44 @@
+# Rejoining a deposed primary
+
+**Problem.** A deposed primary holds the commits that were waiting for acks. Its crash recovery, or the release that
+its demotion needs, committed them, so it was errant and was rebuilt. On the simulator at 1,000 writes/s, 4 of 12
+failures ended without a clone, and no isolation or pause did. One heartbeat was enough on an idle cluster.
+
+## What MySQL does
+
+- `Binlog_recovery::recover` collects the XIDs of the last binary log, if its in-use flag is set. `ha_recover` commits
+  those prepared transactions and rolls back the others. A log that is cut at a GTID event is therefore the state after
+  a crash between the prepare and the write to the log.
+- XA and atomic DDL have their own recovery states, and a non-transactional change is never prepared. The driver accepts
+  a list of event types and refuses the rest. Compressed transactions are refused because it does not decode them.
+- `Clone_persist_gtid` recovers the GTIDs of committed transactions from the undo log. A conformance test cuts a committed
+  transaction, and `gtid_executed` still has it. A release of commits that the agent misses thus costs a clone, not data.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| When to order the cut | After the successor's first barrier | Rejected without building. At K = floor = replica count that barrier needs the old primary as an acker. Waiting protects nothing: from the stored promotion on the tail is errant, and the cut keeps all of the checkpoint. |
+| | In the promotion itself | Chosen. The guard checks both in one step, and an isolated primary gets the fence and the order in one version. |
+| Whether a crashed primary restarts | At once, as before | The recovery commits the tail before the failover ends. |
+| | Only on an order | Rejected without building. Without a controller, a long recovery would not even begin. |
+| | On an order, or after 10 s without a controller | Chosen. The planner orders the recovery as soon as the election waits for anything but a fence or an applier. |
+| A primary that the controller reaches and its replicas do not | Leave it unfenced | Rejected without building. The promotion would wait for the lease and for the remote fence, up to 2 s each. |
+| | Fence it with SIGKILL | Chosen, if the replicas alone can restore writes. |
+| Markers that a replica on the minority side has applied | Cut them | Impossible, because an applier commits without acks. |
+| | Make them no-ops | Chosen. A marker now deletes its row in the same transaction. Before, its auto-increment ID would have collided with the successor's next marker. |
+
+## Wrong guesses
+
+- The first design ignored that the agent releases commits after 32 unacknowledged markers, about a minute into an
+  isolation. Deferring that while no replica's agent reports was not enough: after an isolation of 100 s, on both engines,
+  the healed network delivered an old report, and the agent released the commits just before the order arrived. Reports must now
+  arrive for 3 s. The benchmark's isolations last a few seconds, so it showed neither fault.
+- The model reported a cut of a committed transaction in 1 of 3,000 schedules: a local write on a replica between its
+  promotion in the record and in the engine. The agent excludes all that it held when semi-sync began. The model did not.
+
+## What still costs a clone
+
+Beside the cases in [safety.md](../docs/safety.md#rejoining-after-a-failover): a replica that has applied a client's
+unacknowledged write, and markers that a replica has received but not applied when it is examined, that number more
+than 256, or that an agent of 0.2.0 wrote. [performance.md](../docs/performance.md#rejoining) has the measurements.
