@@ -106,6 +106,12 @@ def test_scheduled_growth_and_its_revert_survive_killed_controllers(tmp_path):
         kinds = [event.kind for event in fleet.get_events() if event.kind in ("resize", "complete_resize")]
         assert kinds[len(NAMES) :] == ["resize", "complete_resize"] * 6
 
+        name = start_rollout(fleet, "resize", "a", "--replicas", "2", "--revert-at", "+15s", *QUICK)
+        fleet.wait_for_status("a", lambda status: status.spec.replicas == 2)
+        kill_controllers()
+        wait_for_state(fleet, name, "completed")
+        assert get_replica_counts(fleet) == [1, 1, 1]
+
 
 def test_deadline_is_refused_or_reported_and_a_restore_halts_the_rollout(start_fleet, tmp_path):
     settings = {"replicas": 1, "sim": {"data_size": "10MB"}}

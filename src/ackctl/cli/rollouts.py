@@ -57,7 +57,10 @@ def follow_rollout(
     if rollout is None:
         return timeout
     started_at = time.monotonic()
-    click.echo(format_rollout_headline(wait_for_rollout(client, rollout.name, timeout)), err=uses_stderr)
+    rollout = wait_for_rollout(client, rollout.name, timeout)
+    if rollout.ready_at is None:
+        raise CommandFailedError(f"rollout {rollout.name} was reverted before every cluster had changed")
+    click.echo(format_rollout_headline(rollout), err=uses_stderr)
     return None if timeout is None else max(0.0, timeout - (time.monotonic() - started_at))
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.api.rollouts import MAX_IMMEDIATE_CLUSTERS, RolloutOptions
 from ackctl.config.spec import ClusterSpec
+from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.fingerprint import compute_fingerprint
@@ -89,11 +90,16 @@ class RolloutSubmission:
         now = time.time()
         rollout = update_schedule(self._rollout, durations, now)
         if problem := find_deadline_problem(rollout, now):
-            limits = filter(None, (durations.binding_budget, f"max_concurrent={rollout.max_concurrent}"))
-            remedy = f"; choose a later time, or raise max_clone_rate, {' or '.join(limits)}"
-            raise RequestError(
-                "conflict", f"nothing was changed: {problem}{'' if durations.obstacle else remedy}"
+            limits = (
+                f"canary_count={rollout.canary_count}",
+                f"canary_duration={format_duration(rollout.canary_duration)}",
+                f"max_concurrent={rollout.max_concurrent}",
+                "max_clone_rate",
+                durations.binding_budget,
             )
+            if not durations.obstacle:
+                problem += f"; choose a later time, or relax one of {', '.join(filter(None, limits))}"
+            raise RequestError("conflict", f"nothing was changed: {problem}")
         if rollout.phase == "scheduled" and rollout.start_at <= now:
             rollout = replace(rollout, phase="changing")
             self._overlap.warnings.append("the rollout starts now, and has less than its usual margin")
