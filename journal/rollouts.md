@@ -44,3 +44,10 @@ clone. Twice a baseline of 1 ms would halt on the daily peak, hence the minimum 
 The dry run knows budgets but not stages. Two dry runs, with and without budgets, give the fleet's duration and each
 cluster's; list scheduling adds the stages and windows, and a bisection finds the latest start. The first test with
 killed controllers failed on a traceback: the child of a dry run outlives its controller and writes to a closed pipe.
+
+At 400 clusters the growth took 1.46 times its estimate, which used nearly all of the factor of 1.5. A controller was
+down for half of the time, and a takeover lasts about as long as one of the benchmark's clones; no run without kills
+has confirmed that this is the cause.
+
+A test that failed once in three runs showed a real gap: a command did not take a cluster out of the rollout once that
+cluster was done. A canary that an operator had undone therefore still counted as passed.

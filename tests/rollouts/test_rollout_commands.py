@@ -155,7 +155,7 @@ def test_large_change_is_staged_by_default_and_later_commands_win(start_fleet):
 
     shrink = ("resize", "*", "--replicas", "-1", "--idempotency-key", "ticket")
     name = start_rollout(fleet, *shrink)
-    fleet.wait_for_status("c00", lambda status: status.spec.replicas == 1)
+    wait_until(lambda: get_rollout(fleet, name).cluster_counts["done"], "the canary to change")
     assert fleet.get_status("c05").reason_code == "awaiting_rollout"
     fleet.run_command("rollout", "pause", name)
     assert start_rollout(fleet, *shrink) == name

@@ -127,6 +127,14 @@ def test_unobserved_canary_does_not_pass():
     assert run.advance_time(HOUR) == "a"
 
 
+def test_canary_that_another_command_undoes_is_replaced():
+    run = SimulatedRollout()
+    run.advance_time()
+    run.complete_resizes("a")
+    run.rollout = run.rollout.skip_clusters({"a": "superseded"})
+    assert run.advance_time(HOUR) == "ab"
+
+
 def test_paused_deleted_and_concurrently_resized_clusters_are_not_overwritten():
     run = SimulatedRollout(canary_count=0)
     run.records["a"] = commands.set_paused(run.records["a"], True)

@@ -69,7 +69,9 @@ def _advance_clusters(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecisio
     )
     if not rollout.list_clusters("pending", "changing"):
         return RolloutDecision(_finish_phase(rollout, now))
-    if rollout.canaries_done_at is None and len(rollout.list_clusters("done")) >= rollout.canary_count:
+    if len(rollout.list_clusters("done")) < rollout.canary_count:
+        rollout = replace(rollout, canaries_done_at=None)
+    elif rollout.canaries_done_at is None:
         rollout = replace(rollout, canaries_done_at=now)
     # An unobserved cluster may be failing, so it also delays further starts.
     if len(healthy_names) == len(changed_names):

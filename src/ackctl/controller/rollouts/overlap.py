@@ -44,7 +44,7 @@ def defer_to_rollouts(
             if not isinstance(change, SpecChange) or state == "skipped":
                 continue
             values = read_values(specs[name], change.after)
-            is_repeated = values == change.after and rollout.has_work_for(name) and not has_options
+            is_repeated = values == change.after and not has_options
             if is_repeated or (is_scheduled_resize and values == change.before):
                 present_values = read_values(clusters[name].record.spec, change.after)
                 specs[name] = replace_values(specs[name], present_values)
@@ -63,12 +63,12 @@ def find_overlap(
     overlap = Overlap()
     for rollout in rollouts:
         kept_names, superseded_names = set(deferred_names.get(rollout.name, ())), []
-        for name in sorted(specs.keys() - kept_names):
-            if not (rollout.has_work_for(name) and _is_conflicting(request, rollout.get_change(name))):
+        for name in sorted((specs.keys() & rollout.entries.keys()) - kept_names):
+            state = rollout.entries[name].state
+            if state == "skipped" or not _is_conflicting(request, rollout.get_change(name)):
                 continue
-            is_pending = rollout.entries[name].state == "pending"
             if isinstance(request, api.ResizeRequest):
-                if is_pending and request.replica_delta is not None and rollout.is_in_progress:
+                if state == "pending" and request.replica_delta is not None and rollout.is_in_progress:
                     message = f"{name}: rollout {rollout.name} has yet to change it; give an absolute count"
                     raise RequestError("conflict", message)
                 if _is_repeated_resize(request, rollout, clusters[name].record, specs[name]):
