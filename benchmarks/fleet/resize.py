@@ -121,7 +121,8 @@ def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: 
         experiment.checker.record_spec(name, replicas=spec.replicas, ack_count=spec.ack_count, ack_floor=1)
     path = fleet.directory / "resized.toml"
     path.write_text(fleet_file)
-    print_figure("apply", f"{measure_duration(lambda: fleet.run_command('apply', str(path))):.2f} s")
+    duration = measure_duration(lambda: fleet.run_command("apply", str(path), "--all-at-once"))
+    print_figure("apply", f"{duration:.2f} s")
     # A fleet file cannot name an instance, so each replacement is a request of its own.
     for name in (name for name, change in changes.items() if change == "replace"):
         fleet.client.call(api.REPLACE, api.ReplaceRequest(clusters=(name,), instance=f"{name}-2"))
