@@ -49,7 +49,7 @@ def run_cycle(experiment: Experiment, number: int, gap_seconds: float) -> str:
 
 @click.command()
 @click.option("--engine", type=click.Choice(["sim", "mysql"]), default="mysql")
-@click.option("--data-mb", type=click.IntRange(1), default=400, help="Includes MySQL's system files.")
+@click.option("--data-mb", type=click.IntRange(1), default=400, help="MySQL adds about 100 MB.")
 @click.option("--clone-mb-per-second", type=click.IntRange(1), default=20)
 @click.option("--write-rate", type=float, default=200.0)
 @click.option("--gap-seconds", type=float, default=20.0, help="Between the shrink and the regrowth.")
@@ -79,9 +79,8 @@ def main(
     ):
         fleet = experiment.fleet
         if engine == "mysql":
-            missing_size = data_mb * 1000**2 - fleet.get_status(CLUSTER).instances[0].data_size
             primary = fleet.get_instance(experiment.select_name("primary"))
-            asyncio.run(insert_rows(primary.runtime_directory, missing_size // ROW_SIZE // TABLE_COUNT))
+            asyncio.run(insert_rows(primary.runtime_directory, data_mb * 1000**2 // ROW_SIZE // TABLE_COUNT))
         experiment.apply(format_fleet_file(replicas=5, ack_count=2, max_clone_rate="2GB/s"))
         fleet.wait_until_ready(CLUSTER, timeout=TIMEOUT)
         experiment.apply(
