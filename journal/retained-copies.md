@@ -33,8 +33,11 @@ The files are synced before the seal, since a power loss changes content without
 | Clean shutdown, catch-up with fsyncs | 0.90, 0.79, 0.92 | 1.29, 1.32, 1.34 | 2.28, 2.23, 2.40 |
 
 - The clean shutdown saves 1 s of crash recovery. The shrink does not wait for it, but an immediate regrowth does.
-- Omitting fsyncs gains nothing for 2,000 transactions, and its flush once cost a second. A reused copy now omits them
-  only above a lag of 60 s. That threshold is a guess; the break-even point was not measured.
+- Omitting fsyncs gains nothing for 2,000 transactions, and its flush once cost a second. Keeping them up to a lag of
+  60 s was a mistake, though: on a saturated machine (load average about 100) the regrowth of 250 MB then took 58, 24 and 24 s.
+  A reused copy now keeps them for its first 2 s only, which took 13 and 8 s there. These runs did not alternate.
+- On that machine the simulator regrew 120 MB in 1.03, 1.18 and 0.93 s, and 1,200 MB in 1.08, 1.34 and 0.86 s. A clone
+  would have copied either for 120 s.
 - On the simulator, a regrowth 3 s after the shrink took 3.8 s, of which 3.0 s lay between the catch-up and the first ack.
   The primary's agent had counted the downtime as a late report. It now starts afresh for each incarnation.
 

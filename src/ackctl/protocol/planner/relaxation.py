@@ -3,13 +3,13 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import ReplicaRole
-from ackctl.protocol.planner.decisions import Decisions
+from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import ConfigureReplica, MarkDurable, RelaxSyncs
 from ackctl.protocol.view import ClusterView
 
-MIN_REUSE_LAG = 60.0
-"""A reused copy applies a shorter backlog with fsyncs, because the final flush would cancel the gain."""
+REUSE_DELAY = 2.0
+"""A reused copy keeps its fsyncs for this long, because the final flush would cancel a smaller gain."""
 FINAL_LAG_SHARE = 0.25
 """The syncs return at this part of `max_replica_lag`, which leaves the rest for the flush and a barrier."""
 
@@ -20,11 +20,13 @@ def plan_relaxation(view: ClusterView) -> Decisions:
         if not isinstance(role, ReplicaRole) or (replica.is_caught_up and not role.relaxed):
             continue
         lag, max_lag = view.get_lag(replica), view.record.spec.max_replica_lag
-        min_lag = max(max_lag, MIN_REUSE_LAG) if replica.reuse else max_lag
         if role.relaxed and (lag <= max_lag * FINAL_LAG_SHARE or not _is_dispensable(view, replica)):
             yield ConfigureReplica(replica.name, replace(role, relaxed=False))
-        elif not role.relaxed and role.source and lag > min_lag and _is_dispensable(view, replica):
-            yield RelaxSyncs(replica.name, replace(role, relaxed=True))
+        elif not role.relaxed and role.source and lag > max_lag and _is_dispensable(view, replica):
+            if replica.reuse and view.now < (deadline := replica.reuse.sampled_at + REUSE_DELAY):
+                yield Timer(deadline)
+            else:
+                yield RelaxSyncs(replica.name, replace(role, relaxed=True))
 
 
 def plan_durability(view: ClusterView) -> Decisions:
