@@ -15,9 +15,11 @@ from ackctl.engines.interface import (
     InstanceContext,
     LogFile,
     LogInventory,
+    LogTail,
     ProcessState,
 )
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log_tail import CutTail
 from ackctl.transport.addresses import format_address
 from benchmarks.fleet.in_memory.state import EngineState, StateTable
 
@@ -177,6 +179,17 @@ class InMemoryEngine(Engine):
         raise EngineError(
             f"{self.context.instance}: an in-memory instance has no log to export {gtid_set} from"
         )
+
+    async def are_markers(self, gtid_set: GtidSet) -> bool:
+        return True
+
+    async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
+        self.update_state(
+            held_set=self._state.held_set | gtid_set, applied_set=self._state.applied_set | gtid_set
+        )
+
+    async def find_log_tail(self, order: CutTail) -> LogTail | None:
+        raise EngineError(f"{self.context.instance}: an in-memory instance has no log to cut")
 
     def _get_incarnation(self) -> str:
         if self._state.incarnation is None:

@@ -13,6 +13,8 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 CLUSTER_PREFIX = "c"
 MAX_INSTANCES_PER_CLUSTER = 8
+REUSED_SLOT_COUNT = 4
+"""Higher instance numbers cycle through the last slots, whose earlier instances must be deleted by then."""
 SLOT_SIZE = 1024
 MAX_READ_ATTEMPTS = 1_000_000
 _HEADER = struct.Struct("II")
@@ -72,7 +74,8 @@ class StateTable:
         self._memory[offset : offset + len(slot)] = slot
 
     def read_state(self, instance: str) -> EngineState | None:
-        return self._read_slot(_get_offset(instance))
+        state = self._read_slot(_get_offset(instance))
+        return state if state and state.instance == instance else None
 
     def read_cluster(self, cluster: str) -> list[EngineState]:
         start = _get_offset(f"{cluster}-1")
@@ -93,5 +96,5 @@ class StateTable:
 def _get_offset(instance: str) -> int:
     cluster_index, number = map(int, instance.removeprefix(CLUSTER_PREFIX).split("-"))
     if number > MAX_INSTANCES_PER_CLUSTER:
-        raise ValueError(f"instance={instance} exceeds MAX_INSTANCES_PER_CLUSTER={MAX_INSTANCES_PER_CLUSTER}")
+        number = MAX_INSTANCES_PER_CLUSTER - (MAX_INSTANCES_PER_CLUSTER - number) % REUSED_SLOT_COUNT
     return (cluster_index * MAX_INSTANCES_PER_CLUSTER + number - 1) * SLOT_SIZE
