@@ -115,3 +115,20 @@ groups:
           severity: critical
         annotations:
           summary: "Rollout {{ $labels.rollout }} is not expected to meet its deadline"
+
+      - alert: AckctlRepeatedDiscards
+        # The count is stored, so it falls only after a restore of the store.
+        expr: >-
+          max by (cluster) (ackctl_cluster_discarded_copies)
+          - min by (cluster) (min_over_time(ackctl_cluster_discarded_copies[12h])) >= 2
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.cluster }} lost {{ $value }} clones or copies in 12 hours; read its events"
+
+      - alert: AckctlCertificateExpiring
+        expr: min by (certificate) (ackctl_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.certificate }} expires within 30 days; replace it and restart its process"

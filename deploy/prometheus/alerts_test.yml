@@ -156,3 +156,33 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, rollout: late }
             exp_annotations: { summary: Rollout late is not expected to meet its deadline }
+
+  - name: discards alert when they repeat within 12 hours, also across a change of controller
+    interval: 5m
+    input_series:
+      - { series: 'ackctl_cluster_discarded_copies{cluster="twice",instance="one"}', values: "7 8x11 stale" }
+      - { series: 'ackctl_cluster_discarded_copies{cluster="twice",instance="two"}', values: "_x13 8x23 9x160" }
+      - { series: 'ackctl_cluster_discarded_copies{cluster="once"}', values: "7 8x200" }
+      - { series: 'ackctl_cluster_discarded_copies{cluster="restored"}', values: "7 0x200" }
+    alert_rule_test:
+      - { eval_time: 2h, alertname: AckctlRepeatedDiscards }
+      - eval_time: 4h
+        alertname: AckctlRepeatedDiscards
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: twice }
+            exp_annotations: { summary: twice lost 2 clones or copies in 12 hours; read its events }
+      - { eval_time: 13h, alertname: AckctlRepeatedDiscards }
+
+  - name: a certificate alerts 30 days ahead, while any controller still uses it
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_certificate_expiry_timestamp_seconds{certificate="ca.pem",instance="a"}', values: "2592300x10" }
+      - { series: 'ackctl_certificate_expiry_timestamp_seconds{certificate="ca.pem",instance="b"}', values: "9000000x10" }
+      - { series: 'ackctl_certificate_expiry_timestamp_seconds{certificate="agent:db-1"}', values: "9000000x10" }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: AckctlCertificateExpiring }
+      - eval_time: 6m
+        alertname: AckctlCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: warning, certificate: ca.pem }
+            exp_annotations: { summary: ca.pem expires within 30 days; replace it and restart its process }

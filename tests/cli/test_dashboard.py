@@ -1,99 +1,181 @@
 """The dashboard in Chromium: 400 scripted clusters behind the real authentication."""
 
+import re
 from types import SimpleNamespace
 
+import aiohttp
 import msgspec
 import pytest
 from aiohttp import web
-from playwright.async_api import async_playwright, expect
+from msgspec.structs import replace
+from playwright.async_api import expect
 
 from ackctl.api import types as api
 from ackctl.controller.http import dashboard
+from ackctl.controller.http.selection import select_clusters
 from ackctl.transport.server import create_application, start_server
 from ackctl.transport.settings import SecuritySettings
-from ackctl.transport.tokens import read_token
-from tests.support.api_statuses import FLEET, create_status
-from tests.support.programs import find_utility
+from tests.support.api_statuses import CLONE, FLEET, create_status
+from tests.support.browser import expect_texts, open_page
 
 MARKUP = "<b>bold</b>"
-
-expect.set_options(timeout=60_000)
+HISTORY = api.HistoryResponse(
+    time=900,
+    interval=2,
+    points=tuple(
+        api.HistoryPoint(time=time, has_outage=time == 100, commit_p99=0.004, commit_latency=0.0015)
+        for time in (*range(0, 300, 10), *range(600, 900, 10))
+    ),
+)
 
 
 @pytest.fixture
-def fleet():
+async def fleet(tmp_path):
     clusters = [create_status(f"orders-{index}") for index in range(397)]
-    clusters += [
-        create_status("payments", "resizing"),
-        create_status("search", "degraded"),
-        create_status("wallet", "blocked", is_gate_open=False, reason=MARKUP, next_action="add a host"),
+    clusters = [
+        replace(cluster, spec=replace(cluster.spec, labels={"shard": str(index % 100)}))
+        for index, cluster in enumerate(clusters)
     ]
-    return SimpleNamespace(clusters=clusters, is_available=True)
+    clusters += [
+        create_status("payments", "resizing", remaining_seconds=8100),
+        create_status("search", "blocked"),
+        create_status("wallet", "degraded", writes="refused", reason=MARKUP, next_action="add a host"),
+    ]
+    fleet = SimpleNamespace(clusters=clusters, token_path=tmp_path / "read")
 
-
-@pytest.fixture
-async def page(fleet, tmp_path):
     async def handle_request(request):
-        if not fleet.is_available:
-            raise web.HTTPServiceUnavailable
         cluster = request.query.get("cluster")
         event = api.Event(
-            sequence=1, time=0, cluster=cluster, kind="", message=f"step of {cluster}", actor="alice"
+            sequence=1,
+            time=100,
+            cluster=cluster,
+            kind="start_failover",
+            message=f"step of {cluster}",
+            actor="alice",
         )
         responses = {
             api.STATUS.path: api.StatusResponse(clusters=fleet.clusters),
             api.FLEET.path: FLEET,
             api.EVENTS.path: api.EventsResponse(events=(event,), cursor=1),
+            api.HISTORY.path: HISTORY,
         }
         return web.Response(body=msgspec.json.encode(responses[request.path]))
 
-    security = SecuritySettings(
-        token_file=str(tmp_path / "token"), read_only_token_file=str(tmp_path / "read")
-    )
-    application = create_application(security)
-    application.router.add_get("/v1/{name}", handle_request)
-    dashboard.add_routes(application)
-    server = await start_server(application, "127.0.0.1:0", security)
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=find_utility("chromium"))
-        page = await browser.new_page(
-            http_credentials={"username": "", "password": read_token(tmp_path / "read")}
+    async def start_controller(address):
+        security = SecuritySettings(
+            token_file=str(tmp_path / "token"), read_only_token_file=str(fleet.token_path)
         )
-        errors, requests = [], []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: requests.append(request))
-        await page.goto(f"http://{server.address}/")
+        application = create_application(security)
+        application.router.add_get("/v1/{name}", handle_request)
+        dashboard.add_routes(application)
+        fleet.server = await start_server(application, address, security)
+
+    fleet.start_controller = start_controller
+    await start_controller("127.0.0.1:0")
+    yield fleet
+    await fleet.server.close()
+
+
+@pytest.fixture
+async def page(fleet):
+    async with open_page(f"http://{fleet.server.address}/", fleet.token_path) as page:
+        await expect(page.locator(".row")).to_have_count(400)
         yield page
-        await browser.close()
-    await server.close()
-    assert errors == []
-    assert all(
-        request.method == "GET" and request.url.startswith(f"http://{server.address}/")
-        for request in requests
-    )
 
 
-async def test_problems_come_first_and_a_cluster_shows_its_details(page):
+async def test_outages_come_first_and_the_selection_stays(page, fleet):
     await expect(page.locator("#counts > *")).to_have_text(
-        ["400 clusters", "1 blocked", "1 degraded", "1 resizing", "397 ready"]
+        ["400 clusters", "1 not taking writes", "1 blocked", "1 degraded", "1 resizing", "397 ready"]
     )
     names = await page.locator(".row strong").all_text_contents()
     assert (names[:5], len(names)) == (["wallet", "search", "payments", "orders-0", "orders-1"], 400)
-    for text in (MARKUP, "Next action: add a host", "refused", "step of wallet"):
-        await expect(page.locator("#detail")).to_contain_text(text)
+    await expect(page.locator(".row .outage")).to_have_text(["writes refused"])
+    await expect_texts(
+        page.locator("#detail"), MARKUP, "Next action: add a host", "refused", "step of wallet"
+    )
+    await expect_texts(page.locator(".rollout"), "resize replicas 2->4", "halted", "399 pending, 1 changing")
+    assert page.url.endswith("/#wallet")
 
-    await page.get_by_label("Filter").fill("db-4")
-    await expect(page.locator(".row")).to_have_count(1)
-    await page.locator(".row").click()
-    for text in ("K = 1", "floor 1", "lag 12 ms", "200 MB/s, 2 h 5 min left", "step of payments"):
-        await expect(page.locator("#detail")).to_contain_text(text)
-    await expect(page.get_by_role("img", name="Commit latency, now 1.5 ms")).to_be_visible()
+    fleet.clusters[-1] = create_status("wallet")
+    await expect(page.locator("#counts")).to_contain_text("398 ready")
+    await expect(page.locator("h2")).to_contain_text("wallet")
 
 
-async def test_page_reports_an_outage_and_then_shows_the_new_state(page, fleet):
-    await expect(page.locator(".row")).to_have_count(400)
-    fleet.is_available = False
-    await expect(page.get_by_role("alert")).to_contain_text("This page shows the state at")
-    fleet.is_available, fleet.clusters = True, []
+async def test_filter_selects_what_the_cli_selects(page, fleet):
+    stored = {cluster.name: SimpleNamespace(record=cluster) for cluster in fleet.clusters}
+    selections = [
+        ([], ["shard=1"]),
+        (["orders-1"], []),
+        (["orders-*"], []),
+        (["orders-?", "wallet"], []),
+        (["orders-[1-3]", "orders-1[!0-7]"], []),
+        (["orders-1*"], ["shard=1"]),
+    ]
+    expected = {
+        " ".join(names + labels): select_clusters(stored, names, labels) for names, labels in selections
+    }
+    expected |= {"db-4": ["payments"], "db": [], "blocked": ["search"], "orders.1 ( [9-0] \\": []}
+    for text, expected_names in expected.items():
+        await page.get_by_label("Filter").fill(text)
+        assert sorted(await page.locator(".row strong").all_text_contents()) == expected_names, text
+
+
+async def test_details_are_complete_and_readable_on_a_phone(page, fleet):
+    payments = fleet.clusters[-3]
+    recipient = replace(payments.instances[-1], clone=replace(CLONE, chain=("payments-5", "payments-4")))
+    copy = api.RetainedCopyStatus(
+        instance="payments-0",
+        host="db-9",
+        size=2 * 10**12,
+        remaining_seconds=600,
+        holds_log=True,
+        is_reusable=True,
+        reason="it can be reused",
+        reason_code="",
+    )
+    fleet.clusters[-3] = replace(
+        payments, instances=(*payments.instances[:-1], recipient), retained_copies=(copy,)
+    )
+    await page.set_viewport_size({"width": 360, "height": 740})
+    await page.locator(".row", has_text="payments").click()
+    await expect_texts(
+        page.locator("#detail"),
+        *("K = 1", "floor 1", "lag 12 ms", "200 MB/s, 2 h 5 min left", "step of payments"),
+        *("about 2 h 15 min left", "payments-2 → payments-5 → payments-4"),
+    )
+    await expect(page.locator(".copies td")).to_have_text(
+        ["payments-0", "db-9", "2 TB", "10 min", "it can be reused"]
+    )
+    await expect(page.get_by_role("img", name="Commit latency, at most 4 ms, with an outage")).to_be_visible()
+    # The outage and the unobserved period each break the line.
+    await expect(page.locator("path.commit_p99")).to_have_attribute("d", re.compile("^(M[^M]+){3}$"))
+    assert await page.evaluate("document.querySelector('.x-axis span').getBoundingClientRect().height") >= 12
+    assert await page.evaluate("document.documentElement.scrollWidth") <= 360
+
+    await page.get_by_text("1 of 1 host reachable").click()
+    await expect_texts(page.locator(".hosts tbody"), "db-1", "5 TB", "8 TB")
+
+
+async def test_page_distinguishes_a_stopped_controller_from_a_revoked_token(page, fleet):
+    await fleet.server.close()
+    await expect_texts(page.get_by_role("alert"), "does not answer", "This page shows the state at")
+    fleet.clusters = []
+    await fleet.start_controller(fleet.server.address)
     await expect(page.get_by_role("alert")).to_be_hidden()
     await expect(page.locator("#detail")).to_contain_text("No clusters")
+
+    await fleet.server.close()
+    fleet.token_path.unlink()
+    await fleet.start_controller(fleet.server.address)
+    await expect(page.get_by_role("alert")).to_contain_text("rejects the token")
+
+
+async def test_login_failure_explains_the_password_and_opens_no_dialog_for_a_script(fleet):
+    async with aiohttp.ClientSession(
+        f"http://{fleet.server.address}", headers={"Authorization": "Basic Ong="}
+    ) as session:
+        response = await session.get("/", headers={"Accept": "text/html", "Sec-Fetch-Mode": "navigate"})
+        assert (response.status, response.content_type) == (401, "text/plain")
+        assert "read_only_token_file" in await response.text() and "WWW-Authenticate" in response.headers
+        response = await session.get("/v1/status", headers={"Sec-Fetch-Mode": "cors"})
+        assert response.status == 401 and "WWW-Authenticate" not in response.headers

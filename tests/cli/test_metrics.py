@@ -1,6 +1,7 @@
 import re
 import subprocess
 
+from msgspec import UNSET
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, generate_latest
 
@@ -15,10 +16,10 @@ def create_registry(fleet=FLEET):
     registry = CollectorRegistry()
     clusters = [
         create_status(state="resizing"),
-        create_status("closed", "degraded", is_gate_open=False),
-        create_status("unobserved", "degraded", is_gate_open=None),
+        create_status("closed", "degraded", is_gate_open=False, writes="refused"),
+        create_status("unobserved", "degraded", is_gate_open=None, writes="unknown", commit_rate=UNSET),
     ]
-    registry.register(SnapshotCollector(clusters, fleet))
+    registry.register(SnapshotCollector(clusters, fleet, {"ca.pem": 2e9}))
     return registry
 
 
@@ -36,6 +37,13 @@ def test_unobserved_gate_is_neither_open_nor_closed():
         for name in ("payments", "closed", "unobserved")
     ]
     assert values == [1, 0, None]
+
+
+def test_unknown_writes_are_neither_an_outage_nor_a_rate_of_zero():
+    get_value = create_registry().get_sample_value
+    names = ("payments", "closed", "unobserved")
+    assert [get_value("ackctl_cluster_write_outage", {"cluster": name}) for name in names] == [0, 1, None]
+    assert get_value("ackctl_cluster_commits_per_second", {"cluster": "unobserved"}) is None
 
 
 def test_state_clone_and_store_are_exported():

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
+from ackctl.agent.commit_meter import CommitMeter
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_continuity import continue_log
@@ -76,6 +77,7 @@ class IncarnationMonitor:
         self._observed_seconds = 0.0
         """A clock that omits pauses of this host, during which no activity could progress."""
         self._apply_meter = RateMeter()
+        self._commit_meter: CommitMeter | None = None
         self._warning_filter = WarningFilter()
         self._replica_monitor = ReplicaMonitor(instance)
         self._clients = ClientMonitor(instance)
@@ -325,6 +327,7 @@ class IncarnationMonitor:
         role_fields: dict[str, Any]
         if isinstance(self._role, PrimaryRole):
             instance.ack_waits.add_status(status, now)
+            self._commit_meter = self._commit_meter or CommitMeter()
             role_fields = {
                 "barrier_set": self._gate.barrier_set,
                 "connected_replicas": status.connected_replicas,
@@ -332,8 +335,10 @@ class IncarnationMonitor:
                 "late_replicas": self._gate.late_replicas,
                 "is_gate_open": status.is_gate_open and not status.is_read_only,
                 "commit_latency": instance.ack_waits.get_recent_latency(),
+                "commit_statistics": self._commit_meter.add_status(status, now),
             }
         else:
+            self._commit_meter = None
             activity = self._activities.get(ActivityKind.APPLY)
             is_applier_stalled = activity is not None and activity.state is ActivityState.STALLED
             is_applier_stopped = not status.is_applier_running and (has_backlog or bool(self._role.source))

@@ -7,7 +7,7 @@ parameter. Durations are seconds, sizes bytes, rates bytes per second and times 
 from dataclasses import dataclass
 from typing import Annotated, Any, Generic, Literal, TypeVar
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from ackctl.api.rollouts import RolloutOptions, RolloutsResponse, RolloutStatus
 from ackctl.config.limits import FleetLimits
@@ -20,6 +20,7 @@ MAX_HOLD_DURATION = 7 * 86400.0
 MAX_NAME_COUNT = 20_000
 
 ClusterStateName = Literal["ready", "resizing", "degraded", "blocked", "paused"]
+WriteState = Literal["accepted", "refused", "unavailable", "inactive", "unknown"]
 ErrorCode = Literal["invalid", "unauthorized", "forbidden", "not_found", "conflict", "unavailable"]
 IdempotencyKey = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,128}\Z")]
 Name = Annotated[str, Meta(max_length=253)]
@@ -27,6 +28,7 @@ Names = Annotated[tuple[Name, ...], Meta(max_length=MAX_NAME_COUNT)]
 Labels = Annotated[tuple[Name, ...], Meta(max_length=64)]
 PollTimeout = Annotated[float, Meta(ge=0, le=MAX_POLL_TIMEOUT)]
 
+OUTAGE_STATES: tuple[WriteState, ...] = ("refused", "unavailable")
 ERROR_STATUSES: dict[ErrorCode, int] = {
     "invalid": 400,
     "unauthorized": 401,
@@ -66,9 +68,18 @@ class EventsRequest(Request, frozen=True, kw_only=True):
     cluster: Name | None = None
     after: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     """The `cursor` of the previous response. None returns the most recent `limit` events."""
+    before: Annotated[int, Meta(ge=0, le=2**62)] | None = None
+    """Selects the events with a lower `sequence`, for paging backward."""
+    kinds: Annotated[tuple[Name, ...], Meta(max_length=16)] = ()
+    """Selects the events of these kinds."""
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 1000
     timeout: PollTimeout = 0.0
     """How long to wait if no event follows `after`."""
+
+
+class HistoryRequest(Request, frozen=True, kw_only=True):
+    cluster: Name
+    duration: Annotated[float, Meta(gt=0, le=12 * 3600)] = 900.0
 
 
 class RolloutsRequest(Request, frozen=True, kw_only=True):
@@ -233,6 +244,8 @@ class CloneStatus(Struct, frozen=True, kw_only=True):
     rate: float = 0.0
     rate_limit: float = 0.0
     remaining_seconds: float | None = None
+    stalled_seconds: float | None = None
+    """Set once the clone has copied nothing for 5 seconds."""
 
 
 class InstanceDiskStatus(Struct, frozen=True, kw_only=True):
@@ -311,10 +324,23 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     primary: str | None
     ack_count: int
     connected_acker_count: int = 0
+    """As the primary counts them, suspended replicas included. 0 while it is unobserved."""
+    working_acker_count: int | None = None
+    """The ackers that are known to respond. None while the primary is unobserved or does not respond."""
+    writes: WriteState = "unknown"
+    """`unavailable` if the primary is down or hangs; `inactive` before and after the cluster's service."""
     is_gate_open: bool | None = None
     """None while the primary is unobserved."""
     commit_latency: float | None = None
-    commit_rate: float = 0.0
+    """The recent mean wait for acks. None unless writes are accepted."""
+    commit_p99: float | None = None
+    """Of the commits of the last 10 to 15 seconds, as the engine measures them."""
+    commit_rate: float | UnsetType = UNSET
+    """Omitted while `writes` is `unknown`."""
+    remaining_seconds: float | None = None
+    """The estimated time until every new replica has caught up."""
+    discard_count: int = 0
+    """Failed clones, and copies that became unusable, since the creation or the last restore."""
     queue_position: int | None = None
     """The position of the cluster's first clone that waits for a budget, from 1."""
     controller: str | None = None
@@ -409,6 +435,22 @@ class EventsResponse(Struct, frozen=True, kw_only=True):
     cursor: int
 
 
+class HistoryPoint(Struct, frozen=True, kw_only=True):
+    """The worst values that the status had in the interval from `time`."""
+
+    time: float
+    has_outage: bool
+    commit_p99: float | None
+    commit_latency: float | None
+
+
+class HistoryResponse(Struct, frozen=True, kw_only=True):
+    time: float
+    interval: float
+    points: tuple[HistoryPoint, ...]
+    """An observed cluster has one at least every 10 seconds, or else in every interval."""
+
+
 class PlannedStep(Struct, frozen=True, kw_only=True):
     kind: str
     description: str
@@ -484,6 +526,7 @@ class Route(Generic[RequestT, ResponseT]):
 STATUS = Route("GET", "/v1/status", Selection, StatusResponse, "Get the status of clusters")
 WAIT = Route("GET", "/v1/wait", WaitRequest, WaitResponse, "Wait until clusters are ready, blocked or paused")
 EVENTS = Route("GET", "/v1/events", EventsRequest, EventsResponse, "Read or follow the event log")
+HISTORY = Route("GET", "/v1/history", HistoryRequest, HistoryResponse, "Get a cluster's latency history")
 FLEET = Route("GET", "/v1/fleet", Request, FleetResponse, "Get hosts, controllers and clone budgets")
 APPLY = Route("POST", "/v1/apply", ApplyRequest, ChangeResponse, "Declare hosts, clusters and limits")
 RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change replica and ack counts")
@@ -513,6 +556,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     STATUS,
     WAIT,
     EVENTS,
+    HISTORY,
     FLEET,
     APPLY,
     RESIZE,

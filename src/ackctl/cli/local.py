@@ -92,6 +92,8 @@ def start_fleet(
             f"the fleet keeps running; stop it with: ackctl local down --dir {shlex.quote(str(directory))}"
         )
         raise LabError(f"{error}\n{advice}") from error
+    click.echo(f"dashboard: http://{fleet.layout.get_nodes('controller')[0].address}/")
+    click.echo(f"log in with any user name; the password is in {fleet.launcher.read_only_token_path}")
     hosts = render.format_count(len(fleet.layout.get_nodes("agent")), "host")
     click.echo(f"{render.format_count(len(statuses), 'cluster')} up on {hosts}; for client commands, run:")
     click.echo(f"export ACKCTL_CONFIG={shlex.quote(str(fleet.launcher.client_config_path))}")

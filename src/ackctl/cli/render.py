@@ -1,5 +1,6 @@
 """Text for statuses and events. `click.echo` removes the colors when the output is not a terminal."""
 
+import math
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -9,6 +10,7 @@ import click
 import msgspec
 
 from ackctl.api.types import (
+    OUTAGE_STATES,
     CloneStatus,
     ClusterStatus,
     Event,
@@ -61,7 +63,10 @@ def format_table(header: Sequence[str], rows: Iterable[Sequence[object]], indent
 
 def sort_by_urgency(clusters: Iterable[ClusterStatus]) -> list[ClusterStatus]:
     states = list(_STATE_COLORS)
-    return sorted(clusters, key=lambda cluster: (states.index(cluster.state), cluster.name))
+    return sorted(
+        clusters,
+        key=lambda cluster: (cluster.writes not in OUTAGE_STATES, states.index(cluster.state), cluster.name),
+    )
 
 
 def format_status(clusters: Sequence[ClusterStatus], is_detailed: bool) -> str:
@@ -90,7 +95,9 @@ def format_status(clusters: Sequence[ClusterStatus], is_detailed: bool) -> str:
 def format_state_counts(clusters: Sequence[ClusterStatus]) -> str:
     counts = Counter[str](cluster.state for cluster in clusters)
     terms = (f"{counts[state]} {format_state(state)}" for state in _STATE_COLORS if counts[state])
-    return f"{format_count(len(clusters), 'cluster')}: {', '.join(terms)}"
+    outage_count = sum(cluster.writes in OUTAGE_STATES for cluster in clusters)
+    outages = click.style(f"; {outage_count} not taking writes", fg="red") if outage_count else ""
+    return f"{format_count(len(clusters), 'cluster')}: {', '.join(terms)}{outages}"
 
 
 def format_reason(cluster: ClusterStatus) -> str:
@@ -113,6 +120,8 @@ def format_clone(instance: str, clone: CloneStatus) -> str:
         terms.append(f"{percentage}% of {format_size(clone.total_bytes)} at {format_rate(clone.rate)}")
     if clone.remaining_seconds is not None:
         terms.append(f"{format_duration(round(clone.remaining_seconds))} left")
+    if clone.stalled_seconds is not None:
+        terms.append(f"stalled for {format_duration(round(clone.stalled_seconds))}")
     if clone.attempt > 1:
         terms.append(f"attempt {clone.attempt}")
     return ", ".join(terms)
@@ -120,7 +129,7 @@ def format_clone(instance: str, clone: CloneStatus) -> str:
 
 def _format_cluster(cluster: ClusterStatus) -> str:
     spec = cluster.spec
-    latency = f", ack wait {format_duration(cluster.commit_latency)}" if cluster.commit_latency else ""
+    remaining = cluster.remaining_seconds
     header = (
         "INSTANCE",
         "ROLE",
@@ -138,9 +147,8 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         format_headline(cluster),
         f"  declared: replicas={spec.replicas} ack_count={spec.ack_count} ack_floor={spec.ack_floor} "
         f"(generation {cluster.generation})",
-        f"  writes:   {_format_gate(cluster)}, K={cluster.ack_count}, "
-        f"{format_count(cluster.connected_acker_count, 'acker')} connected, "
-        f"{cluster.commit_rate:,.0f} commits/s{latency}",
+        f"  writes:   {_format_writes(cluster)}",
+        *([f"  left:     about {format_duration(math.ceil(remaining))}"] if remaining else []),
         format_table(header, map(_format_instance, cluster.instances), indent="  "),
         *map(format_retained_copy, cluster.retained_copies),
         *(f"  orphan:   {orphan.instance} on {orphan.host}" for orphan in cluster.orphans),
@@ -157,6 +165,19 @@ def format_retained_copy(copy: RetainedCopyStatus) -> str:
     )
     choice = "reusable" if copy.is_reusable else "not reusable"
     return f"  retained: {', '.join(filter(None, terms))}; {choice}: {copy.reason}"
+
+
+def _format_writes(cluster: ClusterStatus) -> str:
+    acker_count, rate = cluster.working_acker_count, cluster.commit_rate
+    terms = (
+        _format_gate(cluster),
+        f"K={cluster.ack_count}",
+        "ackers unknown" if acker_count is None else f"{format_count(acker_count, 'acker')} working",
+        "commit rate unknown" if rate is msgspec.UNSET else f"{rate:,.0f} commits/s",
+        f"ack wait {format_duration(cluster.commit_latency)}" if cluster.commit_latency else None,
+        f"p99 {format_duration(cluster.commit_p99)}" if cluster.commit_p99 else None,
+    )
+    return ", ".join(filter(None, terms))
 
 
 def _format_instance(instance: InstanceStatus) -> Sequence[str]:
@@ -211,7 +232,7 @@ def format_state(state: str) -> str:
 
 
 def _format_gate(cluster: ClusterStatus) -> str:
-    return {True: "accepted", False: click.style("refused", fg="red"), None: "unknown"}[cluster.is_gate_open]
+    return click.style(cluster.writes, fg="red") if cluster.writes in OUTAGE_STATES else cluster.writes
 
 
 def _format_toward(current: int, declared: int) -> str:

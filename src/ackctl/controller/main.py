@@ -16,6 +16,7 @@ from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.http.command_service import ChangeService
 from ackctl.controller.http.queries import QueryService
 from ackctl.controller.http.server import create_api
+from ackctl.controller.monitoring.certificates import CertificateMonitor
 from ackctl.controller.reconcile.modes import update_modes_periodically
 from ackctl.controller.reconcile.orphans import OrphanScanner
 from ackctl.controller.reconcile.sharding import Membership
@@ -78,7 +79,8 @@ async def serve_controller(
         supervisor = Supervisor(settings, cache, membership, agents, tasks)
         queries = QueryService(cache, membership, supervisor, peer_session, security.tls)
         changes = ChangeService(cache, supervisor.resources, queries, agents)
-        application = create_api(security, queries, changes, lambda: membership.has_joined)
+        certificates = CertificateMonitor(settings, supervisor.streams)
+        application = create_api(security, queries, changes, certificates, lambda: membership.has_joined)
         server = await start_server(application, settings.listen_address, security)
         stack.push_async_callback(server.close)
         membership.address = settings.advertised_address or server.address

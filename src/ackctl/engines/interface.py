@@ -13,6 +13,7 @@ from msgspec import Struct
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.protocol.activity import ActivityKind, ActivitySample
+from ackctl.protocol.commit_statistics import Histogram
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import SettingsReport
@@ -133,6 +134,9 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     ack_wait_count: int
     ack_wait_seconds: float
     """Cumulative with `ack_wait_count`; both count commit groups."""
+    commit_histogram: Histogram = ()
+    """Cumulative latencies of commits. Empty if the engine does not measure them."""
+    refused_write_count: int | None = None
     retains_logs: bool
     are_logins_blocked: bool = False
     """A login waits for a lock that a waiting commit can hold, so no replica can attach to ack it."""

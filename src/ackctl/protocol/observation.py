@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.commit_statistics import CommitStatistics
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.provisioning import ProvisioningPhase
@@ -165,6 +166,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The process has crashed, and the agent awaits a `tail_order` before it starts the next."""
     commit_latency: float | None = None
     """Recent mean duration of the wait for acks, in seconds."""
+    commit_statistics: CommitStatistics | None = None
 
     def get_apply_detail(self) -> str | None:
         """Return the long statement or the lock with which the applier is busy."""
@@ -183,6 +185,7 @@ STATISTIC_FIELDS = (
     "lag_seconds",
     "apply_rate",
     "commit_latency",
+    "commit_statistics",
 )
 POSITION_FIELDS = ("held_set", "applied_set", "purged_set")
 """These and STATISTIC_FIELDS are the fields of an `Observation` that change while a cluster only commits."""

@@ -62,6 +62,8 @@ class Admin:
             "log_position": storage.log.end_position,
             "ack_wait_count": committer.ack_wait_count,
             "ack_wait_seconds": committer.ack_wait_seconds,
+            "commit_histogram": committer.commit_histogram,
+            "refused_write_count": database.refused_write_count,
             "retains_logs": storage.retains_logs,
             "source_address": receiver.source_address,
             "is_source_connected": receiver.is_connected,

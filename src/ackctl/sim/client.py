@@ -100,6 +100,7 @@ class ClientConnection(asyncio.Protocol):
     def _run_command(self, name: bytes, arguments: list[bytes], write_refusal: str | None) -> bytes:
         match name, arguments:
             case b"SET" | b"COMMIT", [_, _] if write_refusal is not None:
+                self._database.refused_write_count += 1
                 return encode_error(write_refusal)
             case (b"GET", [_]) | (b"MGET", [_, *_]):
                 return self._read_values(arguments, is_array=name == b"MGET")

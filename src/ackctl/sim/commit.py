@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import signal
 import time
@@ -20,6 +21,8 @@ from ackctl.sim.switches import Faults
 MARKER_KEY = b"ackctl:marker"
 MAX_GROUP_SIZE = 1024**2
 """A group is logged at once when its requests reach this size."""
+MIN_LATENCY, BUCKETS_PER_DECADE = 1e-5, 25
+"""The buckets of `commit_histogram`."""
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +36,7 @@ class Group(Struct, gc=False):
 
     batch: Batch
     end_position: int
+    opened_at: float
     logged_at: float
     lowest_ack_count: int
     writers: Writers
@@ -49,6 +53,7 @@ class Committer:
         self.fallback_count = 0
         self.ack_wait_count = 0
         self.ack_wait_seconds = 0.0
+        self.commit_histogram: list[int] = []
         self.waiting_groups: deque[Group] = deque()
         self.send_record: Callable[[bytes], None] = lambda record: None
         self._storage = storage
@@ -57,6 +62,7 @@ class Committer:
         self._gtid_reply = b"+" + incarnation.encode() + b":%d %d\r\n"
         self._loop = asyncio.get_running_loop()
         self._next_number = 1
+        self._opened_at = 0.0
         self._keys: list[bytes] = []
         self._values: list[bytes] = []
         self._writers: Writers = []
@@ -79,6 +85,7 @@ class Committer:
     def submit_write(self, key: bytes, value: bytes, writer: ReplyQueue | None, names_gtid: bool) -> None:
         """Add a write to the group that is logged after this turn of the event loop."""
         if not self._keys:
+            self._opened_at = time.monotonic()
             self._loop.call_soon(self.flush_group)
         self._keys.append(key)
         self._values.append(value)
@@ -145,7 +152,7 @@ class Committer:
         self._last_position = self._storage.log.end_position
         ack_count = self.effective_ack_count
         self.waiting_groups.append(
-            Group(batch, self._last_position, time.monotonic(), ack_count, writers, [], [])
+            Group(batch, self._last_position, self._opened_at, time.monotonic(), ack_count, writers, [], [])
         )
         self.send_record(record)
         if not ack_count:
@@ -191,6 +198,7 @@ class Committer:
             if ack_count:
                 self.ack_wait_count += 1
                 self.ack_wait_seconds += time.monotonic() - group.logged_at
+            self._record_latency(group)
             for number, (writer, names_gtid) in enumerate(group.writers, group.batch.first_number):
                 if writer is not None:
                     writer.replies.append(self._gtid_reply % (number, ack_count) if names_gtid else OK_REPLY)
@@ -199,6 +207,13 @@ class Committer:
                 _send_errors(failed_writers, error_reply)
             _complete_futures(group.completions)
         flush_queues(answered)
+
+    def _record_latency(self, group: Group) -> None:
+        """Every transaction of a group gets the latency of the first one."""
+        latency, histogram = max(time.monotonic() - group.opened_at, MIN_LATENCY), self.commit_histogram
+        index = math.ceil(BUCKETS_PER_DECADE * math.log10(latency / MIN_LATENCY))
+        histogram += [0] * (index + 1 - len(histogram))
+        histogram[index] += len(group.writers)
 
     def abandon_writers(self, reply: bytes) -> None:
         """Answer every waiting client with `reply`. The transactions go on waiting."""

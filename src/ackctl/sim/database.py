@@ -24,6 +24,7 @@ class Database:
         self.keeps_readers = False
         """The gate is closed only to writes, and readers still see a replica."""
         self.is_draining = False
+        self.refused_write_count = 0
         self._read_only_request: object | None = None
         self.faults = Faults()
         self.link = link

@@ -17,6 +17,10 @@ from ackctl.transport.tokens import ensure_token
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
 MAX_USER_LENGTH = 64
 READ_ONLY_METHODS = frozenset({hdrs.METH_GET, hdrs.METH_HEAD})
+LOGIN_INSTRUCTIONS = """ackctl needs a login. Reload this page and enter any user name.
+The password is the content of the controller's read_only_token_file.
+After `ackctl local up --dir DIR`, that file is DIR/read-only.token.
+"""
 
 
 class Role(StrEnum):
@@ -93,11 +97,7 @@ def _create_authentication_middleware(roles: dict[str, Role], public_paths: froz
             return await handler(request)
         role = _find_role(request.headers.get(hdrs.AUTHORIZATION, ""), roles)
         if role is None:
-            return web.json_response(
-                {"error": "the token is missing or wrong; check token_file"},
-                status=401,
-                headers={hdrs.WWW_AUTHENTICATE: 'Basic realm="ackctl"'},
-            )
+            return _create_unauthorized_response(request)
         is_read = request.method in READ_ONLY_METHODS and hdrs.UPGRADE not in request.headers
         if role is Role.READ_ONLY and not is_read:
             message = f"{request.method} {request.path} requires role=operator; the caller has role={role}"
@@ -106,6 +106,19 @@ def _create_authentication_middleware(roles: dict[str, Role], public_paths: froz
         return await handler(request)
 
     return authenticate_request
+
+
+def _create_unauthorized_response(request: web.Request) -> web.Response:
+    # A challenge would suspend a script's request behind a login dialog, until it looks like a timeout.
+    is_rejected_script = (
+        hdrs.AUTHORIZATION in request.headers and request.headers.get("Sec-Fetch-Mode") == "cors"
+    )
+    headers = {} if is_rejected_script else {hdrs.WWW_AUTHENTICATE: 'Basic realm="ackctl"'}
+    if "text/html" in request.headers.get(hdrs.ACCEPT, ""):
+        return web.Response(text=LOGIN_INSTRUCTIONS, status=401, headers=headers)
+    return web.json_response(
+        {"error": "the token is missing or wrong; check token_file"}, status=401, headers=headers
+    )
 
 
 def _find_role(authorization: str, roles: dict[str, Role]) -> Role | None:

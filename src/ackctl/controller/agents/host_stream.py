@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import ssl
 from collections.abc import Mapping, Set
 from typing import Protocol
 
@@ -63,6 +64,7 @@ class HostStream:
         """None until the first report or timeout."""
         self.connection_count = 0
         self.disk: HostDisk | None = None
+        self.certificate_expires_at: float | None = None
         self._connect = connect
         self._clock = clock
         self._timeout = timeout
@@ -152,6 +154,8 @@ class HostStream:
         try:
             socket = await self._connect()
             self.connection_count += 1
+            if certificate := socket.get_extra_info("peercert"):
+                self.certificate_expires_at = ssl.cert_time_to_seconds(certificate["notAfter"])
             self._last_error = "no report"
             self._agent_clusters = set()
             self._outbox.clear()

@@ -1,9 +1,10 @@
 """Prometheus metrics. Each controller exports the clusters that it owns, and its view of the fleet."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import get_args
 
 from aiohttp import web
+from msgspec import UNSET
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
     CollectorRegistry,
@@ -17,6 +18,7 @@ from prometheus_client.registry import Collector
 from ackctl.api import types as api
 from ackctl.api.rollouts import RolloutStatus
 from ackctl.controller.http.queries import QueryService
+from ackctl.controller.monitoring.certificates import CertificateMonitor
 
 METRICS_PATH = "/metrics"
 
@@ -30,6 +32,12 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         "Acking replicas that are connected to the primary",
         lambda cluster: None if cluster.is_gate_open is None else cluster.connected_acker_count,
     ),
+    "working_ackers": ("Ackers that are known to respond", lambda cluster: cluster.working_acker_count),
+    "write_outage": (
+        "1 if writes are refused, or the primary is down",
+        lambda cluster: None if cluster.writes == "unknown" else cluster.writes in api.OUTAGE_STATES,
+    ),
+    "discarded_copies": ("Failed clones and unusable copies so far", lambda cluster: cluster.discard_count),
     "declared_replicas": ("Replicas in the spec", lambda cluster: cluster.spec.replicas),
     "serving_replicas": (
         "Replicas that are connected and caught up",
@@ -39,7 +47,11 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
     "generation": ("The generation of the spec", lambda cluster: cluster.generation),
     "completed_generation": ("The last generation reached", lambda cluster: cluster.completed_generation),
     "commit_latency_seconds": ("The recent mean wait for acks", lambda cluster: cluster.commit_latency),
-    "commits_per_second": ("The recent commit rate", lambda cluster: cluster.commit_rate),
+    "commit_p99_seconds": ("The 99th percentile of recent commits", lambda cluster: cluster.commit_p99),
+    "commits_per_second": (
+        "The recent commit rate",
+        lambda cluster: None if cluster.commit_rate is UNSET else cluster.commit_rate,
+    ),
 }
 _CLONE_GAUGES: dict[str, tuple[str, Callable[[api.CloneStatus], float]]] = {
     "copied_bytes": ("Bytes that the current attempt has copied", lambda clone: clone.copied_bytes),
@@ -86,7 +98,13 @@ _FLEET_GAUGES: dict[str, tuple[str, Callable[[api.FleetResponse], float]]] = {
 
 
 class SnapshotCollector(Collector):
-    def __init__(self, clusters: Sequence[api.ClusterStatus], fleet: api.FleetResponse) -> None:
+    def __init__(
+        self,
+        clusters: Sequence[api.ClusterStatus],
+        fleet: api.FleetResponse,
+        expiry_times: Mapping[str, float],
+    ) -> None:
+        self._expiry_times = expiry_times
         self._clusters = clusters
         self._fleet = fleet
 
@@ -158,6 +176,12 @@ class SnapshotCollector(Collector):
                 ("cluster", "member"),
                 ((labels, getattr(i.disk, field)) for labels, i in instances if i.disk),
             )
+        yield _create_gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When a certificate of this controller, or of an agent, expires",
+            ("certificate",),
+            (((name,), expires_at) for name, expires_at in self._expiry_times.items()),
+        )
         yield from _create_rollout_gauges(self._fleet.rollouts)
         for name, (description, get_fleet_value) in _FLEET_GAUGES.items():
             yield GaugeMetricFamily(f"ackctl_fleet_{name}", description, value=get_fleet_value(self._fleet))
@@ -204,11 +228,13 @@ def _create_gauge(
     return gauge
 
 
-def add_routes(application: web.Application, queries: QueryService) -> None:
+def add_routes(application: web.Application, queries: QueryService, certificates: CertificateMonitor) -> None:
     async def export_metrics(_request: web.Request) -> web.Response:
         fleet = await queries.get_fleet(api.Request())
         registry = CollectorRegistry()
-        registry.register(SnapshotCollector(queries.get_local_statuses(), fleet))
+        registry.register(
+            SnapshotCollector(queries.get_local_statuses(), fleet, certificates.get_expiry_times())
+        )
         ProcessCollector(registry=registry)
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 from collections import Counter, defaultdict
@@ -21,6 +22,7 @@ from ackctl.controller.http.status import (
     create_cluster_status,
     is_settled,
 )
+from ackctl.controller.monitoring.history import choose_resolution, merge_points
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.rollouts.status import add_rollouts, create_rollout_status
@@ -56,6 +58,7 @@ class ObservationsResponse(msgspec.Struct, frozen=True):
 
 
 OWNED_STATUS = api.Route("POST", "/internal/status", OwnerRequest, api.StatusResponse, "")
+LOCAL_HISTORY = api.Route("POST", "/internal/history", api.HistoryRequest, api.HistoryResponse, "")
 OWNED_OBSERVATIONS = api.Route("POST", "/internal/observations", OwnerRequest, ObservationsResponse, "")
 
 
@@ -125,16 +128,47 @@ class QueryService:
         await self._try_catch_up()
         if request.cluster is not None and request.cluster not in cache.clusters.values:
             raise create_not_found_error("cluster", request.cluster, cache.clusters.values)
-        await cache.updates.wait_until(
-            lambda: cache.events.is_complete and cache.events.read_events(request.cluster, request.after, 1),
-            request.timeout,
+        read_events = functools.partial(
+            cache.events.read_events,
+            request.cluster,
+            request.after,
+            before=request.before,
+            kinds=request.kinds,
         )
+        if request.timeout:
+            await cache.updates.wait_until(
+                lambda: cache.events.is_complete and read_events(1), request.timeout
+            )
         # An answer without the history would move the client's cursor past it.
         if not await cache.updates.wait_until(lambda: cache.events.is_complete, EVENT_HISTORY_TIMEOUT):
             raise StoreUnavailableError(f"the event log was not read within timeout={EVENT_HISTORY_TIMEOUT}s")
-        events = cache.events.read_events(request.cluster, request.after, request.limit)
+        events = read_events(request.limit)
         cursor = events[-1].sequence if events else request.after or 0
         return api.EventsResponse(events=tuple(events), cursor=cursor)
+
+    async def get_history(self, request: api.HistoryRequest) -> api.HistoryResponse:
+        """Ask every controller, since a former owner keeps the points from its period."""
+        if request.cluster not in self._cache.clusters.values:
+            raise create_not_found_error("cluster", request.cluster, self._cache.clusters.values)
+        peers = [
+            peer
+            for peer in self._cache.controllers.values.values()
+            if peer.address != self._membership.address
+        ]
+        responses = await asyncio.gather(*(self._call_peer(peer, LOCAL_HISTORY, request) for peer in peers))
+        local_response = await self.get_local_history(request)
+        points = (
+            point for response in filter(None, (local_response, *responses)) for point in response.points
+        )
+        return msgspec.structs.replace(local_response, points=merge_points(points))
+
+    async def get_local_history(self, request: api.HistoryRequest) -> api.HistoryResponse:
+        history, now = self._supervisor.context.histories.get(request.cluster), time.time()
+        return api.HistoryResponse(
+            time=now,
+            interval=choose_resolution(request.duration).interval,
+            points=tuple(history.read_points(request.duration, now)) if history else (),
+        )
 
     async def get_fleet(self, _request: api.Request) -> api.FleetResponse:
         revision = await self._try_catch_up()
@@ -265,7 +299,7 @@ class QueryService:
     def _create_ownerless_status(self, name: str) -> api.ClusterStatus:
         cluster, owner = self._cache.clusters.values[name], self._membership.get_owner(name)
         assessment = assess_unobserved(cluster.record, f"no report from {owner.name} at {owner.address}")
-        return create_cluster_status(cluster, {}, assessment, self._supervisor.resources, None)
+        return create_cluster_status(cluster, {}, assessment, self._supervisor.resources, None, {})
 
     def _group_by_owner(self, names: Sequence[str]) -> list[tuple[StoredController, tuple[str, ...]]]:
         groups: defaultdict[StoredController, list[str]] = defaultdict(list)
@@ -274,12 +308,13 @@ class QueryService:
         return [(owner, tuple(owned)) for owner, owned in groups.items()]
 
     async def _call_peer(
-        self, peer: StoredController, route: api.Route[OwnerRequest, api.ResponseT], request: OwnerRequest
+        self, peer: StoredController, route: api.Route[api.RequestT, api.ResponseT], request: api.RequestT
     ) -> api.ResponseT | None:
+        poll_timeout = request.timeout if isinstance(request, OwnerRequest) else 0.0
         try:
             url = get_base_url(peer.address, self._tls) + route.path
             async with (
-                asyncio.timeout(request.timeout + PEER_TIMEOUT),
+                asyncio.timeout(poll_timeout + PEER_TIMEOUT),
                 self._peer_session.post(url, data=msgspec.json.encode(request)) as response,
             ):
                 response.raise_for_status()

@@ -11,7 +11,8 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.http import dashboard, metrics
 from ackctl.controller.http.command_service import ChangeService
 from ackctl.controller.http.errors import RequestError
-from ackctl.controller.http.queries import OWNED_OBSERVATIONS, OWNED_STATUS, QueryService
+from ackctl.controller.http.queries import LOCAL_HISTORY, OWNED_OBSERVATIONS, OWNED_STATUS, QueryService
+from ackctl.controller.monitoring.certificates import CertificateMonitor
 from ackctl.protocol.commands import CommandError
 from ackctl.store.interface import StoreError
 from ackctl.transport.server import create_application, get_caller
@@ -21,7 +22,11 @@ HEALTH_PATH = "/healthz"
 
 
 def create_api(
-    security: SecuritySettings, queries: QueryService, changes: ChangeService, is_serving: Callable[[], bool]
+    security: SecuritySettings,
+    queries: QueryService,
+    changes: ChangeService,
+    certificates: CertificateMonitor,
+    is_serving: Callable[[], bool],
 ) -> web.Application:
     application = create_application(
         security, public_paths=[HEALTH_PATH], max_request_bytes=api.MAX_REQUEST_SIZE
@@ -30,8 +35,10 @@ def create_api(
         api.STATUS: queries.get_status,
         api.WAIT: queries.wait_for_clusters,
         api.EVENTS: queries.get_events,
+        api.HISTORY: queries.get_history,
         api.FLEET: queries.get_fleet,
         api.ROLLOUTS: queries.get_rollouts,
+        LOCAL_HISTORY: queries.get_local_history,
         OWNED_STATUS: queries.get_owned_status,
         OWNED_OBSERVATIONS: queries.get_owned_observations,
     }
@@ -62,7 +69,7 @@ def create_api(
     for route in routes.values():
         application.router.add_route(route.method, route.path, handle_request)
     application.router.add_get(HEALTH_PATH, check_health)
-    metrics.add_routes(application, queries)
+    metrics.add_routes(application, queries, certificates)
     dashboard.add_routes(application)
     return application
 

@@ -4,6 +4,8 @@ import time
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from ackctl.api.types import (
     CloneStatus,
     ClusterStateName,
@@ -15,6 +17,9 @@ from ackctl.api.types import (
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
+from ackctl.controller.monitoring.progress import estimate_remaining_seconds
+from ackctl.controller.monitoring.reports import is_held
+from ackctl.controller.monitoring.writes import count_working_ackers, get_write_state
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
@@ -64,6 +69,7 @@ def create_cluster_status(
     assessment: Assessment,
     resources: FleetResources,
     controller: str | None,
+    stall_durations: Mapping[str, float],
 ) -> ClusterStatus:
     record = cluster.record
     primary = observations.get(record.primary.instance) if record.primary else None
@@ -73,6 +79,10 @@ def create_cluster_status(
         )
         for clone in cluster.queued_clones
     }
+    view = ClusterView(record, observations, time.time())
+    writes = get_write_state(view)
+    statistics = primary.commit_statistics if primary and writes == "accepted" else None
+    is_progressing = not (stall_durations or is_held(cluster))
     return ClusterStatus(
         name=record.name,
         state=assessment.state,
@@ -86,8 +96,13 @@ def create_cluster_status(
         ack_count=record.ack_count,
         connected_acker_count=primary.connected_acker_count if primary else 0,
         is_gate_open=primary.is_gate_open if primary else None,
-        commit_latency=primary.commit_latency if primary else None,
-        commit_rate=primary.apply_rate if primary else 0.0,
+        working_acker_count=count_working_ackers(view),
+        writes=writes,
+        commit_latency=primary.commit_latency if primary and writes == "accepted" else None,
+        commit_p99=statistics.recent_p99 if statistics else None,
+        commit_rate=UNSET if writes == "unknown" else primary.apply_rate if primary else 0.0,
+        remaining_seconds=estimate_remaining_seconds(view, queued_clones) if is_progressing else None,
+        discard_count=cluster.discard_count,
         queue_position=min(map(resources.get_position, cluster.queued_clones), default=None),
         controller=controller,
         retained_copies=create_retained_statuses(ClusterView(record, observations, time.time()), resources),
@@ -98,6 +113,7 @@ def create_cluster_status(
                 instance,
                 observations,
                 queued_clones.get(name),
+                stall_durations.get(name),
                 create_instance_disk_status(resources, instance),
             )
             for name, instance in record.instances.items()
@@ -111,6 +127,7 @@ def _create_instance_status(
     instance: InstanceRecord,
     observations: Mapping[str, Observation],
     queued_clone: CloneStatus | None,
+    stalled_seconds: float | None,
     disk: InstanceDiskStatus | None,
 ) -> InstanceStatus:
     observation = observations.get(instance.name) or Observation(
@@ -139,7 +156,7 @@ def _create_instance_status(
         busy_with=observation.get_apply_detail(),
         apply_rate=observation.apply_rate,
         data_size=observation.data_size,
-        clone=_create_clone_status(instance, observation, queued_clone),
+        clone=_create_clone_status(instance, observation, queued_clone, stalled_seconds),
         disk=disk,
         replacement_cause=instance.replacement_cause,
         error=observation.error
@@ -149,7 +166,10 @@ def _create_instance_status(
 
 
 def _create_clone_status(
-    instance: InstanceRecord, observation: Observation, queued_clone: CloneStatus | None
+    instance: InstanceRecord,
+    observation: Observation,
+    queued_clone: CloneStatus | None,
+    stalled_seconds: float | None,
 ) -> CloneStatus | None:
     order, progress = instance.clone_order, observation.clone
     if observation.provisioning_phase is ProvisioningPhase.RECOVERING:
@@ -159,6 +179,7 @@ def _create_clone_status(
     chain = tuple(member.instance for member in order.chain.members) if order.chain else (instance.name,)
     if progress is None or progress.attempt != order.attempt:
         return CloneStatus(donor=order.donor.instance, chain=chain, attempt=order.attempt)
+    rate = 0.0 if stalled_seconds else progress.rate
     remaining_bytes = max(0, progress.total_bytes - progress.copied_bytes)
     return CloneStatus(
         donor=order.donor.instance,
@@ -166,7 +187,8 @@ def _create_clone_status(
         attempt=order.attempt,
         copied_bytes=progress.copied_bytes,
         total_bytes=progress.total_bytes,
-        rate=progress.rate,
+        rate=rate,
         rate_limit=progress.rate_limit,
-        remaining_seconds=remaining_bytes / progress.rate if progress.rate and progress.total_bytes else None,
+        remaining_seconds=remaining_bytes / rate if rate and progress.total_bytes else None,
+        stalled_seconds=stalled_seconds,
     )

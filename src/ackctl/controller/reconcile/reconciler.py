@@ -11,6 +11,7 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
+from ackctl.api.reports import ResizeReport
 from ackctl.api.types import ClusterStatus
 from ackctl.controller.agents.cluster_link import RESEND_INTERVAL, ClusterLink
 from ackctl.controller.agents.host_stream import HostStream
@@ -22,6 +23,9 @@ from ackctl.controller.http.status import (
     assess_unobserved,
     create_cluster_status,
 )
+from ackctl.controller.monitoring.history import LatencyHistory
+from ackctl.controller.monitoring.progress import CloneStallTracker
+from ackctl.controller.monitoring.reports import ResizeReporter, count_discards, describe_report
 from ackctl.controller.notifier import Notifier
 from ackctl.controller.reconcile.scheduler import PassScheduler
 from ackctl.controller.state.cache import StoreCache
@@ -32,6 +36,7 @@ from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import Progress, advance_record
 from ackctl.protocol.reasons import AgentOutdated, AwaitingHosts, Blocked
 from ackctl.protocol.record import Member
+from ackctl.protocol.steps import CompleteResize, Step
 from ackctl.protocol.view import ClusterView
 from ackctl.store.interface import StoreError
 
@@ -51,6 +56,8 @@ class ReconcilerContext:
     streams: Mapping[str, HostStream]
     clock: RunningClock
     has_pending_host: Callable[[], bool]
+    histories: dict[str, LatencyHistory] = field(default_factory=dict)
+    """By cluster, including those that have moved to another controller."""
     state_changes: Notifier = field(default_factory=Notifier)
     scheduler: PassScheduler = field(default_factory=lambda: PassScheduler(MAX_CONCURRENT_PASSES))
 
@@ -61,6 +68,9 @@ class Reconciler:
         self.link = ClusterLink(name, context.streams)
         self.awaits_host = False
         self._context = context
+        self._history = context.histories.setdefault(name, LatencyHistory())
+        self._stall_tracker = CloneStallTracker()
+        self._reporter = ResizeReporter()
         self._is_woken = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = 0.0
@@ -140,6 +150,7 @@ class Reconciler:
             self.assess_cluster(),
             context.resources,
             context.controller_name,
+            self._stall_tracker.get_stall_durations(time.time()),
         )
 
     def _get_cluster(self) -> StoredCluster:
@@ -195,7 +206,10 @@ class Reconciler:
             return self.schedule_pass()
 
         now = time.time()
-        if self.link.send_log_policies(ClusterView(record, observations, now)):
+        view = ClusterView(record, observations, now)
+        self._history.add_view(view)
+        self._stall_tracker.add_view(view)
+        if self.link.send_log_policies(view):
             self.schedule_pass(RESEND_INTERVAL)
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
@@ -212,11 +226,18 @@ class Reconciler:
             queued_clones=resources.get_queued_clones(progress.record),
             blocked_code=progress.outcome.reason.code if isinstance(progress.outcome, Blocked) else None,
         )
+        measurement, report = self._reporter.update_measurement(updated_cluster, view, progress), None
+        if measurement and progress.record.completed_generation == progress.record.generation:
+            report, measurement = self._reporter.create_report(measurement, now), None
+        discard_count = cluster.discard_count + count_discards(record, progress)
+        updated_cluster = replace(
+            updated_cluster, resize_measurement=measurement, discard_count=discard_count
+        )
         if updated_cluster == cluster:
             self._assessment = assess_progress(record, observations, progress)
             self.ready_primary = record.primary if self._assessment.state == "ready" else None
             return None
-        events = _create_events(cluster, updated_cluster, progress)
+        events = _create_events(cluster, updated_cluster, progress, report)
         if await commit_cluster(
             context.cache,
             context.resources,
@@ -240,12 +261,18 @@ class Reconciler:
         return any(observation.accepted_version > known_version for observation in observations.values())
 
 
-def _create_events(previous: StoredCluster, updated: StoredCluster, progress: Progress) -> list[NewEvent]:
-    events = [
-        NewEvent(step.kind, step.describe(), msgspec.to_builtins(step))
-        for step in progress.steps
-        if step.is_reported
-    ]
+def _create_step_event(step: Step, report: ResizeReport | None) -> NewEvent:
+    message, details = step.describe(), msgspec.to_builtins(step)
+    if isinstance(step, CompleteResize) and step.generation > 1:
+        message += f": {describe_report(report) if report else 'no report, as its start was not recorded'}"
+        details["report"] = msgspec.to_builtins(report)
+    return NewEvent(step.kind, message, details)
+
+
+def _create_events(
+    previous: StoredCluster, updated: StoredCluster, progress: Progress, report: ResizeReport | None
+) -> list[NewEvent]:
+    events = [_create_step_event(step, report) for step in progress.steps if step.is_reported]
     if updated.blocked_code and updated.blocked_code != previous.blocked_code:
         reason = progress.outcome.reason
         details = {"code": reason.code, "next_action": reason.next_action}

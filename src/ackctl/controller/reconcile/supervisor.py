@@ -103,6 +103,8 @@ class Supervisor:
         self._has_free_slot |= any(pool.startswith(SLOT_POOL) for pool in freed_pools)
         if self.resources.set_queued_clones(name, cluster.queued_clones if cluster else ()) or freed_pools:
             self._has_resource_change.set()
+        if cluster is None:
+            self.context.histories.pop(name, None)
         self._update_ownership(name)
         if cluster and (reconciler := self.reconcilers.get(name)):
             reconciler.link.update_subscriptions(cluster.record)

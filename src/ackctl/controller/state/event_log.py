@@ -2,9 +2,11 @@
 
 import bisect
 import itertools
+import math
+import re
 import secrets
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -101,14 +103,34 @@ class EventLog:
         retained_count = min(max_batch_count, bisect.bisect_right(total_sizes, max_bytes))
         return list(itertools.islice(self._entries, len(self._entries) - retained_count))
 
-    def read_events(self, cluster: str | None, after: int | None, limit: int) -> list[Event]:
+    def read_events(
+        self,
+        cluster: str | None,
+        after: int | None,
+        limit: int,
+        *,
+        before: int | None = None,
+        kinds: Collection[str] = (),
+    ) -> list[Event]:
         """Return the first `limit` events after the sequence `after`, or the last ones if it is None."""
-        entries = self._iterate_backward(cluster, (after or 0) // MAX_EVENTS_PER_REVISION)
+        end = math.inf if before is None else before
+        # Most entries are excluded without being decoded.
+        kind_pattern = re.compile(f'"kind":"({"|".join(map(re.escape, kinds))})'.encode(errors="replace"))
+        entries = (
+            entry
+            for entry in self._iterate_backward(cluster, (after or 0) // MAX_EVENTS_PER_REVISION)
+            if entry.revision * MAX_EVENTS_PER_REVISION < end
+            and (not kinds or kind_pattern.search(entry.value))
+        )
+
+        def is_selected(event: Event) -> bool:
+            return (after or -1) < event.sequence < end and (not kinds or event.kind in kinds)
+
         if after is None:
             newest_first = (event for entry in entries for event in reversed(_decode_events(entry)))
-            return list(itertools.islice(newest_first, limit))[::-1]
+            return list(itertools.islice(filter(is_selected, newest_first), limit))[::-1]
         oldest_first = (event for entry in reversed(list(entries)) for event in _decode_events(entry))
-        return list(itertools.islice((event for event in oldest_first if event.sequence > after), limit))
+        return list(itertools.islice(filter(is_selected, oldest_first), limit))
 
     def _iterate_backward(self, cluster: str | None, min_revision: int) -> Iterator[Entry]:
         prefix = f"{EVENT_PREFIX}{cluster}/" if cluster else EVENT_PREFIX

@@ -1,5 +1,6 @@
 """The keys and values that controllers keep in the store."""
 
+import time
 from typing import Any, Final, Literal, TypeVar
 
 import msgspec
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from ackctl.api.types import ChangeResult
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import HostSpec
+from ackctl.controller.monitoring.measurement import ResizeMeasurement
 from ackctl.controller.rollouts.state import Rollout
 from ackctl.protocol.messages import PROTOCOL_VERSION
 from ackctl.protocol.migrations import Document, migrate_record_v1
@@ -71,6 +73,9 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     """The code of the blocked reason that the event log has last reported."""
     resized_counts: dict[str, tuple[int, int]] = {}
     """For each field that a `resize` has set: its value before the resizes, and its present one."""
+    resize_measurement: ResizeMeasurement | None = None
+    discard_count: int = 0
+    """Failed clones, and copies that became unusable."""
 
     def declare_record(self, record: ClusterRecord, *, is_resize: bool) -> "StoredCluster":
         """Replace the record by the result of a command."""
@@ -81,7 +86,10 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
                 original_value, _ = counts.pop(field, (old_value, old_value))
                 if is_resize and new_value != original_value:
                     counts[field] = original_value, new_value
-        return replace(self, record=record, resized_counts=counts)
+        measurement = self.resize_measurement
+        if self.record.completed_generation == self.record.generation < record.generation:
+            measurement = ResizeMeasurement(started_at=time.time())
+        return replace(self, record=record, resized_counts=counts, resize_measurement=measurement)
 
     @staticmethod
     def migrate_v1(document: Document) -> None:

@@ -41,6 +41,7 @@ from ackctl.engines.mysql import (
     remote_gate,
     replication,
 )
+from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
 from ackctl.engines.mysql.imported import load_imported_server, remove_server_uuid
@@ -224,6 +225,7 @@ class MysqlEngine(Engine):
                     connector,
                     await open_serial_session(),
                     limiter,
+                    CommitHistogramReader(await open_serial_session()),
                 ),
                 reader_drain=ReaderDrain(),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
@@ -271,8 +273,13 @@ class MysqlEngine(Engine):
         async with connection.status.acquire() as session:
             settings = await connection.maintenance.read_settings(session)
             status = await connection.status_reader.read_status(session, keeps_readers=self._keeps_readers)
+        commit_reader = connection.maintenance.commit_reader
+        commit_reader.is_primary = not status.is_read_only
         return msgspec.structs.replace(
-            status, settings=settings, warnings=connection.maintenance.get_warnings()
+            status,
+            settings=settings,
+            commit_histogram=commit_reader.histogram,
+            warnings=connection.maintenance.get_warnings(),
         )
 
     async def read_extension_variables(self) -> set[str]:

@@ -8,6 +8,7 @@ from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import EngineWarning, InstanceContext
 from ackctl.engines.mysql import allow_list, files, replication
 from ackctl.engines.mysql.buffer_pool import BufferPool
+from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import get_replica_instance
 from ackctl.engines.mysql.effective_settings import SettingsReader
@@ -30,6 +31,7 @@ class Maintenance:
         connector: Connector,
         session: SerialSession,
         limiter: ConnectionLimiter,
+        commit_reader: CommitHistogramReader,
     ) -> None:
         self._context = context
         self._session = session
@@ -38,6 +40,7 @@ class Maintenance:
         self._tasks: dict[str, PeriodicTask] = {}
         self.events = EventScheduler(connector, session, is_declared_on=_is_scheduler_declared_on(context))
         self.buffer_pool = BufferPool(session)
+        self.commit_reader = commit_reader
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
     async def start_tasks(self, control: SerialSession) -> None:
@@ -56,6 +59,7 @@ class Maintenance:
                 ("receiver", lambda: self._repair_receiver(control)),
                 ("buffer_pool", self.buffer_pool.dump_page_list),
                 ("unmanaged_copy", self._find_copies),
+                ("commit_histogram", self.commit_reader.update_histogram),
             )
         }
 

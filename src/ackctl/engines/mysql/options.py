@@ -67,7 +67,7 @@ SMALL_FOOTPRINT_OPTIONS = {
     "innodb_log_spin_cpu_pct_hwm": "0",
     "replica_parallel_workers": "32",
     "table_open_cache": "400",
-    "performance_schema_digests_size": "0",
+    "performance_schema_digests_size": "500",
     "performance_schema_error_size": "0",
     "performance_schema_accounts_size": "0",
     "performance_schema_hosts_size": "0",

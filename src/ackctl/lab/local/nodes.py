@@ -57,6 +57,10 @@ class NodeLauncher:
     def security(self) -> SecuritySettings:
         return SecuritySettings(token_file=str(self.directory / "operator.token"))
 
+    @property
+    def read_only_token_path(self) -> Path:
+        return self.directory / "read-only.token"
+
     def get_node_directory(self, node: Node) -> Path:
         return self.directory / "nodes" / node.name
 
@@ -132,7 +136,11 @@ class NodeLauncher:
         }
         settings = {"listen_address": node.address, "security": self.security, "peer_host_map": peer_host_map}
         if node.kind == "controller":
-            return settings | {"name": node.name, "store": self.get_store_settings()}
+            ensure_token(self.read_only_token_path)
+            security = msgspec.structs.replace(
+                self.security, read_only_token_file=str(self.read_only_token_path)
+            )
+            return settings | {"name": node.name, "security": security, "store": self.get_store_settings()}
         return settings | {
             "state_directory": str(self.get_data_directory(node)),
             "bind_host": node.host,

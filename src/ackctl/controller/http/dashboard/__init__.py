@@ -10,7 +10,16 @@ _FILES = {
     "/dashboard/style.css": ("style.css", "text/css"),
     **{
         f"/dashboard/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("main", "elements", "fleet_view", "cluster_view")
+        for name in (
+            "main",
+            "elements",
+            "fleet_view",
+            "cluster_view",
+            "events_view",
+            "hosts_view",
+            "plot",
+            "selection",
+        )
     },
 }
 _HEADERS = {

@@ -1,35 +1,37 @@
-// One cluster: K against the floor, topology, commit latency and recent steps.
+// One cluster: K against the floor, topology, stopped copies, commit latency, reports and events.
 
 import {
   countServingReplicas,
   createBadge,
   createElement,
+  createSection,
+  createTable,
   formatCount,
   formatDuration,
   formatLabels,
   formatSize,
-  formatTime,
   updateChildren,
 } from "./elements.js";
+import { createEventPage, createReports } from "./events_view.js";
+import { createPlot } from "./plot.js";
 
-const PLOT = { width: 900, height: 150, left: 60, right: 10, top: 10, bottom: 22, minSeconds: 30, maxGapSeconds: 10 };
-
-export function renderCluster(cluster, samples, events) {
-  updateChildren(document.getElementById("detail"), [
+// `details` is null until the cluster's history and events have arrived.
+export function renderCluster(cluster, details) {
+  const reports = createReports(details?.milestones ?? []);
+  const parts = [
     createHeading(cluster),
     createFigures(cluster),
-    createSection("Topology", createTopology(cluster)),
-    createSection("Commit latency: mean wait for acks, since this page was opened", createPlot(samples)),
-    createSection("Steps and events, newest first (UTC)", createEventTable(events)),
-  ]);
+    createSection("Topology", [createTopology(cluster), ...createChains(cluster)]),
+    details && createSection("Commit latency (UTC)", createPlot(details.latencies, details.milestones)),
+    cluster.retained_copies.length + cluster.orphans.length && createSection("Stopped copies", createCopyTable(cluster)),
+    reports.length && createSection("Finished resizes (UTC)", createElement("div", { class: "reports" }, reports)),
+    details && createSection("Steps and events, newest first (UTC)", createEventPage(details.page)),
+  ];
+  updateChildren(document.getElementById("detail"), parts.filter(Boolean));
 }
 
 export function renderMessage(text) {
   updateChildren(document.getElementById("detail"), [createElement("p", { class: "muted" }, text)]);
-}
-
-function createSection(title, content) {
-  return createElement("section", {}, createElement("h3", {}, title), content);
 }
 
 function createHeading(cluster) {
@@ -44,7 +46,7 @@ function createHeading(cluster) {
 }
 
 function createFigures(cluster) {
-  const { spec, ack_count: ackCount, connected_acker_count: ackerCount, is_gate_open: isGateOpen } = cluster;
+  const { spec, ack_count: ackCount, working_acker_count: ackerCount, writes } = cluster;
   const createFigure = (title, value, note, state) =>
     createElement(
       "div",
@@ -54,15 +56,17 @@ function createFigures(cluster) {
       createElement("span", { class: "muted" }, note),
     );
   const spareCount = ackerCount - ackCount;
+  const p99 = cluster.commit_p99 ? `, p99 ${formatDuration(cluster.commit_p99)}` : "";
+  const remaining = cluster.remaining_seconds ? `, about ${formatDuration(Math.ceil(cluster.remaining_seconds))} left` : "";
   const servingCount = countServingReplicas(cluster);
   return createElement(
     "div",
     { class: "figures" },
     createFigure(
       "Writes",
-      isGateOpen === null ? "unknown" : isGateOpen ? "accepted" : "refused",
-      formatCount(Math.round(cluster.commit_rate), "commit") + "/s",
-      isGateOpen ? "ready" : "blocked",
+      writes,
+      "commit_rate" in cluster ? `${formatCount(Math.round(cluster.commit_rate), "commit")}/s${p99}` : "commit rate unknown",
+      { accepted: "ready", inactive: "unknown", unknown: "unknown" }[writes] ?? "outage",
     ),
     createFigure(
       "Acks required",
@@ -71,15 +75,15 @@ function createFigures(cluster) {
       ackCount === spec.ack_count ? "ready" : cluster.state,
     ),
     createFigure(
-      "Ackers connected",
-      isGateOpen === null ? "unknown" : ackerCount,
-      spareCount < 0 ? `${-spareCount} missing` : `${spareCount} spare`,
-      spareCount > 0 ? "ready" : spareCount === 0 ? "degraded" : "blocked",
+      "Working ackers",
+      ackerCount ?? "unknown",
+      ackerCount === null ? "no report from the primary" : spareCount < 0 ? `${-spareCount} missing` : `${spareCount} spare`,
+      ackerCount === null || writes === "inactive" ? "unknown" : ["outage", "degraded", "ready"][Math.sign(spareCount) + 1],
     ),
     createFigure(
       "Replicas serving",
       servingCount,
-      `declared ${spec.replicas}`,
+      `declared ${spec.replicas}${remaining}`,
       servingCount === spec.replicas ? "ready" : cluster.state,
     ),
   );
@@ -96,74 +100,65 @@ function createTopology(cluster) {
 }
 
 function createInstanceCard(instance) {
-  const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "busy", "lagging", "removing"].includes(instance.state);
-  const state = instance.state === "serving" ? "ready" : isInTransition ? "resizing" : "blocked";
+  const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "busy", "lagging", "removing", "restarting"].includes(instance.state);
+  const state = { serving: "ready", held: "paused", stopped: "unknown", released: "unknown" }[instance.state] ?? (isInTransition ? "resizing" : "outage");
   const facts = instance.role === "primary" ? ["primary"] : [instance.acking ? "acking" : "not acking"];
   if (instance.lag_seconds !== null) facts.push(`lag ${formatDuration(instance.lag_seconds)}`);
+  if (instance.engine_version) facts.push(`MySQL ${instance.engine_version}`);
   if (instance.is_draining) facts.push("refuses readers");
   if (instance.busy_with) facts.push(instance.busy_with);
   if (instance.replacement_cause) facts.push(`being replaced (${instance.replacement_cause})`);
+  const notes = [...instance.warnings, ...instance.differing_settings];
+  if (instance.pending_options.length) notes.push(`pending until a restart: ${instance.pending_options.join(", ")}`);
   return createElement(
     "div",
     { class: `instance${instance.acking ? " acking" : ""}` },
     createElement("div", { class: "title" }, createElement("strong", {}, instance.name), createBadge(state, instance.state)),
     createElement("div", { class: "muted" }, `${instance.host} · zone ${instance.zone}`),
-    instance.clone ? createCloneProgress(instance.clone) : createElement("div", {}, facts.join(" · ")),
+    instance.clone ? createCloneProgress(instance) : createElement("div", {}, facts.join(" · ")),
+    instance.disk && createDiskUsage(instance),
+    notes.map((note) => createElement("div", { class: "warning" }, note)),
     instance.error && createElement("div", { class: "error" }, instance.error),
   );
 }
 
-function createCloneProgress(clone) {
+function createCloneProgress({ name, clone }) {
   if (clone.donor === null) {
-    return createElement("div", {}, clone.queue_position ? `queued at position ${clone.queue_position}` : "queued");
+    const position = clone.queue_position ? ` at position ${clone.queue_position}` : "";
+    return createElement("div", {}, `queued${position}`, clone.queue_budget && ` for ${clone.queue_budget}`);
   }
+  const sender = clone.chain[clone.chain.indexOf(name) - 1];
   const remaining = clone.remaining_seconds === null ? "" : `, ${formatDuration(Math.ceil(clone.remaining_seconds))} left`;
   return [
     createElement("progress", { value: clone.copied_bytes, max: clone.total_bytes || 1 }),
-    createElement("div", {}, `from ${clone.donor}`),
-    createElement("div", {}, `${formatSize(clone.rate)}/s${remaining}`),
+    createElement("div", {}, `from ${sender ?? clone.donor}`),
+    clone.stalled_seconds === null
+      ? createElement("div", {}, clone.total_bytes ? `${formatSize(clone.rate)}/s${remaining}` : "no progress reported")
+      : createElement("div", { class: "error" }, `stalled for ${formatDuration(Math.round(clone.stalled_seconds))}`),
   ];
 }
 
-function createPlot(samples) {
-  if (!samples.length) return createElement("p", { class: "muted" }, "No commit has been observed yet.");
-  const end = samples.at(-1).time;
-  const start = Math.min(samples[0].time, end - PLOT.minSeconds);
-  const peak = Math.max(1e-4, ...samples.map((sample) => sample.latency));
-  const magnitude = 10 ** Math.floor(Math.log10(peak));
-  const maxLatency = [2, 4, 6, 10].find((factor) => factor * magnitude >= peak) * magnitude;
-  const [right, bottom] = [PLOT.width - PLOT.right, PLOT.height - PLOT.bottom];
-  const getX = (time) => PLOT.left + ((time - start) / (end - start)) * (right - PLOT.left);
-  const getY = (latency) => bottom - (latency / maxLatency) * (bottom - PLOT.top);
-  const commands = samples.map(({ time, latency }, index) => {
-    const isContinuous = index > 0 && time - samples[index - 1].time <= PLOT.maxGapSeconds;
-    return `${isContinuous ? "L" : "M"}${getX(time).toFixed(1)},${getY(latency).toFixed(1)}`;
-  });
-  const gridLines = [0, maxLatency / 2, maxLatency].flatMap((latency) => [
-    createElement("line", { x1: PLOT.left, x2: right, y1: getY(latency), y2: getY(latency) }),
-    createElement("text", { x: PLOT.left - 8, y: getY(latency) + 4, "text-anchor": "end" }, formatDuration(latency)),
-  ]);
-  const label = `Commit latency, now ${formatDuration(samples.at(-1).latency)}`;
-  return createElement(
-    "svg",
-    { viewBox: `0 0 ${PLOT.width} ${PLOT.height}`, role: "img", "aria-label": label },
-    gridLines,
-    createElement("text", { x: PLOT.left, y: PLOT.height - 4 }, formatTime(start)),
-    createElement("text", { x: right, y: PLOT.height - 4, "text-anchor": "end" }, formatTime(end)),
-    createElement("path", { d: commands.join("") }),
-    createElement("circle", { cx: right, cy: getY(samples.at(-1).latency), r: 3 }),
-  );
+function createChains(cluster) {
+  const clones = cluster.instances.map(({ clone }) => clone).filter((clone) => clone?.chain.length > 1);
+  const routes = new Set(clones.map(({ donor, chain }) => [donor, ...chain].join(" → ")));
+  return [...routes].map((route) => createElement("p", { class: "chain" }, `Clone chain: ${route}`));
 }
 
-function createEventTable(events) {
-  const rows = events.toReversed().map((event) =>
-    createElement(
-      "tr",
-      {},
-      createElement("td", { class: "muted", title: new Date(event.time * 1000).toISOString() }, formatTime(event.time)),
-      createElement("td", { class: "message" }, event.message),
-      createElement("td", { class: "muted" }, event.actor),
-    ),
-  );
-  return createElement("table", {}, createElement("tbody", {}, rows));
+function createDiskUsage({ data_size: dataSize, disk, clone }) {
+  const usage = `${formatSize(dataSize)} data · ${formatSize(disk.log_size + disk.relay_log_size)} logs`;
+  const free = `${formatSize(disk.free_size)} free${disk.is_low ? " (low)" : ""}`;
+  return createElement("div", { class: disk.is_low ? "error" : "muted" }, clone ? free : `${usage} · ${free}`);
+}
+
+function createCopyTable(cluster) {
+  return createTable("copies", ["Instance", "Host", "Size", "Retained for", "Use"], [
+    ...cluster.retained_copies.map((copy) => [
+      copy.instance,
+      copy.host,
+      formatSize(copy.size),
+      formatDuration(copy.remaining_seconds),
+      copy.reason,
+    ]),
+    ...cluster.orphans.map(({ instance, host }) => [instance, host, "", "", "an orphan, which only an operator deletes"]),
+  ]);
 }

@@ -1,6 +1,6 @@
 // DOM construction and formatting. Text from the API only ever becomes text nodes.
 
-const SVG_TAGS = new Set(["svg", "path", "line", "text", "circle"]);
+const SVG_TAGS = new Set(["svg", "path", "line", "title"]);
 
 export function createElement(tag, attributes = {}, ...children) {
   const element = SVG_TAGS.has(tag)
@@ -16,9 +16,29 @@ export function updateChildren(parent, children) {
   children.forEach((child, index) => {
     const current = parent.children[index];
     if (!current) parent.append(child);
+    else if (current.tagName === "SECTION" && child.tagName === "SECTION") updateChildren(current, [...child.children]);
     else if (!current.isEqualNode(child)) current.replaceWith(child);
   });
   while (parent.children.length > children.length) parent.lastElementChild.remove();
+}
+
+export function createSection(title, content) {
+  return createElement("section", {}, createElement("h3", {}, title), content);
+}
+
+export function createTable(name, titles, rows) {
+  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+  const head = titles.length > 0 && createElement("thead", {}, createRow("th", titles));
+  const body = createElement("tbody", {}, rows.map((cells) => createRow("td", cells)));
+  return createElement("div", { class: `table ${name}` }, createElement("table", {}, head, body));
+}
+
+export function createButton(text, name, value, isEnabled) {
+  return createElement("button", { name, value, ...(!isEnabled && { disabled: "" }) }, text);
+}
+
+export function getSeverity(cluster) {
+  return ["refused", "unavailable"].includes(cluster.writes) ? "outage" : cluster.state;
 }
 
 export function createBadge(state, text = state) {
@@ -38,17 +58,23 @@ export function formatCount(count, noun) {
 }
 
 export function formatDuration(seconds) {
-  if (seconds < 1) return `${Number((seconds * 1000).toPrecision(3))} ms`;
+  if (seconds === null) return "unknown";
+  if (seconds < 1) return `${Number((seconds * 1000).toPrecision(3))}\u00a0ms`;
   if (seconds < 120) return `${Number(seconds.toPrecision(3))} s`;
   const minutes = Math.round(seconds / 60);
   return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
 export function formatSize(bytes) {
+  if (bytes === null) return "unknown";
   const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
-  return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+  return `${Number((bytes / 1000 ** exponent).toPrecision(3))}\u00a0${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+}
+
+export function formatDateTime(epochSeconds) {
+  return new Date(epochSeconds * 1000).toISOString().slice(0, 19).replace("T", " ");
 }
 
 export function formatTime(epochSeconds) {
-  return new Date(epochSeconds * 1000).toISOString().slice(11, 19);
+  return formatDateTime(epochSeconds).slice(11);
 }

@@ -1,0 +1,35 @@
+"""Whether a cluster takes writes, and how many replicas can acknowledge them."""
+
+from ackctl.api.types import WriteState
+from ackctl.protocol.activity import ActivityKind
+from ackctl.protocol.view import ClusterView
+
+
+def get_write_state(view: ClusterView) -> WriteState:
+    record, primary = view.record, view.get_live_observation(view.primary)
+    if primary and primary.is_gate_open:
+        return "accepted"
+    is_new = record.is_managed and not (record.established_ack_count or record.completed_generation)
+    if is_new or (view.primary and view.primary.is_removed):
+        return "inactive"
+    if primary:
+        return "refused"
+    is_observed = view.primary is not None and view.primary.name in view.observations
+    return "unavailable" if is_observed or record.failover else "unknown"
+
+
+def count_working_ackers(view: ClusterView) -> int | None:
+    """Unlike the planner, allow no grace period. The primary's own count includes suspended replicas."""
+    if (primary := view.get_live_observation(view.primary)) is None:
+        return None
+    working_count = unobserved_count = 0
+    for replica in filter(view.is_acker, view.replicas):
+        if replica.name not in primary.connected_replicas or replica.name in primary.late_replicas:
+            continue
+        unobserved_count += replica.name not in view.observations
+        if (observation := view.get_live_observation(replica)) and observation.is_source_connected:
+            working_count += not (observation.is_log_failed or observation.is_stalled(ActivityKind.RECEIVE))
+    if primary.is_gate_open:
+        # An instance outlives its agent. An open gate proves that K replicas ack, but no spare one.
+        working_count = max(working_count, min(working_count + unobserved_count, view.record.ack_count))
+    return min(working_count, primary.connected_acker_count)

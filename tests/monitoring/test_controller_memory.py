@@ -1,0 +1,62 @@
+"""A controller's memory does not grow with the number of resizes, once its event log is full."""
+
+import asyncio
+import gc
+import tracemalloc
+import uuid
+
+from msgspec.structs import replace
+
+from ackctl.api import types as api
+from ackctl.controller.main import serve_controller
+from ackctl.controller.settings import ControllerSettings
+from ackctl.lab.fleet import FleetOptions
+from ackctl.lab.waiting import wait_until
+from ackctl.transport.settings import load_settings
+from benchmarks.fleet.in_memory.fleet import InMemoryFleet
+from tests.support.fleet_files import format_fleet_file
+
+CLUSTERS = tuple(f"c{index}" for index in range(8))
+ROUND_COUNT = 10
+MAX_BLOCKS_PER_RESIZE = 3
+"""One retained observation, record or event for each resize exceeds this."""
+
+
+async def test_resizes_leave_nothing_in_memory(tmp_path):
+    def resize_clusters(round_count):
+        for replicas in (3, 2) * round_count:
+            request = api.ResizeRequest(
+                clusters=CLUSTERS, replicas=replicas, idempotency_key=uuid.uuid4().hex
+            )
+            fleet.client.call(api.RESIZE, request)
+            while not fleet.client.call(api.WAIT, api.WaitRequest()).is_ready:
+                pass
+        wait_until(lambda: not fleet.get_events(), "the pruning of the event log")
+
+    async def count_blocks():
+        """The minimum excludes the requests that are in progress."""
+        counts = []
+        for _ in range(3):
+            await asyncio.to_thread(fleet.wait_until_ready)
+            gc.collect()
+            counts.append(len(tracemalloc.take_snapshot().traces))
+        return min(counts)
+
+    with InMemoryFleet.start(tmp_path, format_fleet_file(*CLUSTERS), FleetOptions(host_count=4)) as fleet:
+        [node] = fleet.layout.get_nodes("controller")
+        fleet.kill_nodes([node])
+        settings = load_settings(fleet.launcher.get_config_path(node), ControllerSettings)
+        tracemalloc.start()
+        controller = asyncio.create_task(serve_controller(replace(settings, max_event_bytes=1)))
+        try:
+            await asyncio.to_thread(fleet.wait_until_ready)
+            await asyncio.to_thread(resize_clusters, 4)
+            initial_count = await count_blocks()
+            await asyncio.to_thread(resize_clusters, ROUND_COUNT)
+            growth = await count_blocks() - initial_count
+        finally:
+            tracemalloc.stop()
+            controller.cancel()
+            await asyncio.wait([controller])
+    print(f"growth={growth} blocks")
+    assert growth < MAX_BLOCKS_PER_RESIZE * 2 * ROUND_COUNT * len(CLUSTERS)

@@ -1,0 +1,79 @@
+"""What the status, the dashboard and the reports say about a cluster under load and faults."""
+
+import asyncio
+import re
+
+from playwright.async_api import expect
+
+from ackctl.api import types as api
+from ackctl.lab import faults
+from tests.support.browser import expect_texts, open_fleet_page
+from tests.support.scenario import CLUSTER
+
+
+def get_clone(status):
+    return next((instance.clone for instance in status.instances if instance.clone), api.CloneStatus())
+
+
+async def expect_reports(fleet, *texts):
+    async with open_fleet_page(fleet) as page:
+        await expect_texts(page.locator(".reports"), *texts)
+
+
+def test_suspended_processes_are_not_shown_as_healthy(start_scenario):
+    async def check_dashboard():
+        async with open_fleet_page(fleet) as page:
+            figures = page.locator(".figures")
+            await expect_texts(figures, "Writesaccepted", "Working ackers31 spare")
+            with (
+                scenario.inject(faults.Pause(scenario.replicas[0])),
+                scenario.inject(faults.Pause(scenario.replicas[1])),
+            ):
+                await expect_texts(figures, "Writesrefused", "Working ackers11 missing")
+                assert scenario.get_status().commit_latency is None
+                assert (
+                    "refused, K=2, 1 acker working"
+                    in fleet.run_command("status", CLUSTER, check=False).stdout
+                )
+            primary = scenario.wait_until_ready().primary
+            with scenario.inject(faults.Pause(primary)):
+                scenario.wait_for_status(lambda status: status.primary != primary and status.is_gate_open)
+            await page.reload()
+            await expect(page.get_by_role("img", name="with an outage")).to_be_visible()
+            await expect(page.locator("line.failover").last).to_be_attached()
+
+    with start_scenario(replicas=3, ack_count=2, ack_floor=2) as scenario:
+        fleet = scenario.fleet
+        asyncio.run(check_dashboard())
+        failover_time = scenario.get_events("start_failover")[-1].time
+        points = fleet.client.call(api.HISTORY, api.HistoryRequest(cluster=CLUSTER)).points
+        assert [point for point in points if point.time <= failover_time][-1].has_outage
+
+
+def test_report_covers_a_stalled_clone_a_controller_crash_and_a_removal(start_scenario):
+    with start_scenario() as scenario:
+        fleet = scenario.fleet
+        scenario.wait_for_writes(1000)
+        scenario.wait_for_status(lambda status: status.commit_p99)
+        scenario.declare_slow_clones(8, replicas=3)
+        scenario.wait_for_status(lambda status: get_clone(status).rate and status.remaining_seconds)
+        with scenario.inject(faults.Pause(f"{CLUSTER}-4")):
+            status = scenario.wait_for_status(lambda status: get_clone(status).stalled_seconds)
+            clone = get_clone(status)
+            assert (clone.rate, clone.remaining_seconds, status.remaining_seconds) == (0, None, None)
+            with scenario.inject(faults.Kill("controller-1")):
+                scenario.wait_for_writes(200)
+        scenario.wait_until_ready()
+        scenario.resize(remove=[scenario.replicas[0]])
+        events = scenario.wait_for_events("complete_resize", 2)
+        print(*(event.message for event in events), sep="\n")
+        growth, removal = (event.details["report"] for event in events)
+        assert growth["seconds"] > clone.stalled_seconds and growth["estimated_seconds"] > 7
+        assert growth["p99_before"] > 0 and growth["p99_during"] > growth["ack_wait_during"] > 0
+        assert growth["transaction_count"] > 200
+        assert growth["refused_write_count"] == 0 or growth["closed_seconds"] or growth["is_partial"]
+        [proof] = removal["removals"]
+        assert proof["instance"] == scenario.replicas[0]
+        assert proof["holders"] == scenario.get_events("stop_instance")[0].details["proof"]["holders"]
+        assert re.search(r"commit p99 \S+s before, \S+s during", fleet.run_command("events", CLUSTER).stdout)
+        asyncio.run(expect_reports(fleet, "(estimate ", f"barrier {proof['barrier']} is applied"))
