@@ -4,7 +4,7 @@ import runpy
 import sys
 
 from ackctl.agent.transfer.relay import sender, source
-from ackctl.agent.transfer.relay.link_control import QUEUE_MARGIN, START_GROWTH, LinkController
+from ackctl.agent.transfer.relay.link_control import QUEUE_MARGIN, START_GROWTH, Delivery, LinkController
 
 LAWS = ("product", "fixed", "ack-wait-only", "round-trip-only", "aimd", "proportional")
 """`aimd` and `proportional` replace the law of `round-trip-only`, on the same signal."""
@@ -15,7 +15,7 @@ class AdditiveIncrease(LinkController):
 
     increment: float | None = None
 
-    def choose_rate(self, round_trip_time: float, now: float) -> float:
+    def choose_rate(self, round_trip_time: float, delivery: Delivery) -> float:
         was_draining, self._is_draining = self._is_draining, round_trip_time > self.get_threshold()
         if self._is_draining:
             self.increment = self.increment or self.rate / 200
@@ -26,7 +26,7 @@ class AdditiveIncrease(LinkController):
 class Proportional(LinkController):
     """LEDBAT's law: change the rate in proportion to the distance of the queue from its target."""
 
-    def choose_rate(self, round_trip_time: float, now: float) -> float:
+    def choose_rate(self, round_trip_time: float, delivery: Delivery) -> float:
         distance = (self.get_threshold() - round_trip_time) / QUEUE_MARGIN
         return self.rate * max(0.5, 1 + 0.03 * min(1.0, distance))
 

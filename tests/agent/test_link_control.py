@@ -1,5 +1,6 @@
 """The relay's law against a model of a FIFO link. No clock is read."""
 
+import math
 import random
 import statistics
 from collections import deque
@@ -67,4 +68,18 @@ def test_jitter_neither_starves_the_clone_nor_hides_its_queue(capacity):
     generator = random.Random(0)
     shares, delays = simulate_clone(lambda now: capacity, lambda now: 0.001 * generator.lognormvariate(0, 1))
     assert statistics.mean(shares) > 0.6 * min(1, capacity)
+    assert get_p99(delays) < 0.005
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_delay_that_wanders_for_tens_of_milliseconds_is_not_mistaken_for_a_queue(seed):
+    generator, deviation = random.Random(seed), 0.0
+
+    def get_base_time(now):
+        nonlocal deviation
+        deviation = 0.97 * deviation + generator.gauss(0, 0.12)
+        return 0.001 + 0.0015 * math.exp(deviation)
+
+    shares, delays = simulate_clone(lambda now: 0.2, get_base_time)
+    assert statistics.mean(shares) > 0.8 * 0.2
     assert get_p99(delays) < 0.005

@@ -44,7 +44,7 @@ class RateController:
         elif any(current.back_off_count > previous.back_off_count for previous, current in changes):
             self._lower_share(min(self.share, max(used_share, self.share / 8)))
         elif any(current.refutation_count > previous.refutation_count for previous, current in changes):
-            self._growth_rate = MAX_GROWTH_RATE
+            self.share, self._growth_rate = max(self.share, self._congested_share), MAX_GROWTH_RATE
         elif states <= {LatencyState.IDLE, LatencyState.NORMAL}:
             self.raise_share(elapsed)
 
