@@ -1,4 +1,4 @@
-"""python -m benchmarks.clients [switchover] [refresh] [warm-up] [cold]"""
+"""python -m benchmarks.clients [switchover] [switchover-without-spare] [refresh] [warm-up] [cold]"""
 
 import contextlib
 import itertools
@@ -9,11 +9,13 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import tomli_w
 
 from ackctl.lab.fleet import FleetOptions, LocalFleet
+from benchmarks.clients.applications import connect_with_retries
 from benchmarks.clients.deployment import CLUSTER, Deployment, Frontend, fetch_rows, run_haproxy
 from benchmarks.clients.scenarios import run_refresh, run_switchovers
 
@@ -74,16 +76,21 @@ def measure_refresh() -> None:
 
 
 def read_hot_rows(servers: list[Frontend], rate: float, query_count: int) -> list[float]:
-    """Return each server's p99 in ms. The servers are read in turn, each from its own scheduled start."""
-    connections, latencies = [server.open_connection() for server in servers], [[] for _ in servers]
-    started_at = time.monotonic()
-    for number in range(query_count * len(servers)):
-        keys = ",".join(str(random.randrange(HOT_ROW_COUNT)) for _ in range(20))
-        index, scheduled_at = number % len(servers), started_at + number / rate / len(servers)
-        time.sleep(max(0.0, scheduled_at - time.monotonic()))
-        fetch_rows(connections[index], f"SELECT SUM(LENGTH(payload)) FROM item WHERE id IN ({keys})")
-        latencies[index].append(time.monotonic() - scheduled_at)
-    return [round(statistics.quantiles(values, n=100)[98] * 1000, 2) for values in latencies]
+    """Return each server's p99 in ms."""
+
+    def read_server(server: Frontend) -> float:
+        with connect_with_retries(server) as connection:
+            started_at, latencies = time.monotonic(), []
+            for number in range(query_count):
+                keys = ",".join(str(random.randrange(HOT_ROW_COUNT)) for _ in range(20))
+                scheduled_at = started_at + number / rate
+                time.sleep(max(0.0, scheduled_at - time.monotonic()))
+                fetch_rows(connection, f"SELECT SUM(LENGTH(payload)) FROM item WHERE id IN ({keys})")
+                latencies.append(time.monotonic() - scheduled_at)
+        return round(statistics.quantiles(latencies, n=100)[98] * 1000, 2)
+
+    with ThreadPoolExecutor(len(servers)) as executor:
+        return list(executor.map(read_server, servers))
 
 
 def measure_warm_up(timeout: str) -> None:
@@ -102,7 +109,7 @@ def measure_warm_up(timeout: str) -> None:
             primary.run_query(f"INSERT INTO item VALUES {rows}")
         fleet.wait_until_ready(CLUSTER)
         peers = [instance.name for instance in fleet.get_status(CLUSTER).instances]
-        read_hot_rows([deployment.get_server(name) for name in peers], 500, 6000)
+        read_hot_rows([deployment.get_server(name) for name in peers], 500, 3000)
         os.sync()
         for _ in range(3):
             read_hot_rows([deployment.get_server(name) for name in peers], READ_RATE, 600)
