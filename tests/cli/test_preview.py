@@ -114,6 +114,23 @@ def test_estimate_uses_the_timing_of_earlier_clones(commit_rate, measured_rates,
     assert get_kinds(plan)[-2:] == ["raise_ack_count", "complete_resize"]
 
 
+def test_copy_rate_outlives_its_instance_and_serves_clusters_without_their_own():
+    fleet = ModeledFleet("pay", "ads", "log")
+    for name, copy_rate in (("pay", 10**8), ("log", 6 * 10**7)):
+        timing = CloneTiming(setup_seconds=0, restart_seconds=0, max_rate=10**9, copy_rate=copy_rate)
+        observations, newest = fleet.observations[name], f"{name}-3"
+        timed_observations = observations | {newest: replace(observations[newest], clone_timing=timing)}
+        record = advance_record(fleet.records[name], timed_observations, NOW, fleet.resources).record
+        shrunk_spec = replace(SPEC, replicas=1, removal_retention=0)
+        fleet.advance_cluster(commands.declare_spec(record, shrunk_spec), [NOW] * 5)
+        assert newest not in fleet.records[name].instances
+    fleet.resources = fleet.resources.copy_resources()
+    factors = [
+        fleet.preview_resize(name, replicas=3).estimated_seconds / CLONE_SECONDS for name in ("pay", "ads")
+    ]
+    assert factors == pytest.approx([2, 2.5], rel=0.01)
+
+
 @pytest.mark.parametrize(("timed_share", "restart_seconds"), [(0, 150), (1, 50), (0.5, 98)])
 def test_recovery_takes_the_replay_rate_of_the_timed_clone_if_that_had_one(timed_share, restart_seconds):
     fleet = ModeledFleet("pay")

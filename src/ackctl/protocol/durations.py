@@ -1,4 +1,4 @@
-"""Predicts the phases of a clone from the clones that made the cluster's present instances."""
+"""Predicts the phases of a clone from earlier clones."""
 
 import math
 import statistics
@@ -64,8 +64,16 @@ def _estimate_restart(timings: Collection[CloneTiming], recovery_size: float) ->
 class CloneDurations:
     """Every duration is in seconds, and assumes that the commit rate stays as it is."""
 
-    def __init__(self, spec: ClusterSpec, observations: Collection[Observation], commit_rate: float) -> None:
-        timings = [item.clone_timing for item in observations if item.clone_timing]
+    def __init__(
+        self,
+        spec: ClusterSpec,
+        observations: Collection[Observation],
+        commit_rate: float,
+        last_timing: CloneTiming | None = None,
+        fleet_timings: Collection[CloneTiming] = (),
+    ) -> None:
+        """`fleet_timings` are of other clusters, and supply the copy rate if this one has measured none."""
+        timings = list(filter(None, (last_timing, *(item.clone_timing for item in observations))))
         timings = timings or [DEFAULT_TIMINGS[spec.engine]]
         self.setup_seconds = statistics.median(timing.setup_seconds for timing in timings)
         self._data_size = max((item.data_size for item in observations), default=0)
@@ -73,12 +81,9 @@ class CloneDurations:
         if isinstance(settings := spec.engine_settings, SimSettings):
             self._data_size = self._data_size or settings.data_size
             self._max_rate = min(self._max_rate, settings.link_bandwidth)
+        rate_timings = [timing for timing in timings if timing.copy_rate] or fleet_timings
         self._copy_rate = statistics.median(
-            [
-                self._predict_copy_rate(timing.copy_rate, timing.max_rate)
-                for timing in timings
-                if timing.copy_rate
-            ]
+            [self._predict_copy_rate(timing.copy_rate, timing.max_rate) for timing in rate_timings]
             or [self._max_rate]
         )
         changed_size, self._recovery_size = _estimate_changes(observations, self._data_size, self._copy_rate)

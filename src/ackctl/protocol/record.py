@@ -19,6 +19,7 @@ from ackctl.protocol.configuration import (
     derive_id,
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import CloneTiming
 
 FIRST_EPOCH = 1
 UNREPORTED_INCARNATION = "unreported"
@@ -97,6 +98,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """The incarnation has not served clients yet."""
     is_caught_up: bool = False
     """The configured incarnation has applied, in time, a barrier written after it attached."""
+    is_timing_recorded: bool = False
     is_unsynced: bool = False
     """An earlier configuration had a relaxed role, and no flush is confirmed since."""
     required_barrier: Version | None = None
@@ -256,6 +258,10 @@ class Orphan(Struct, frozen=True, forbid_unknown_fields=True):
     is_deletion_requested: bool = False
 
 
+class StoredCloneTiming(CloneTiming, frozen=True, forbid_unknown_fields=True):
+    """A report may have unknown fields, but a value that a controller rewrites may not."""
+
+
 class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: str
     spec: ClusterSpec
@@ -269,6 +275,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     last_instance_number: int = 0
     provisioning_failure_count: int = 0
     """The instances that were replaced before they had data, since one last received its data."""
+    clone_timing: StoredCloneTiming | None = None
+    """Of the last clone that measured a copy rate. It outlives the instance."""
     instances: dict[str, InstanceRecord] = {}
     primary: Member | None = None
     term: Version = INITIAL_VERSION

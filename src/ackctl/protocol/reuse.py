@@ -75,7 +75,9 @@ def list_retained_copies(view: ClusterView) -> list[InstanceRecord]:
 
 
 def estimate_reuse(view: ClusterView, primary: Observation, applied_set: GtidSet) -> ReuseEstimate:
-    durations = CloneDurations(view.record.spec, view.observations.values(), primary.apply_rate)
+    durations = CloneDurations(
+        view.record.spec, view.observations.values(), primary.apply_rate, view.record.clone_timing
+    )
     backlog_count = len(primary.applied_set - applied_set)
     start_seconds, commit_rate = durations.crash_recovery_seconds, primary.apply_rate
     return ReuseEstimate(

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from ackctl.config.limits import FleetLimits
+from ackctl.config.spec import EngineName
 from ackctl.controller.capacity.claims import (
     DONOR_SPACE_POOL,
     FLEET_CLONE_POOL,
@@ -21,6 +22,7 @@ from ackctl.controller.capacity.claims import (
 from ackctl.controller.capacity.space import SpaceLedger
 from ackctl.controller.capacity.zones import rank_zones
 from ackctl.controller.state.schema import QueuedClone, StoredHost
+from ackctl.protocol.observation import CloneTiming
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.protocol.resources import DiskShortage
 
@@ -42,6 +44,7 @@ class FleetResources:
         self.mysqld_versions: dict[str, str] = {}
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
+        self._clone_timings: dict[str, tuple[EngineName, CloneTiming]] = {}
         self.queue: list[QueuedClone] = []
         """Sorted: clones that writes wait for, other repairs, planned clones; each by age."""
         self._queued_clones: dict[str, tuple[QueuedClone, ...]] = {}
@@ -55,6 +58,7 @@ class FleetResources:
         copy.mysqld_versions = dict(self.mysqld_versions)
         copy.unchecked_hosts = set(self.unchecked_hosts)
         copy.space = self.space.copy_ledger()
+        copy._clone_timings = dict(self._clone_timings)
         return copy
 
     def get_limit(self, pool: str) -> int:
@@ -96,7 +100,18 @@ class FleetResources:
     def put_record(self, record: ClusterRecord) -> None:
         """Make the claims of `record` in this object only."""
         self.ledger.set_claims(record.name, self.choose_claims(record))
-        self.space.set_record(record.name, record)
+        self.track_record(record.name, record)
+
+    def track_record(self, cluster: str, record: ClusterRecord | None) -> None:
+        """Update what is derived from the record of `cluster`, which is None after its deletion."""
+        self.space.set_record(cluster, record)
+        if record and record.clone_timing:
+            self._clone_timings[cluster] = (record.spec.engine, record.clone_timing)
+        else:
+            self._clone_timings.pop(cluster, None)
+
+    def list_clone_timings(self, engine: EngineName) -> list[CloneTiming]:
+        return [timing for timed_engine, timing in self._clone_timings.values() if timed_engine == engine]
 
     def set_queued_clones(self, cluster: str, clones: tuple[QueuedClone, ...]) -> bool:
         """Replace the queue entries of `cluster`. Return whether they have changed."""

@@ -1,6 +1,6 @@
 """A model of a cluster's agents: healthy instances obey at once, and failed ones stay as observed."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -9,7 +9,7 @@ from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.observation import CloneTiming, InstanceState, Observation
 from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.view import ClusterView
@@ -18,7 +18,12 @@ _STATES_BY_LIFECYCLE = {Lifecycle.STOPPED: InstanceState.STOPPED, Lifecycle.DELE
 
 
 class ModeledAgents:
-    def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation]) -> None:
+    def __init__(
+        self,
+        record: ClusterRecord,
+        observations: Mapping[str, Observation],
+        fleet_timings: Collection[CloneTiming] = (),
+    ) -> None:
         self._observed = observations
         self._initial_record = record
         self._unreachable_names = {
@@ -31,7 +36,9 @@ class ModeledAgents:
         self._catch_up_times: dict[str, float] = {}
         primary = observations.get(record.primary.instance) if record.primary else None
         commit_rate = primary.apply_rate if primary else 0.0
-        self._durations = CloneDurations(record.spec, observations.values(), commit_rate)
+        self._durations = CloneDurations(
+            record.spec, observations.values(), commit_rate, record.clone_timing, fleet_timings
+        )
 
     def get_next_completion(self, now: float) -> float | None:
         times = (*self._completion_times.values(), *self._catch_up_times.values())

@@ -37,7 +37,7 @@ class ClusterRun:
         self._record = self._initial_record = record
         self._view = ClusterView(record, observations, now)
         self._retained_copies = create_retained_statuses(self._view, resources)
-        self._agents = ModeledAgents(record, observations)
+        self._agents = ModeledAgents(record, observations, resources.list_clone_timings(record.spec.engine))
         self._divergence = find_divergence(ClusterView(record, observations, now))
         self._started_at = self._last_step_at = now
         self._reported_steps: list[steps.Step] = []

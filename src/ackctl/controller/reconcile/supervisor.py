@@ -98,7 +98,7 @@ class Supervisor:
 
     def _handle_cluster_change(self, name: str) -> None:
         cluster = self._cache.clusters.values.get(name)
-        self.resources.space.set_record(name, cluster.record if cluster else None)
+        self.resources.track_record(name, cluster.record if cluster else None)
         freed_pools = self.resources.ledger.set_claims(name, cluster.claims if cluster else frozenset())
         self._has_free_slot |= any(pool.startswith(SLOT_POOL) for pool in freed_pools)
         if self.resources.set_queued_clones(name, cluster.queued_clones if cluster else ()) or freed_pools:

@@ -40,6 +40,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "version": STEP | REBUILD,  # Rule 1
         "last_instance_number": STEP | REBUILD,  # Rule 3
         "provisioning_failure_count": STEP,  # Policy
+        "clone_timing": STEP,  # Policy
         "instances": STEP | COMMAND | REBUILD,  # Rules 3 and 10
         "primary": STEP | REBUILD,  # Rules 9 and 11
         "term": STEP | REBUILD,  # Rule R1
@@ -85,6 +86,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "clone_stalled_since": STEP,  # Policy
         "needs_settings_check": STEP,  # Policy
         "is_caught_up": STEP,  # Rule 3
+        "is_timing_recorded": STEP,  # Policy
         "is_unsynced": STEP,  # Rule 14
         "required_barrier": STEP,  # Rule 2
         "unhealthy_since": STEP,  # Policy

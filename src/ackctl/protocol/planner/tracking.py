@@ -10,6 +10,7 @@ from ackctl.protocol.steps import (
     FinishProvisioning,
     IdentifyIncarnation,
     MarkExposed,
+    RecordCloneTiming,
     RecordNotice,
     RegisterIncarnation,
     ScheduleReplacement,
@@ -39,6 +40,8 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
     for notice in observation.notices:
         if notice.sequence > instance.notice_sequence:
             yield RecordNotice(instance.name, notice)
+    if (timing := observation.clone_timing) and timing.copy_rate and not instance.is_timing_recorded:
+        yield RecordCloneTiming(instance.name, timing)
     durability, exposure = view.record.durability, observation.exposure
     if instance is view.primary and exposure and exposure.version >= durability.passed_barrier:
         # Another controller may still have the barrier from before this exposure, so a new version voids it.

@@ -3,11 +3,12 @@
 from typing import ClassVar
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle, derive_id
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import CloneTiming
 from ackctl.protocol.record import (
     DEFECTS,
     ClusterRecord,
@@ -15,6 +16,7 @@ from ackctl.protocol.record import (
     Placement,
     ReplacementCause,
     RequestedReplacement,
+    StoredCloneTiming,
 )
 from ackctl.protocol.steps.base import Step
 
@@ -85,6 +87,19 @@ class RecordCloneBase(Step, frozen=True):
 
     def describe(self) -> str:
         return f"the clone of {self.instance} needs no log of {self.base_set}"
+
+
+class RecordCloneTiming(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+    instance: str
+    timing: CloneTiming
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = replace(record, clone_timing=StoredCloneTiming(**asdict(self.timing)))
+        return record_updates.update_instance(record, self.instance, is_timing_recorded=True)
+
+    def describe(self) -> str:
+        return f"the clone of {self.instance} copied {self.timing.copy_rate:.0f} bytes/s"
 
 
 class UpdateCloneStall(Step, frozen=True):
