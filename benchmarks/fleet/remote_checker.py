@@ -60,7 +60,7 @@ def find_violations(evidence: ClusterEvidence) -> Iterator[Violation]:
     is_excused = np.zeros(len(timeline.writes), np.bool_)
     yield from rows.check_updated_rows(timeline, is_excused)
     yield from rows.check_ledger(evidence)
-    yield from rows.check_reads(timeline, is_excused)
+    yield from rows.check_reads(timeline, rows.judge_recorded_reads(timeline, is_excused))
     yield from promises.check_ack_floor(timeline)
     yield from promises.check_gate_errors(timeline)
     yield from promises.check_completion(evidence)

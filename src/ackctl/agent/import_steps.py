@@ -20,7 +20,7 @@ from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.imported import ImportedServer, load_imported_server
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.read_only import suspend_super_read_only
-from ackctl.engines.mysql.sessions import Session, StatementError
+from ackctl.engines.mysql.sessions import Session, StatementError, log_in
 from ackctl.engines.mysql.takeover import directory as takeover
 from ackctl.engines.mysql.takeover.inspection import read_variables
 from ackctl.engines.mysql.takeover.messages import StepRequest
@@ -147,7 +147,7 @@ class ServerTakeover:
             host=host, port=port, user=user, password=password, ssl=tls_context
         )
         try:
-            await connection.connect()
+            await log_in(connection)
             await connection.ensure_closed()
         except (MySQLError, OSError) as error:
             raise StatementError(f"login of {user} at {address}", error) from None

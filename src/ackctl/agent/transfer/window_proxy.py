@@ -9,6 +9,7 @@ import contextlib
 import socket
 from collections.abc import Callable
 
+from ackctl.engines.clone_stream import write_bytes
 from ackctl.engines.interface import REPLICATION_TIMEOUT
 from ackctl.transport.addresses import format_address, parse_address
 
@@ -67,7 +68,7 @@ class WindowProxy:
             ):
                 # The kernel resets the limit whenever it revises its estimate of the buffer's overhead.
                 self._limit_window(upstream)
-                writer.write(data)
+                write_bytes(writer, data)
                 await writer.drain()
                 # Neither call above yields while data is ready, which would starve the agent.
                 await asyncio.sleep(PAUSE_POLL_INTERVAL if self._is_paused() else 0)

@@ -10,7 +10,7 @@ from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.credentials import derive_password
 from ackctl.engines.mysql.files import get_authority_path
 from ackctl.engines.mysql.options import UNLIMITED_CONNECTIONS
-from ackctl.engines.mysql.sessions import Session, StatementError
+from ackctl.engines.mysql.sessions import Session, StatementError, log_in
 from ackctl.transport.addresses import parse_address
 
 FENCE_USER = "ackctl_fence"
@@ -42,7 +42,7 @@ async def close_remote_gate(context: InstanceContext, address: str, incarnation:
     )
     with contextlib.closing(Session(connection)) as session:
         try:
-            await connection.connect()
+            await log_in(connection)
         except MySQLError as error:
             raise StatementError(f"login of {FENCE_USER} at {address}", error) from None
         if await session.read_value("SELECT @@server_uuid = %s AND NOT @@global.read_only", incarnation):

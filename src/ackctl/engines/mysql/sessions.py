@@ -55,6 +55,15 @@ def _preserve_cancellation() -> Iterator[None]:
             raise asyncio.CancelledError
 
 
+async def log_in(connection: asyncmy.Connection) -> None:
+    try:
+        with _preserve_cancellation():
+            await connection.connect()
+    except RuntimeError as error:
+        # asyncmy and uvloop raise this type if the server closes the connection during the handshake.
+        raise ConnectionResetError(str(error)) from error
+
+
 async def _open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
     # The path through the descriptor fits sun_path, however long runtime_directory is.
     descriptor = os.open(runtime_directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -62,8 +71,7 @@ async def _open_connection(runtime_directory: Path, user: str, password: str) ->
         unix_socket=f"/proc/self/fd/{descriptor}/{SOCKET_NAME}", user=user, password=password, autocommit=True
     )
     try:
-        with _preserve_cancellation():
-            await connection.connect()
+        await log_in(connection)
     except BaseException:
         connection.close()
         raise

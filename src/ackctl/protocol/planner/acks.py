@@ -63,7 +63,9 @@ def plan_ackers(view: ClusterView) -> Decisions:
         if replica.member is None or view.get_evidence(replica) is None or not replica.is_durable:
             continue
         # Clock skew can prolong the period for rejoining, so it exempts no failed acker from its delay.
-        if is_urgent and not (replica.ack_failure_count and view.has_ack_quorum()):
+        # A restarted or new replica can be far behind, whatever the time of the promotion.
+        may_lag = replica.needs_settings_check and record.established_ack_count > 0
+        if is_urgent and not ((replica.ack_failure_count or may_lag) and view.has_ack_quorum()):
             yield StartAcking(replica.member)
         elif _is_late(view, replica):
             yield Wait(AckerTooSlow(replica.name, replica.placement.host))

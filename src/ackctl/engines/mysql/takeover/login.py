@@ -9,7 +9,7 @@ import asyncmy
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.sessions import Session, StatementError
+from ackctl.engines.mysql.sessions import Session, StatementError, log_in
 
 LOCK_TIMEOUT = 5
 """Seconds. A statement that waits for a metadata lock also blocks the statements behind it."""
@@ -54,7 +54,7 @@ async def open_login_session(login_file: str) -> AsyncIterator[Session]:
     )
     with contextlib.closing(Session(connection)) as session:
         try:
-            await connection.connect()
+            await log_in(connection)
         except (MySQLError, OSError) as error:
             raise StatementError(f"login with login_file={login_file}", error) from None
         await session.execute("SET SESSION sql_log_bin = OFF, lock_wait_timeout = %s", LOCK_TIMEOUT)
