@@ -1,6 +1,6 @@
 """Install the programs that the tests, demos and benchmarks run into `.tools/NAME/bin`, without root.
 
-Usage: install_tools.py [NAME...]. Without a name it installs every tool except mysql-9. The programs of the
+Usage: install_tools.py [NAME...]. Without a name it installs every tool. The programs of the
 utilities are linked into `.tools/bin`, and skipped if they are already on PATH.
 """
 
@@ -30,7 +30,6 @@ UTILITY_PROGRAMS = {"redis-server": ["redis-cli", "redis-benchmark"]} | {
     name: [Path(path).name for path in paths] for name, (_, paths) in DEBIAN_PROGRAMS.items()
 }
 TOOL_NAMES = [*CONDA_PACKAGES, *DEBIAN_PROGRAMS]
-DEFAULT_TOOL_NAMES = [name for name in TOOL_NAMES if name != "mysql-9"]
 
 
 def install_debian_package(name: str, prefix: Path) -> None:
@@ -95,7 +94,7 @@ def install_tool(name: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help=", ".join(TOOL_NAMES))
-    names = parser.parse_args().names or DEFAULT_TOOL_NAMES
+    names = parser.parse_args().names or TOOL_NAMES
     if unknown_names := sorted(set(names) - set(TOOL_NAMES)):
         parser.error(f"unknown tools {unknown_names}; expected any of {TOOL_NAMES}")
     (TOOLS_DIRECTORY / "bin").mkdir(parents=True, exist_ok=True)

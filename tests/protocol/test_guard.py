@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ackctl.protocol import guard, steps
 from ackctl.protocol.configuration import (
     Bootstrap,
+    Disposition,
     Lifecycle,
     Peer,
     PrimaryRole,
@@ -17,8 +18,18 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.guard import Command, StepSequence, check_transition, fields
+from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.log_tail import CutTail
-from ackctl.protocol.record import Failover, Member, Recovering, ReplacementCause, RequestedRemoval
+from ackctl.protocol.record import (
+    Decommission,
+    Failover,
+    Member,
+    Recovering,
+    ReplacementCause,
+    RequestedRemoval,
+)
+from ackctl.protocol.steps.decommission import DeleteCluster, ReleaseCluster, StopCluster
+from ackctl.protocol.steps.restart import RestartInstance
 from tests.support.controller_records import get_placement
 from tests.support.guard_refusals import (
     Refusal,
@@ -271,6 +282,34 @@ COMMAND_REFUSALS = [
         "claims more than its spec", [], check=lambda _, after, reports: check_command(None, after, reports)
     ),
 ]
+DELETION = [set_record(decommission=Decommission(Disposition.DELETION)), StopCluster(0)]
+RELEASE = [set_record(decommission=Decommission(Disposition.RELEASE))]
+SHUTDOWN_REFUSALS = [
+    Refusal("db-1 is not confirmed as a fenced replica", [RestartInstance("db-1")], [request_restart]),
+    Refusal(
+        "db-4 restarts while it is in ack_set", [RestartInstance("db-4")], [request_restart, UNSYNCED[0]]
+    ),
+    Refusal("a step replaces decommission=None", [StopCluster(0)]),
+    Refusal("db-2 stops without a fence", [configure_instance("db-2", disposition=Disposition.DELETION)]),
+    Refusal(
+        "['db-2'] have not confirmed the stop",
+        [DeleteCluster()],
+        DELETION,
+        {"db-2": {"accepted_version": FUTURE_VERSION}},
+    ),
+    Refusal("a release needs a passed barrier", [ReleaseCluster()], RELEASE, {"db-3": None}),
+    Refusal(
+        "db-2 can only go to lifecycle=released",
+        [configure_instance("db-2", lifecycle=Lifecycle.DELETED)],
+        [*RELEASE, ReleaseCluster()],
+    ),
+    Refusal(
+        "a command sets decommission=None",
+        [set_record(decommission=None)],
+        [*DELETION, DeleteCluster()],
+        check=check_command,
+    ),
+]
 SEQUENCE_REFUSALS = [
     Refusal(
         "do not start at the stored record",
@@ -286,6 +325,7 @@ SEQUENCE_REFUSALS = [
 REFUSALS = [
     *RECORD_REFUSALS,
     *ACK_COUNT_REFUSALS,
+    *SHUTDOWN_REFUSALS,
     *BARRIER_REFUSALS,
     *ACKER_REFUSALS,
     *PROMOTION_REFUSALS,

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.protocol.commands import create_record
-from ackctl.protocol.configuration import Lifecycle, Version
+from ackctl.protocol.configuration import Disposition, Lifecycle, Version
 from ackctl.protocol.guard import recovery
-from ackctl.protocol.record import CreationDeferred, Importing, Managed, Orphan, Recovering
+from ackctl.protocol.record import CreationDeferred, Decommission, Importing, Managed, Orphan, Recovering
 from ackctl.protocol.recovery.identity import attach_manifest
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.protocol.recovery.rebuild import recover_cluster
@@ -86,6 +86,9 @@ REFUSALS = [
         "does not run as the primary",
         set_record(ack_count=1),
         configure_instance("db-1", role=replace(RECORD.primary_role, ack_count=1)),
+    ),
+    create_rebuild_refusal(
+        "not what the manifests", set_record(decommission=Decommission(Disposition.DELETION))
     ),
     create_rebuild_refusal("is_exposed=False", set_durability(is_exposed=False)),
     create_rebuild_refusal("min_ack_count=2", set_durability(min_ack_count=2)),

@@ -75,7 +75,7 @@ def _create_response(
         if (
             selectors.items() <= values.items()
             and observation is not None
-            and observation.state is InstanceState.RUNNING
+            and observation.state in (InstanceState.RUNNING, InstanceState.RELEASED)
             and predicate(instance, observation)
         ):
             return web.Response(text=f"{instance.name}\n")

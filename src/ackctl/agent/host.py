@@ -26,7 +26,7 @@ from ackctl.agent.transfer.donor import CloneSources
 from ackctl.agent.transfer.start_pacer import pace_first_start
 from ackctl.engines.interface import Engine, InstanceContext
 from ackctl.engines.registry import create_engine
-from ackctl.protocol.configuration import Configuration
+from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.messages import Watch
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.recovery.identity import find_identity_conflict
@@ -96,7 +96,11 @@ class Host:
 
     async def stop_instances(self) -> None:
         """Stop every process through its gate. One failure does not keep the others from stopping."""
-        stops = (_close_gate_and_stop(instance) for instance in self.instances.values())
+        stops = (
+            _close_gate_and_stop(instance)
+            for instance in self.instances.values()
+            if instance.configuration.lifecycle is not Lifecycle.RELEASED
+        )
         for result in await asyncio.gather(*stops, return_exceptions=True):
             if result is not None:
                 raise result

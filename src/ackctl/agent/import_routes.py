@@ -64,6 +64,8 @@ class ImportRoutes:
             settings = self._host.settings
             facts = await inspect_server(session, settings.bind_host, settings.advertised_host)
         for name, instance in self._host.instances.items():
+            if instance.state_file.current.is_handed_over:
+                continue
             if instance.engine.context.data_directory.resolve() == Path(facts.variables["datadir"]).resolve():
                 raise EngineError(f"the server is already the instance {name}")
         return facts

@@ -14,12 +14,19 @@ from ackctl.agent.roles import find_differences
 from ackctl.agent.state_file import StateFile, StoredState
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError
 from ackctl.engines.mysql import allow_list, files, replication
-from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
+from ackctl.engines.mysql.credentials import (
+    ADMIN_USER,
+    CLONE_USER,
+    MARKER_USER,
+    derive_replica_password,
+    get_replica_user,
+)
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.imported import ImportedServer, load_imported_server
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.read_only import suspend_super_read_only
+from ackctl.engines.mysql.remote_gate import FENCE_USER
 from ackctl.engines.mysql.sessions import Session, StatementError, log_in
 from ackctl.engines.mysql.takeover import directory as takeover
 from ackctl.engines.mysql.takeover.inspection import read_variables
@@ -31,6 +38,17 @@ from ackctl.transport.addresses import parse_address
 
 POLL_INTERVAL = 0.02
 MARKER_INTERVAL = 0.2
+
+
+async def _drop_released_accounts(session: Session) -> None:
+    """The agent's accounts on a released server have the passwords of its former cluster."""
+    rows = await session.execute(
+        "SELECT user AS user, host AS host FROM mysql.user WHERE user IN %s",
+        (ADMIN_USER, MARKER_USER, CLONE_USER, FENCE_USER),
+    )
+    for row in rows:
+        async with suspend_super_read_only(session):
+            await session.execute("DROP USER %s@%s", row["user"], row["host"])
 
 
 class ServerTakeover:
@@ -80,6 +98,8 @@ class ServerTakeover:
     async def _prepare_server(self) -> None:
         session, context = self._session, self._context
         variables = await read_variables(session)
+        if load_imported_server(context.runtime_directory) is None:
+            await _drop_released_accounts(session)
         await asyncio.to_thread(takeover.link_server_files, context, self._plan, variables)
         async with suspend_super_read_only(session):
             plugins = await session.execute("SELECT plugin_name AS name FROM information_schema.plugins")

@@ -34,7 +34,7 @@ from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Configuration,
-    Lifecycle,
+    Disposition,
     PrimaryRole,
     ReplicaRole,
     Role,
@@ -93,7 +93,11 @@ class IncarnationMonitor:
         backoff = Backoff(0.01, 0.2)
         is_connected = False
         try:
-            while instance.configuration.lifecycle is Lifecycle.RUNNING and instance.engine.has_data_files():
+            while (
+                instance.configuration.is_supervised
+                and not instance.is_restart_ordered()
+                and instance.engine.has_data_files()
+            ):
                 try:
                     self._start_unresponsive_timer()
                     async with asyncio.timeout(OPERATION_TIMEOUT):
@@ -263,6 +267,9 @@ class IncarnationMonitor:
             status = await self._read_status()
             if differences := find_differences(self._settings, role, status):
                 raise EngineError(f"the engine did not apply the configuration: {', '.join(differences)}")
+        if configuration.disposition is Disposition.RELEASE and status.source_address:
+            await self._instance.engine.store_source_password()
+            status = await self._read_status()
         self._marker_set = await find_markers(self._instance, configuration.tail_order, self._marker_set)
         self._applied_configuration, self._role = configuration, role
         self._predecessor_fence.set_predecessor(find_predecessor(configuration))

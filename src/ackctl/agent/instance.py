@@ -102,8 +102,11 @@ class Instance:
         previous = self.state_file.current.configuration
         if configuration.version <= previous.version:
             return False
-        if previous.lifecycle is Lifecycle.DELETED:
+        if previous.is_final:
             configuration = replace(previous, version=configuration.version)
+        elif configuration.lifecycle is Lifecycle.RELEASED:
+            # A recovered record no longer has the role that the server must keep.
+            configuration = replace(configuration, role=previous.role, incarnation=previous.incarnation)
         self.state_file.update(configuration=configuration)
         return True
 
@@ -145,6 +148,10 @@ class Instance:
     def may_have_lost_writes(self) -> bool:
         """For an instance without a process. Its logs could then disagree with its data, undetectably."""
         return self._read_marker_identity() not in (None, self._verified_marker)
+
+    def is_restart_ordered(self) -> bool:
+        incarnation = self.state_file.current.incarnation
+        return incarnation is not None and incarnation == self.configuration.restarted_incarnation
 
     def has_process(self) -> bool:
         return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import shutil
 import subprocess
+import time
 
 REFRESH_INTERVAL = 60.0
+FILE_CHECK_INTERVAL = 2.0
 PROGRAM_TIMEOUT = 30.0
 
 
@@ -15,8 +18,16 @@ class MysqldVersion:
         self.value = ""
         """Empty if the host has no working mysqld."""
         self._mysqld_path = mysqld_path
+        self._file_identity: tuple[int, int] | None = None
+
+    def _read_file_identity(self) -> tuple[int, int] | None:
+        with contextlib.suppress(OSError):
+            status = os.stat(shutil.which(self._mysqld_path) or "")
+            return status.st_ino, status.st_mtime_ns
+        return None
 
     async def refresh_value(self) -> None:
+        self._file_identity = self._read_file_identity()
         if program := shutil.which(self._mysqld_path):
             with contextlib.suppress(OSError, subprocess.SubprocessError):
                 output = await asyncio.to_thread(
@@ -28,5 +39,7 @@ class MysqldVersion:
     async def poll_forever(self) -> None:
         """A package upgrade can replace the program while the agent runs."""
         while True:
-            await asyncio.sleep(REFRESH_INTERVAL)
+            deadline = time.monotonic() + REFRESH_INTERVAL
+            while time.monotonic() < deadline and self._read_file_identity() == self._file_identity:
+                await asyncio.sleep(FILE_CHECK_INTERVAL)
             await self.refresh_value()

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from ackctl.agent.incarnation import IncarnationMonitor
-from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.log_tail import cut_tail, is_recovery_deferred
 from ackctl.agent.provisioning import provision_instance
+from ackctl.agent.release import observe_released_instance
 from ackctl.agent.seal import create_seal, find_seal_violation
 from ackctl.agent.timing import Backoff
 from ackctl.protocol.activity import ActivityKind, ActivityState
@@ -59,7 +61,9 @@ class Supervisor:
     async def _advance_lifecycle(self) -> None:
         instance = self._instance
         configuration = instance.configuration
-        if configuration.lifecycle is not Lifecycle.RUNNING:
+        if configuration.lifecycle is Lifecycle.RELEASED:
+            await observe_released_instance(instance)
+        elif not configuration.is_supervised:
             await self._retire_instance(configuration)
             await instance.wait_for_wakeup(SEAL_CHECK_INTERVAL if instance.state_file.current.seal else None)
         elif instance.state_file.current.seal:
@@ -71,6 +75,8 @@ class Supervisor:
             directory = instance.engine.context.data_directory
             instance.publish_observation(InstanceState.WIPED, error=f"data_directory={directory} has no data")
             await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
+        elif instance.is_restart_ordered():
+            await self._end_restarted_process()
         elif instance.has_process():
             await self._monitor_process()
         elif instance.may_have_lost_writes():
@@ -146,8 +152,12 @@ class Supervisor:
         instance = self._instance
         is_sealable = configuration.lifecycle is Lifecycle.STOPPED and instance.has_process()
         applied_set = instance.observation.applied_set if instance.observation else EMPTY_GTID_SET
-        if is_sealable and configuration.is_reusable:
-            await self._shut_down_process()
+        if (is_sealable and configuration.is_reusable) or (
+            configuration.disposition and not configuration.is_final
+        ):
+            await self._shut_down_process(
+                lambda: not (instance.configuration.is_supervised or instance.configuration.is_final)
+            )
         await instance.stop_process()
         await self._export_errant_transactions(configuration)
         if is_sealable and instance.engine.has_data_files() and not instance.state_file.current.seal:
@@ -172,14 +182,26 @@ class Supervisor:
             error=violation,
         )
 
-    async def _shut_down_process(self) -> None:
+    async def _end_restarted_process(self) -> None:
+        instance = self._instance
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT):
+                await instance.engine.connect()
+                await instance.engine.prepare_upgrade()
+        except OPERATION_ERRORS as error:
+            instance.log.warning("shutdown_not_prepared", error=describe_error(error))
+        await self._shut_down_process(lambda: not instance.configuration.is_final)
+        await instance.stop_process()
+        self._restart_backoff.reset()
+
+    async def _shut_down_process(self, is_needed: Callable[[], bool]) -> None:
         """Return when the process has exited, or its shutdown has stalled or lost its purpose."""
         instance, deadline = self._instance, time.monotonic() + SHUTDOWN_START_TIMEOUT
         # A shutdown reports success for waiting commits. Without a guarantee no client can have one.
         if instance.state_file.current.guarantee or not instance.engine.begin_shutdown():
             return
         await instance.engine.disconnect()
-        while instance.has_process() and instance.configuration.lifecycle is Lifecycle.STOPPED:
+        while instance.has_process() and is_needed():
             instance.publish_observation(InstanceState.DOWN)
             activity = instance.observation and instance.observation.activities.get(ActivityKind.START)
             if time.monotonic() > deadline and not (activity and activity.state is ActivityState.PROGRESSING):

@@ -19,7 +19,8 @@ MAX_POLL_TIMEOUT = 60.0
 MAX_HOLD_DURATION = 7 * 86400.0
 MAX_NAME_COUNT = 20_000
 
-ClusterStateName = Literal["ready", "resizing", "degraded", "blocked", "paused"]
+ClusterStateName = Literal["ready", "resizing", "degraded", "blocked", "paused", "deleted", "released"]
+CONVERGED_STATES: tuple[ClusterStateName, ...] = ("ready", "deleted", "released")
 WriteState = Literal["accepted", "refused", "unavailable", "inactive", "unknown"]
 ErrorCode = Literal["invalid", "unauthorized", "forbidden", "not_found", "conflict", "unavailable"]
 IdempotencyKey = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,128}\Z")]
@@ -172,6 +173,23 @@ class SkipWaitRequest(ClusterChange, frozen=True, kw_only=True):
     """The current waits for clients and cache loads end. Later ones are not affected."""
 
 
+class RestartRequest(ClusterChange, frozen=True, kw_only=True):
+    """Every instance restarts once. A halted restart continues instead."""
+
+
+class ConfirmedChange(ClusterChange, frozen=True, kw_only=True):
+    confirm: Name = ""
+    """The name of the only cluster in `clusters`. Only `dry_run` needs none."""
+
+
+class DeleteRequest(ConfirmedChange, frozen=True, kw_only=True):
+    """The instances stop now, and their data is deleted after `removal_retention`."""
+
+
+class ReleaseRequest(ConfirmedChange, frozen=True, kw_only=True):
+    """The servers keep running semi-synchronously, without failover."""
+
+
 class PauseRequest(ClusterChange, frozen=True, kw_only=True):
     """Failover, readmission and the K policy continue."""
 
@@ -181,7 +199,7 @@ class ResumeRequest(ClusterChange, frozen=True, kw_only=True):
 
 
 class CancelRequest(ClusterChange, frozen=True, kw_only=True):
-    """Unfinished replacements and removals are withdrawn too."""
+    """Unfinished replacements, removals, restarts, deletions and releases are withdrawn too."""
 
 
 class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
@@ -535,6 +553,9 @@ SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, 
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
 HOLD = Route("POST", "/v1/hold", HoldRequest, ChangeResponse, "Hold a replica for maintenance")
 SKIP_WAIT = Route("POST", "/v1/skip-wait", SkipWaitRequest, ChangeResponse, "End the waits for clients")
+RESTART = Route("POST", "/v1/restart", RestartRequest, ChangeResponse, "Restart one instance at a time")
+DELETE = Route("POST", "/v1/delete", DeleteRequest, ChangeResponse, "Delete a cluster")
+RELEASE = Route("POST", "/v1/release", ReleaseRequest, ChangeResponse, "Stop managing a running cluster")
 PAUSE = Route("POST", "/v1/pause", PauseRequest, ChangeResponse, "Pause resize steps, clones and deletions")
 RESUME = Route("POST", "/v1/resume", ResumeRequest, ChangeResponse, "Resume paused clusters")
 CANCEL = Route("POST", "/v1/cancel", CancelRequest, ChangeResponse, "Declare the previous spec again")
@@ -565,6 +586,9 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     FAILOVER,
     HOLD,
     SKIP_WAIT,
+    RESTART,
+    DELETE,
+    RELEASE,
     PAUSE,
     RESUME,
     CANCEL,

@@ -243,5 +243,5 @@ def resume_clusters(**arguments: Any) -> None:
 @options.selection_options
 @change_options
 def cancel_resizes(**arguments: Any) -> None:
-    """Declare the previous spec again."""
+    """Declare the previous spec again, or withdraw a restart, deletion or release."""
     submit_change(types.CANCEL, **arguments)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import click
 
+from ackctl.api.types import CONVERGED_STATES
 from ackctl.cli import options, render
 from ackctl.cli.errors import CommandFailedError
 from ackctl.config.fleet_file import parse_fleet_file
@@ -85,7 +86,7 @@ def start_fleet(
             click.echo(f"note: host {name} runs at {node.address} instead of {host.address}", err=True)
     try:
         statuses = fleet.wait_for_statuses(
-            (), lambda status: status.state in ("ready", "paused"), timeout, "the state ready"
+            (), lambda status: status.state in (*CONVERGED_STATES, "paused"), timeout, "the state ready"
         )
     except WaitTimeoutError as error:
         advice = (

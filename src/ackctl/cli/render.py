@@ -31,6 +31,8 @@ _STATE_COLORS = {
     "paused": "magenta",
     "resizing": "cyan",
     "ready": "green",
+    "deleted": "white",
+    "released": "white",
 }
 """In order of urgency."""
 _DISK_COLUMNS = ("FREE", "DATA", "LOG", "RETAINED", "RESERVED")

@@ -82,7 +82,7 @@ def _poll_clusters(
 
 def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
     """Lag does not prolong the wait for a change: the planner reports it only when nothing else is left."""
-    is_done = cluster.state == "ready" or (
+    is_done = cluster.state in types.CONVERGED_STATES or (
         bool(target.generations) and cluster.reason_code == "replica_lagging"
     )
     return is_done and cluster.generation >= target.generations.get(cluster.name, 0)
@@ -121,6 +121,8 @@ def format_completion(clusters: Sequence[ClusterStatus], generations: Mapping[st
         lines = [
             f"{render.format_headline(cluster)}: primary={cluster.primary} "
             f"replicas={cluster.spec.replicas} ack_count={cluster.ack_count}"
+            if cluster.state not in ("deleted", "released")
+            else render.format_headline(cluster)
             for cluster in clusters
         ]
     lines += (

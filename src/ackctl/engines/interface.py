@@ -14,6 +14,7 @@ from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.protocol.activity import ActivityKind, ActivitySample
 from ackctl.protocol.commit_statistics import Histogram
+from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import SettingsReport
@@ -64,6 +65,12 @@ class ProcessState(StrEnum):
     """No process exists, and the last one began a graceful shutdown."""
     EXITED = "exited"
     """No process exists, and the last one, if any, crashed or was killed."""
+
+
+class ServiceState(StrEnum):
+    WRITABLE = "writable"
+    REPLICATING = "replicating"
+    UNAVAILABLE = "unavailable"
 
 
 class EngineWarning(Struct, frozen=True):
@@ -282,6 +289,37 @@ class Engine(ABC):
     @abstractmethod
     async def stop(self) -> None:
         """End the process without reporting success for any waiting commit, also if it does not answer."""
+
+    async def prepare_upgrade(self) -> None:
+        """Make the next shutdown leave files that a newer release accepts."""
+        return
+
+    async def store_source_password(self) -> None:
+        """Let the receiver start without the agent. This reconnects it."""
+        return
+
+    async def restore_user_settings(self) -> None:
+        """End the driver's own adjustments of the running server. Only `disconnect` may follow."""
+        return
+
+    def write_standalone_files(self, configuration: Configuration, incarnation: str) -> str | None:
+        """Make each later start take the configured role. Return the command of such a start, if any."""
+        return None
+
+    async def probe_service(self) -> ServiceState:
+        """Read, on a session of its own, what the server offers to clients. This changes nothing."""
+        await self.connect()
+        try:
+            status = await self.read_status()
+        finally:
+            await self.disconnect()
+        if status.is_gate_open and status.is_source_connected:
+            return ServiceState.REPLICATING
+        return (
+            ServiceState.WRITABLE
+            if status.is_gate_open and not status.is_read_only
+            else ServiceState.UNAVAILABLE
+        )
 
     def begin_shutdown(self) -> bool:
         """Return whether a shutdown has begun that spares the next start its recovery. No commit may wait."""

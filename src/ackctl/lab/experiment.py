@@ -186,7 +186,7 @@ class Experiment:
 
     def _wait_for_recovery(self, clusters: list[str], timeout: float) -> None:
         def is_recovered(status: api.ClusterStatus) -> bool:
-            return status.state == "ready" or status.name not in clusters
+            return status.state in ("ready", "released") or status.name not in clusters
 
         self.fleet.wait_for_statuses((), is_recovered, timeout, "the state ready")
         success_counts = {name: self.load.count_successes(name) for name in clusters}

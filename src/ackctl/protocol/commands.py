@@ -31,7 +31,7 @@ def create_record(name: str, spec: ClusterSpec, cluster_secret: str) -> ClusterR
     )
 
 
-def _start_generation(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
+def start_generation(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
     return replace(
         record,
         spec=spec,
@@ -41,20 +41,28 @@ def _start_generation(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord
     )
 
 
+def _require_in_service(record: ClusterRecord) -> None:
+    if record.is_managed and record.decommission:
+        advice = "that is final" if record.is_ended else f"`ackctl cancel {record.name}` withdraws that"
+        raise CommandError(f"{record.name}: an operator has ordered its {record.disposition}; {advice}")
+
+
 def declare_spec(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
     """Supersede the current spec. An equal spec changes nothing."""
+    _require_in_service(record)
     if spec.engine != record.spec.engine:
         if isinstance(record.mode, Recovering) and not record.instances:
-            return replace(_start_generation(record, spec), previous_spec=None)
+            return replace(start_generation(record, spec), previous_spec=None)
         raise CommandError(
             f"{record.name}: engine cannot change from {record.spec.engine} to {spec.engine}; "
             f"create a new cluster"
         )
-    return record if spec == record.spec else _start_generation(record, spec)
+    return record if spec == record.spec else start_generation(record, spec)
 
 
-def _require_managed(record: ClusterRecord) -> None:
+def require_managed(record: ClusterRecord) -> None:
     """A recovery rebuilds the instances, the failover and the switchover, and would drop the command."""
+    _require_in_service(record)
     if not record.is_managed:
         raise CommandError(
             f"{record.name}: the cluster is not managed yet; see `ackctl status {record.name}`"
@@ -62,7 +70,7 @@ def _require_managed(record: ClusterRecord) -> None:
 
 
 def _get_instance(record: ClusterRecord, name: str) -> InstanceRecord:
-    _require_managed(record)
+    require_managed(record)
     instance = record.instances.get(name)
     if instance is None or instance.is_removed:
         names = ", ".join(other.name for other in record.instances.values() if not other.is_removed)
@@ -82,7 +90,7 @@ def _store_request(
 ) -> ClusterRecord:
     if _get_instance(record, name).request == request:
         return record
-    return _start_generation(record_updates.update_instance(record, name, request=request), record.spec)
+    return start_generation(record_updates.update_instance(record, name, request=request), record.spec)
 
 
 def request_removal(record: ClusterRecord, instance: str) -> ClusterRecord:
@@ -119,14 +127,14 @@ def cancel_resize(record: ClusterRecord) -> ClusterRecord:
             f"{record.name}: no resize is in progress; declare a new spec with `ackctl resize`"
         )
     if record.instances:
-        _require_managed(record)
+        require_managed(record)
     previous_spec = record.previous_spec
     for name, instance in record.instances.items():
         if instance.request and not instance.is_removed:
             record = record_updates.update_instance(record, name, request=None)
     if record.switchover and record.switchover.gated_at is None:
         record = replace(record, switchover=None)
-    return replace(_start_generation(record, previous_spec), previous_spec=None)
+    return replace(start_generation(record, previous_spec), previous_spec=None)
 
 
 def set_paused(record: ClusterRecord, is_paused: bool) -> ClusterRecord:
@@ -134,7 +142,7 @@ def set_paused(record: ClusterRecord, is_paused: bool) -> ClusterRecord:
 
 
 def _require_primary(record: ClusterRecord) -> InstanceRecord:
-    _require_managed(record)
+    require_managed(record)
     if record.primary_instance is None:
         raise CommandError(f"{record.name}: the cluster has no primary yet; wait until it is created")
     return record.primary_instance

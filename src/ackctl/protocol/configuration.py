@@ -25,6 +25,15 @@ class Lifecycle(StrEnum):
     RUNNING = "running"
     STOPPED = "stopped"
     DELETED = "deleted"
+    RELEASED = "released"
+    """The server keeps its last role and its files, and the agent never changes it again."""
+
+
+class Disposition(StrEnum):
+    """How an operator ends a cluster."""
+
+    DELETION = "deletion"
+    RELEASE = "release"
 
 
 class Peer(Struct, frozen=True, forbid_unknown_fields=True):
@@ -183,6 +192,9 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     replica_count: int
     last_instance_number: int
     members: tuple[tuple[str, ManifestMember], ...]
+    disposition: Disposition | None = None
+    is_ended: bool = False
+    """The deletion or release can no longer be cancelled."""
 
     def has_forked_from(self, configuration: "Configuration") -> bool:
         """Return whether its instance stayed attached in an epoch that missed a forced promotion."""
@@ -232,8 +244,25 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     preparation: Preparation | None = None
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
+    restarted_incarnation: str | None = None
+    """The agent shuts this incarnation down cleanly, and starts the next."""
+    disposition: Disposition | None = None
+    """For a deletion the process stays stopped. For a release a replica stores its replication password."""
     manifest: Manifest | None = None
     """Attached when the configuration is sent, so that a changed member list causes no new version."""
+
+    @property
+    def is_restart_ordered(self) -> bool:
+        return self.incarnation is not None and self.incarnation == self.restarted_incarnation
+
+    @property
+    def is_supervised(self) -> bool:
+        """The agent keeps a process running."""
+        return self.lifecycle is Lifecycle.RUNNING and self.disposition is not Disposition.DELETION
+
+    @property
+    def is_final(self) -> bool:
+        return self.lifecycle in (Lifecycle.DELETED, Lifecycle.RELEASED)
 
     def defers_recovery(self, incarnation: str) -> bool:
         """Return whether the crashed `incarnation` awaits a `tail_order`. Release 0.2 sends no manifest."""

@@ -13,6 +13,7 @@ from ackctl.protocol.record import (
     InstanceRecord,
     Member,
     ReplacementCause,
+    RestartPhase,
 )
 
 
@@ -59,7 +60,7 @@ class ClusterEvidence:
     def get_evidence(self, instance: InstanceRecord | None) -> Observation | None:
         """Return the observation if its incarnation and confirmed version both match the record."""
         observation = self.get_live_observation(instance)
-        if instance is None or observation is None:
+        if instance is None or observation is None or instance.configuration.is_restart_ordered:
             return None
         return observation if observation.confirmed_version == instance.configuration.version else None
 
@@ -176,11 +177,34 @@ class ClusterEvidence:
             )
         )
 
+    def get_unconfirmed_stops(self) -> tuple[str, ...]:
+        """Rule 17: an unreachable member is exempt only if the confirmed stops prevent every commit."""
+        observed = [instance for instance in self.instances if instance.name in self.observations]
+        durability = self.record.durability
+        may_commit = (
+            self.primary not in observed
+            and sum(member.instance not in self.observations for member in durability.ack_set)
+            >= durability.min_ack_count
+        )
+        return tuple(
+            instance.name
+            for instance in (observed if observed and not may_commit else self.instances)
+            if (observation := self.get_current_observation(instance)) is None
+            or observation.state not in (InstanceState.STOPPED, InstanceState.DELETED)
+        )
+
+    def is_detached_for_restart(self, replica: InstanceRecord) -> bool:
+        restart = self.record.restart
+        return restart is not None and restart.phases.get(replica.name) is RestartPhase.DETACHED
+
     def get_attachable_replicas(self) -> list[InstanceRecord]:
         return [
             replica
             for replica in self.replicas
-            if replica.has_data and not replica.is_leaving and not replica.is_defective
+            if replica.has_data
+            and not replica.is_leaving
+            and not replica.is_defective
+            and not self.is_detached_for_restart(replica)
         ]
 
     def get_possible_holders(self) -> list[InstanceRecord]:

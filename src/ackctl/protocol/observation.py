@@ -24,6 +24,7 @@ class InstanceState(StrEnum):
     """The data is gone, or the agent does not know the instance and has no order to provision it."""
     STOPPED = "stopped"
     DELETED = "deleted"
+    RELEASED = "released"
 
 
 class CloneProgress(Struct, frozen=True, kw_only=True):

@@ -10,6 +10,7 @@ from ackctl.protocol.configuration import (
     INITIAL_VERSION,
     CloneOrder,
     Configuration,
+    Disposition,
     Lifecycle,
     Preparation,
     PreparationKind,
@@ -209,6 +210,41 @@ class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     gated_at: float | None = None
 
 
+class RestartPhase(StrEnum):
+    PENDING = "pending"
+    DEMOTING = "demoting"
+    """As `PENDING`, but the instance's switchover has started."""
+    DETACHED = "detached"
+    REJOINING = "rejoining"
+    """The shutdown is ordered, and the next incarnation does not serve yet."""
+    DONE = "done"
+
+
+class Restart(Struct, frozen=True, forbid_unknown_fields=True):
+    phases: dict[str, RestartPhase]
+    """For each instance that the cluster had at the command."""
+    has_spare: bool = False
+    """The cluster has one replica more than declared, so that K ackers remain."""
+    failure: tuple[str, str] | None = None
+    """The instance at which the restart has halted, and the cause."""
+
+    def awaits(self, name: str) -> bool:
+        return self.phases.get(name, RestartPhase.DONE) is not RestartPhase.DONE
+
+    def is_current(self, name: str) -> bool:
+        return self.phases.get(name) in (RestartPhase.DETACHED, RestartPhase.REJOINING)
+
+    def is_spare(self, name: str) -> bool:
+        return self.has_spare and name not in self.phases
+
+
+class Decommission(Struct, frozen=True, forbid_unknown_fields=True):
+    disposition: Disposition
+    stopped_at: float | None = None
+    """The start of `removal_retention`."""
+    is_final: bool = False
+
+
 class HistorySummary(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     history_id: str
     primary: str | None
@@ -305,6 +341,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """Until when each replica is held for maintenance."""
     waits_skipped_at: float | None = None
     """An operator has ended the waits for clients that began before this time."""
+    restart: Restart | None = None
+    decommission: Decommission | None = None
     mode: Mode = Managed()
     abandoned_cluster_ids: tuple[str, ...] = ()
     """Other clusters of this name, against which an operator has decided."""
@@ -321,8 +359,29 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         return isinstance(self.mode, Managed)
 
     @property
+    def disposition(self) -> Disposition | None:
+        return self.decommission.disposition if self.decommission else None
+
+    @property
+    def is_ended(self) -> bool:
+        """The deletion or release can no longer be cancelled."""
+        return self.decommission is not None and self.decommission.is_final
+
+    @property
+    def is_tombstone(self) -> bool:
+        """Nothing is left of the cluster, and its name is free."""
+        return (
+            self.is_ended
+            and self.disposition is Disposition.DELETION
+            and not (self.instances or self.orphans)
+        )
+
+    def is_restarting(self, name: str) -> bool:
+        return self.restart is not None and self.restart.is_current(name)
+
+    @property
     def primary_instance(self) -> InstanceRecord | None:
-        return self.instances[self.primary.instance] if self.primary else None
+        return self.instances.get(self.primary.instance) if self.primary else None
 
     def get_clone_sender(self, recipient: InstanceRecord) -> InstanceRecord | None:
         """Return the instance whose host sends the clone: the previous member of the chain, or the donor."""

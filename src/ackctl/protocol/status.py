@@ -4,10 +4,10 @@ from collections.abc import Mapping
 from enum import StrEnum
 
 from ackctl.protocol.activity import ActivityKind, ActivityState
-from ackctl.protocol.configuration import FENCED_ROLE, PreparationKind
+from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
-from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait
+from ackctl.protocol.reasons import Blocked, Converged, Decommissioned, ReplicaLagging, Wait
 from ackctl.protocol.record import ClusterRecord, ReplacementCause
 from ackctl.protocol.view import ClusterView
 
@@ -18,6 +18,8 @@ class ClusterState(StrEnum):
     DEGRADED = "degraded"
     BLOCKED = "blocked"
     PAUSED = "paused"
+    DELETED = "deleted"
+    RELEASED = "released"
 
 
 def get_cluster_state(
@@ -26,11 +28,18 @@ def get_cluster_state(
     """`outcome` is the planner's result for `record` and `observations`."""
     if isinstance(outcome, Blocked):
         return ClusterState.BLOCKED
+    if isinstance(outcome.reason, Decommissioned):
+        return ClusterState.RELEASED if record.disposition is Disposition.RELEASE else ClusterState.DELETED
     if isinstance(outcome.reason, Converged):
         return ClusterState.READY
     if isinstance(outcome.reason, ReplicaLagging):
         return ClusterState.DEGRADED
-    if record.established_ack_count and _is_degraded(ClusterView(record, observations, now=0.0)):
+    is_in_service = not record.is_ended and record.disposition is not Disposition.DELETION
+    if (
+        is_in_service
+        and record.established_ack_count
+        and _is_degraded(ClusterView(record, observations, now=0.0))
+    ):
         return ClusterState.DEGRADED
     return ClusterState.PAUSED if record.is_paused else ClusterState.RESIZING
 
@@ -50,7 +59,10 @@ def _is_degraded(view: ClusterView) -> bool:
         or view.get_live_observation(replica) is None
         or (view.get_problem(replica) is not None and (view.is_acker(replica) or not is_resizing))
         for replica in view.replicas
-        if replica.has_data and not replica.is_leaving and not (replica.reuse and is_resizing)
+        if replica.has_data
+        and not replica.is_leaving
+        and not record.is_restarting(replica.name)
+        and not (replica.reuse and is_resizing)
     )
 
 
@@ -67,7 +79,13 @@ def get_instance_state(
     if observation is None:
         return "unreachable" if instance.has_data else "provisioning"
     if observation.state is InstanceState.STOPPED:
-        return "recovering"
+        return "recovering" if instance.configuration.is_supervised else "stopped"
+    if (
+        record.is_restarting(instance_name)
+        and instance.configuration.role == FENCED_ROLE
+        and not observation.error
+    ):
+        return "restarting"
     if observation.state is InstanceState.DOWN:
         start = observation.activities.get(ActivityKind.START)
         return "recovering" if start and start.state is ActivityState.PROGRESSING else "down"

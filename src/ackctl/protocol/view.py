@@ -80,6 +80,8 @@ class ClusterView(ClusterEvidence):
             return f"it has failed as an acker {instance.ack_failure_count} times; restart it to retry"
         if observation.is_applier_failed:
             return f"its applier makes no progress{detail}"
+        if self.is_detached_for_restart(instance):
+            return None
         return None if observation.is_source_connected else f"it is not connected to the primary{detail}"
 
     def get_lag(self, replica: InstanceRecord) -> float:

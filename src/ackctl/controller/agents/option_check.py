@@ -24,7 +24,7 @@ async def check_changed_options(cache: StoreCache, agents: AgentClient, request:
     checker = _OptionChecker(agents, {name: host.address for name, host in hosts.items()})
     checks = []
     for name, spec in request.clusters.items():
-        record = cluster.record if (cluster := cache.clusters.values.get(name)) else None
+        record = cluster.record if (cluster := cache.get_existing_cluster(name)) else None
         previous_options = record.spec.mysql.options if record else {}
         if spec.engine == "mysql" and spec.mysql.options.items() - previous_options.items():
             checks.append(checker.find_problem(name, spec.mysql.options, record))

@@ -112,7 +112,7 @@ class QueryService:
             statuses = await collect_statuses(request, timeout=0)
             unsettled = tuple(status.name for status in statuses if not is_settled(status))
             if not unsettled or time.monotonic() >= deadline:
-                is_ready = all(status.state == "ready" for status in statuses)
+                is_ready = all(status.state in api.CONVERGED_STATES for status in statuses)
                 return api.WaitResponse(clusters=statuses, is_ready=is_ready)
             # Polling a sample keeps a wait for a large fleet from competing with its resizes.
             unsettled = unsettled[:: math.ceil(len(unsettled) / MAX_POLLED_CLUSTERS)]

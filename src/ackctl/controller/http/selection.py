@@ -27,13 +27,14 @@ def select_clusters(
     clusters: Mapping[str, StoredCluster], patterns: Sequence[str], labels: Sequence[str]
 ) -> list[str]:
     """Return the sorted names that match any of `patterns`, if there is one, and all of `labels`."""
-    names = set() if patterns else set(clusters)
+    listed_names = [name for name, cluster in clusters.items() if not cluster.record.is_tombstone]
+    names = set() if patterns else set(listed_names)
     if (pattern_count := len(set(patterns) - clusters.keys())) > MAX_PATTERN_COUNT:
         raise RequestError(
             "invalid", f"{pattern_count} patterns or unknown names exceed the limit of {MAX_PATTERN_COUNT}"
         )
     for pattern in dict.fromkeys(patterns):
-        matches = [pattern] if pattern in clusters else fnmatch.filter(clusters, pattern)
+        matches = [pattern] if pattern in clusters else fnmatch.filter(listed_names, pattern)
         if not matches:
             raise create_not_found_error("cluster", pattern, clusters)
         names.update(matches)

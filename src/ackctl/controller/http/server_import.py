@@ -22,7 +22,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster
 from ackctl.engines.mysql.takeover import messages
 from ackctl.engines.mysql.takeover.messages import InspectionRequest, ServerFacts, StepRequest
-from ackctl.engines.mysql.takeover.plan import ImportPlan, find_primary_host
+from ackctl.engines.mysql.takeover.plan import ImportPlan, find_last_released_number, find_primary_host
 from ackctl.engines.mysql.takeover.report import ImportReport
 from ackctl.protocol import commands
 from ackctl.protocol.commands import CommandError
@@ -51,12 +51,20 @@ class ServerImport:
     ) -> None:
         self._cache, self._agents, self._transaction, self._request = cache, agents, transaction, request
         self._name = request.cluster
+        self._number_offset = 0
+        """Instance numbers skip those in the accounts and server IDs of a released cluster."""
 
     async def execute_request(self) -> api.AdoptServersResponse:
         require_known_hosts(self._request.servers, self._cache.hosts.values)
         record = self._get_record()
+        if record and record.decommission:
+            raise CommandError(
+                f"{self._name}: the name is that of a deleted or released cluster; use another"
+            )
         if record and not _get_import_hosts(record):
             return self._describe_managed_cluster(record)
+        if record:
+            self._number_offset = record.last_instance_number - len(_get_import_hosts(record))
         inventory = await self._agents.read_inventory(dict(self._cache.hosts.values), INVENTORY_TIMEOUT)
         managed_hosts = {
             host for host, entries in inventory.get_inventory(self._name).entries.items() if entries
@@ -104,7 +112,7 @@ class ServerImport:
     def _name_instances(self, hosts: tuple[str, ...]) -> dict[str, str]:
         return {
             host: f"{self._name}-{number}"
-            for number, host in enumerate(hosts, start=1)
+            for number, host in enumerate(hosts, start=self._number_offset + 1)
             if host in self._request.servers
         }
 
@@ -123,6 +131,8 @@ class ServerImport:
             )
         # Only a primary that is read after its replicas holds all that they have received from it.
         servers[primary_host] = await self._inspect_server(primary_host)
+        if record is None:
+            self._number_offset = find_last_released_number(servers.values())
         hosts = tuple(dict.fromkeys((*hosts, *self._request.servers)))
         return hosts, ImportPlan(
             self._name, self._name_instances(hosts), servers, self._request.admin_accounts
@@ -169,7 +179,9 @@ class ServerImport:
                 )
             secret = previous.cluster_secret if previous else secrets.token_hex(32)
             record = commands.create_record(self._name, report.spec, secret)
-            return replace(record, mode=Importing(hosts), last_instance_number=len(hosts))
+            return replace(
+                record, mode=Importing(hosts), last_instance_number=self._number_offset + len(hosts)
+            )
 
         await self._commit_record(
             create_record,

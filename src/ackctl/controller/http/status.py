@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec import UNSET
 
 from ackctl.api.types import (
+    CONVERGED_STATES,
     CloneStatus,
     ClusterStateName,
     ClusterStatus,
@@ -21,7 +22,7 @@ from ackctl.controller.monitoring.progress import estimate_remaining_seconds
 from ackctl.controller.monitoring.reports import is_held
 from ackctl.controller.monitoring.writes import count_working_ackers, get_write_state
 from ackctl.controller.state.schema import StoredCluster
-from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.configuration import Lifecycle, ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import Progress
 from ackctl.protocol.provisioning import ProvisioningPhase
@@ -32,6 +33,7 @@ from ackctl.protocol.view import ClusterView
 
 UNOBSERVED_CODE = "unobserved"
 STEP_CODE = "storing_step"
+_UNSUPERVISED_STATES = InstanceState.STOPPED, InstanceState.RELEASED
 
 
 class Assessment(NamedTuple):
@@ -43,7 +45,7 @@ class Assessment(NamedTuple):
 
 def is_settled(status: Assessment | ClusterStatus) -> bool:
     """Whether only an operator or a fault changes the state."""
-    return status.state in ("ready", "blocked", "paused")
+    return status.state in (*CONVERGED_STATES, "blocked", "paused")
 
 
 def assess_unobserved(record: ClusterRecord, reason: str) -> Assessment:
@@ -57,7 +59,7 @@ def assess_progress(
 ) -> Assessment:
     """Assess the stored `record`. It is not ready while `progress` holds steps that are not stored yet."""
     state: ClusterStateName = get_cluster_state(progress.record, observations, progress.outcome).value
-    if state == "ready" and progress.steps:
+    if state in CONVERGED_STATES and progress.steps:
         return assess_unobserved(record, progress.steps[0].describe())._replace(reason_code=STEP_CODE)
     reason = progress.outcome.reason
     return Assessment(state, reason.describe(), reason.code, reason.next_action)
@@ -95,7 +97,7 @@ def create_cluster_status(
         primary=record.primary.instance if record.primary else None,
         ack_count=record.ack_count,
         connected_acker_count=primary.connected_acker_count if primary else 0,
-        is_gate_open=primary.is_gate_open if primary else None,
+        is_gate_open=primary.is_gate_open if primary and primary.state not in _UNSUPERVISED_STATES else None,
         working_acker_count=count_working_ackers(view),
         writes=writes,
         commit_latency=primary.commit_latency if primary and writes == "accepted" else None,
@@ -117,7 +119,7 @@ def create_cluster_status(
                 create_instance_disk_status(resources, instance),
             )
             for name, instance in record.instances.items()
-            if not instance.is_removed
+            if not instance.is_removed or instance.configuration.lifecycle is Lifecycle.RELEASED
         ),
     )
 

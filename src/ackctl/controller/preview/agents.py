@@ -6,7 +6,14 @@ from msgspec.structs import replace
 
 from ackctl.protocol import reuse
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
-from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole, WriteMode
+from ackctl.protocol.configuration import (
+    CloneOrder,
+    Disposition,
+    Lifecycle,
+    PrimaryRole,
+    ReplicaRole,
+    WriteMode,
+)
 from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import CloneTiming, InstanceState, Observation
@@ -14,7 +21,11 @@ from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.view import ClusterView
 
-_STATES_BY_LIFECYCLE = {Lifecycle.STOPPED: InstanceState.STOPPED, Lifecycle.DELETED: InstanceState.DELETED}
+_STATES_BY_LIFECYCLE = {
+    Lifecycle.STOPPED: InstanceState.STOPPED,
+    Lifecycle.DELETED: InstanceState.DELETED,
+    Lifecycle.RELEASED: InstanceState.RELEASED,
+}
 
 
 class ModeledAgents:
@@ -69,6 +80,10 @@ class ModeledAgents:
                 configuration.version, observed.accepted_version if observed else configuration.version
             ),
         )
+        if configuration.is_final:
+            return replace(observation, confirmed_version=configuration.version)
+        if configuration.disposition is Disposition.DELETION:
+            return replace(observation, state=InstanceState.STOPPED)
         if configuration.lifecycle is Lifecycle.STOPPED and self._is_reusable(instance.name, now):
             # Modeled GTIDs have no backlog, so the planner repeats the choice that the real ones imply.
             return replace(observation, is_sealed=True, applied_set=history)
@@ -90,6 +105,8 @@ class ModeledAgents:
         incarnation = (
             (observed and observed.incarnation) or configuration.incarnation or f"new-{instance.name}"
         )
+        if incarnation == configuration.restarted_incarnation:
+            incarnation = f"restarted-{incarnation}"
         held_set = EMPTY_GTID_SET if instance.is_defective else history
         return replace(
             observation,

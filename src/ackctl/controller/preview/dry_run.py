@@ -141,7 +141,9 @@ class ClusterRun:
             yield self._divergence
         if record.is_paused:
             yield "paused; no resize step runs until `ackctl resume`"
-        if not isinstance(self._reason, Converged):
+        if self._initial_record.restart:
+            yield "the estimate omits each instance's shutdown, start and warm-up"
+        if not isinstance(self._reason, Converged) or record.decommission:
             return
         view = ClusterView(record, {}, self._last_step_at)
         if sum(map(view.is_ack_eligible, view.replicas)) <= spec.ack_count:

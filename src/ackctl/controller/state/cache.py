@@ -115,6 +115,11 @@ class StoreCache:
                 self.events.add_history(history.entries)
                 self.updates.notify_all()
 
+    def get_existing_cluster(self, name: str) -> schema.StoredCluster | None:
+        """Return None also for the tombstone of a deleted cluster."""
+        cluster = self.clusters.values.get(name)
+        return None if cluster is None or cluster.record.is_tombstone else cluster
+
     async def catch_up(self, timeout: float) -> int:
         """Wait until the copy has every transaction that committed before this call; return its revision."""
         try:

@@ -90,6 +90,10 @@ class ConnectionLimiter:
         expected = current._replace(max_connections=compute_limits(user_limits, client_count).max_connections)
         await self._set_limits(session, user_limits, current, expected)
 
+    async def restore_user_limits(self, session: Session) -> None:
+        current, user_limits, _ = await self._read_usage(session)
+        await self._set_limits(session, user_limits, current, user_limits)
+
     async def enforce_limits(self, serial_session: SerialSession, control: SerialSession) -> list[str]:
         """Return the warnings. A value that the user has changed with SET GLOBAL becomes the new limit."""
         async with serial_session.acquire() as session:

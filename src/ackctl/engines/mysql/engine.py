@@ -1,6 +1,7 @@
 """`Engine` for MySQL. docs/mysql.md maps each operation to its statements."""
 
 import asyncio
+import shlex
 import shutil
 import signal
 from dataclasses import dataclass, replace
@@ -23,6 +24,7 @@ from ackctl.engines.interface import (
     LogInventory,
     LogTail,
     ProcessState,
+    ServiceState,
 )
 from ackctl.engines.mysql import (
     allow_list,
@@ -40,6 +42,7 @@ from ackctl.engines.mysql import (
     relaxed,
     remote_gate,
     replication,
+    standalone,
 )
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
@@ -53,6 +56,7 @@ from ackctl.engines.mysql.readers import ReaderDrain
 from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.activity import ActivitySample
+from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_tail import CutTail
 
@@ -263,6 +267,32 @@ class MysqlEngine(Engine):
     async def stop(self) -> None:
         await self._process.kill()
         await self.disconnect()
+
+    async def prepare_upgrade(self) -> None:
+        # With the value 2, a shutdown leaves the files as a crash does.
+        async with self._connection.control.acquire() as session:
+            await session.execute("SET GLOBAL innodb_fast_shutdown = IF(@@global.innodb_fast_shutdown, 1, 0)")
+
+    async def store_source_password(self) -> None:
+        async with self._connection.control.acquire() as session:
+            await replication.store_password(session, self.context)
+        self._needs_password_check = True
+
+    async def restore_user_settings(self) -> None:
+        async with self._connection.control.acquire() as session:
+            await self._connection.maintenance.restore_user_settings(session)
+            channel = await replication.read_channel(session)
+            if channel and await session.read_value("SELECT @@global.rpl_semi_sync_source_enabled"):
+                await session.execute("STOP REPLICA; RESET REPLICA ALL")
+            await replication.store_password(session, self.context)
+
+    def write_standalone_files(self, configuration: Configuration, incarnation: str) -> str:
+        context = replace(self.context, settings=configuration.engine_settings)
+        standalone.write_files(context, configuration.role, incarnation)
+        return shlex.join(self._process.get_command())
+
+    async def probe_service(self) -> ServiceState:
+        return await standalone.probe_service(self.context)
 
     def begin_shutdown(self) -> bool:
         self._process.send_signal(signal.SIGTERM)

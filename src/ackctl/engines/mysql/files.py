@@ -31,7 +31,7 @@ from ackctl.engines.mysql.options import (
     normalize_option_name,
     validate_mysql_options,
 )
-from ackctl.transport.files import write_private_file
+from ackctl.transport.files import sync_directory, write_private_file
 
 OPTION_FILE_NAME = "my.cnf"
 ROOT_OPTION_FILE_NAME = "root.cnf"
@@ -235,6 +235,15 @@ def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = F
     _write_server_files(context, _FENCING_SCRIPT, {**recipient_options, **_get_fixed_options(context)})
 
 
+def write_unfenced_option_files(context: InstanceContext, script: str, options: Mapping[str, object]) -> None:
+    """No agent writes these files again after a power loss, so they are synced."""
+    _write_server_files(context, script, {**_get_fixed_options(context), **options})
+    for name in (OPTION_FILE_NAME, ROOT_OPTION_FILE_NAME, INIT_FILE_NAME, CERTIFICATE_NAME, KEY_NAME):
+        with (context.runtime_directory / name).open("rb") as file:
+            os.fsync(file.fileno())
+    sync_directory(context.runtime_directory)
+
+
 def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
     """Return the user's options that differ from those of the last start, with None for a removed one."""
     directory = context.runtime_directory.absolute()
@@ -295,4 +304,6 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
     script = "".join(f"{statement};\n" for statement in statements)
     if is_first_copy and context.mysql_bootstrap_file:
         script += context.mysql_bootstrap_file.read_text()
-    _write_server_files(context, script, {} if is_first_copy else _RECIPIENT_INITIALIZATION_OPTIONS)
+    options = {} if is_first_copy else _RECIPIENT_INITIALIZATION_OPTIONS
+    # No server starts on the files of an initialization that ends with innodb_fast_shutdown=2.
+    _write_server_files(context, script, options | {"innodb_fast_shutdown": "1"})

@@ -10,7 +10,7 @@ from ackctl.engines.mysql import allow_list, files, replication
 from ackctl.engines.mysql.buffer_pool import BufferPool
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
-from ackctl.engines.mysql.credentials import get_replica_instance
+from ackctl.engines.mysql.credentials import ADMIN_USER, get_replica_instance
 from ackctl.engines.mysql.effective_settings import SettingsReader
 from ackctl.engines.mysql.events import EventScheduler
 from ackctl.engines.mysql.periodic import PeriodicTask
@@ -19,7 +19,7 @@ from ackctl.engines.mysql.unmanaged_copies import CopyDetector
 from ackctl.protocol.observation import SettingsReport
 
 
-def _is_scheduler_declared_on(context: InstanceContext) -> bool:
+def is_scheduler_declared_on(context: InstanceContext) -> bool:
     options = files.get_user_options(context)
     return options.get("event_scheduler", options.get("loose_event_scheduler", "ON")).upper() in ("ON", "1")
 
@@ -38,7 +38,7 @@ class Maintenance:
         self._limiter = limiter
         self._settings_reader = SettingsReader(context)
         self._tasks: dict[str, PeriodicTask] = {}
-        self.events = EventScheduler(connector, session, is_declared_on=_is_scheduler_declared_on(context))
+        self.events = EventScheduler(connector, session, is_declared_on=is_scheduler_declared_on(context))
         self.buffer_pool = BufferPool(session)
         self.commit_reader = commit_reader
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
@@ -68,6 +68,14 @@ class Maintenance:
         for task in self._tasks.values():
             task.cancel()
 
+    async def restore_user_settings(self, session: Session) -> None:
+        """The last statement of a cancelled task can still be running, so every other admin session ends."""
+        self.cancel_tasks()
+        await session.end_threads(
+            await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
+        )
+        await self._limiter.restore_user_limits(session)
+
     def handle_gate_change(self, *, is_open: bool) -> None:
         if is_open:
             self.events.request_start()
@@ -78,7 +86,7 @@ class Maintenance:
         if settings != self._settings_reader.settings:
             context = replace(self._context, settings=settings)
             self._settings_reader = SettingsReader(context)
-            self.events.declare_scheduler(is_on=_is_scheduler_declared_on(context))
+            self.events.declare_scheduler(is_on=is_scheduler_declared_on(context))
 
     async def read_settings(self, session: Session) -> SettingsReport:
         return await self._settings_reader.read_report(session, self._limiter.get_user_variables())

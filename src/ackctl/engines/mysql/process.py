@@ -57,8 +57,11 @@ class ServerProcess:
             return self._imported_server.program
         return resolve_program(self._context.mysqld_path)
 
+    def get_command(self) -> list[str]:
+        return [self.find_program(), self._option_file_argument]
+
     def spawn(self, *arguments: str) -> "subprocess.Popen[bytes]":
-        command = [self.find_program(), self._option_file_argument, *arguments]
+        command = [*self.get_command(), *arguments]
         with contextlib.suppress(FileNotFoundError):
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0

@@ -101,6 +101,18 @@ async def has_stored_password(session: Session) -> bool:
     return bool(await session.read_value("SELECT user_password != '' FROM mysql.slave_master_info"))
 
 
+async def store_password(session: Session, context: InstanceContext) -> None:
+    """Store the password that the receiver has in memory, so that a plain START REPLICA works."""
+    if (channel := await read_channel(session)) is None or await has_stored_password(session):
+        return
+    await _require_working_applier(session, was_running=channel["Replica_SQL_Running"] == "Yes")
+    password = derive_replica_password(context, get_replica_user(context, context.instance), is_stored=False)
+    await session.execute(
+        "STOP REPLICA IO_THREAD; CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s; START REPLICA IO_THREAD",
+        password,
+    )
+
+
 async def start_receiver(session: Session, context: InstanceContext, *, stores_password: bool) -> None:
     """The password of START REPLICA stays in memory, so a copy of the data directory cannot log in."""
     user = get_replica_user(context, context.instance)

@@ -72,8 +72,11 @@ def supervise_instance(world: World, name: str) -> bool:
     configuration = node.configuration
     if configuration is None or node.confirmed_version == configuration.version or not is_agent_up(node):
         return False
-    if configuration.lifecycle is not Lifecycle.RUNNING:
+    if not configuration.is_supervised:
         return _remove_instance(node, configuration.lifecycle)
+    if node.incarnation is not None and node.incarnation == configuration.restarted_incarnation:
+        database.end_process(node)
+        return True
     if not node.has_had_data:
         return _provision_instance(world, node, configuration)
     if node.incarnation is None:
@@ -281,7 +284,7 @@ def _get_state(node: Node, configuration: Configuration) -> InstanceState:
         return InstanceState.UNRESPONSIVE if PAUSED in node.conditions else InstanceState.RUNNING
     if configuration.lifecycle is Lifecycle.DELETED and not node.held:
         return InstanceState.DELETED
-    if configuration.lifecycle is not Lifecycle.RUNNING:
+    if not configuration.is_supervised:
         return InstanceState.STOPPED
     if node.held and not is_seal_broken(node):
         return InstanceState.DOWN

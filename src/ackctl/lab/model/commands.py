@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from ackctl.lab.model import controller
 from ackctl.lab.model.state import World
-from ackctl.protocol import commands
+from ackctl.protocol import commands, lifecycle_commands
+from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.guard import Command, check_transition
 from ackctl.protocol.record import ClusterRecord
 
@@ -43,7 +44,19 @@ def replace_instance(world: World, name: str) -> bool:
 
 
 def cancel_resize(world: World) -> bool:
-    return _run_command(world, commands.cancel_resize)
+    return _run_command(world, lifecycle_commands.cancel_change)
+
+
+def request_restart(world: World) -> bool:
+    return _run_command(world, lifecycle_commands.request_restart)
+
+
+def request_deletion(world: World) -> bool:
+    is_requested = _run_command(world, lifecycle_commands.request_decommission, Disposition.DELETION)
+    # Its effect is that of a power loss of every host.
+    world.has_faults |= is_requested
+    world.failure_count += is_requested * len(world.record.instances)
+    return is_requested
 
 
 def set_paused(world: World, is_paused: bool) -> bool:

@@ -35,6 +35,7 @@ OPERATIONS = {
     "lower": Operation((2, 2, 2), (commands.resize_cluster, (2, 1, 1))),
     "replace-replica": Operation((1, 1, 1), (commands.replace_instance, ("db-2",))),
     "replace-primary": Operation((1, 1, 1), (commands.replace_instance, ("db-1",))),
+    "restart": Operation((2, 1, 1), (commands.request_restart, ())),
     "switchover": Operation((2, 1, 1), (commands.request_switchover, (None,))),
     "switchover-pair": Operation((1, 1, 1), (commands.request_switchover, (None,))),
 }

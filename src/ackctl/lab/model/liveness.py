@@ -14,6 +14,8 @@ from ackctl.protocol.reasons import (
     Converged,
     FailoverUnsafe,
     NoCapacity,
+    NoRestartTarget,
+    NoSpareAcker,
     PrimaryUnreachable,
     TooFewCrossZoneReplicas,
 )
@@ -67,7 +69,13 @@ def check_completion(execution: Execution) -> str:
     if (world.store or world.is_recovered or world.foreign_entry) and not _complete_recovery(execution):
         return "recovery refused without a copy"
     execution.run_action((commands.set_paused, (False,)))
+    if world.record.decommission:
+        execution.run_action((commands.cancel_resize, ()))
     run_until_idle(execution)
+    if world.record.is_ended:
+        if names := [name for name in world.record.instances if not world.nodes[name].is_destroyed]:
+            raise ViolationError("liveness", f"the deletion leaves {names}")
+        return "deleted"
     ending = "ready"
     if _is_failover_blocked(world) and _has_lost_too_many_copies(world):
         if not _has_usable_copy(world):
@@ -75,12 +83,19 @@ def check_completion(execution: Execution) -> str:
         execution.run_action((commands.order_failover, (True,)))
         run_until_idle(execution)
         ending = "ready after accepted data loss"
+    # Each faulty instance can halt a restart once.
+    for _ in range(len(world.nodes) * world.has_faults):
+        if world.record.restart and world.record.restart.failure:
+            execution.run_action((commands.request_restart, ()))
+            run_until_idle(execution)
     outcome = world.controllers[0].outcome
     assert outcome is not None
     lacks_zone_capacity = world.has_single_spare_host and world.record.spec.cross_zone_acks
     if isinstance(outcome.reason, TooFewCrossZoneReplicas) or (
         lacks_zone_capacity and isinstance(outcome.reason, NoCapacity)
     ):
+        return "too few zones"
+    if world.record.spec.cross_zone_acks and isinstance(outcome.reason, NoSpareAcker | NoRestartTarget):
         return "too few zones"
     if not isinstance(outcome.reason, Converged):
         raise ViolationError("liveness", f"{type(outcome).__name__}: {outcome.reason.describe()}")

@@ -156,9 +156,11 @@ def _resume_management(world: World, record: ClusterRecord) -> None:
     """Promise 1: a recovery continues the same cluster, with a primary that has had every write."""
     copies = [node.name for node in world.nodes.values() if node.held]
     if record.cluster_id != world.record.cluster_id:
-        if copies:
+        if copies and not world.record.is_ended:
             raise ViolationError("promise 1", f"another cluster takes the name while {copies} hold the first")
         raise ClusterLostError
+    if record.is_ended and world.record.is_ended:
+        world.acknowledged_writes = ()
     held = world.received[record.primary.incarnation] if record.primary else 0
     missing = tuple(write for write in world.acknowledged_writes if not write.transaction & held)
     for transaction, ack_count in () if world.has_accepted_data_loss else missing:

@@ -24,6 +24,8 @@ def _get_remaining_nodes(world: World) -> list[Node]:
 def record_success(world: World, primary: Node, write: Write) -> None:
     """Promise 1, at the moment at which a client sees a success."""
     transaction, ack_count = write
+    if world.has_accepted_data_loss and world.record.is_ended:
+        return  # The record no longer names the successor of a primary that was deposed by force.
     recorded_incarnation = world.record.primary.incarnation if world.record.primary else ""
     # A recovery can leave the primary's incarnation unknown. The next promotion is then checked.
     if not transaction & world.received.get(recorded_incarnation, transaction):
@@ -82,6 +84,8 @@ def record_effective_ack_count(world: World, primary: Node, version: Version, ro
 
 def check_stored_record(world: World, previous_record: ClusterRecord) -> None:
     record = world.record
+    if record.is_ended:
+        return
     if record.primary != previous_record.primary:
         _check_promotion(world, previous_record)
         world.is_checkpoint_replicated = False

@@ -1,5 +1,6 @@
 """The checks of an operator's command, which declares intent and changes no configuration."""
 
+from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.guard.errors import require
 from ackctl.protocol.guard.fields import COMMAND, check_changed_fields
 from ackctl.protocol.record import ClusterRecord, Durability
@@ -17,6 +18,9 @@ def check_new_record(record: ClusterRecord) -> None:
 
 class Command:
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
+        if before.is_tombstone and before.cluster_id in after.abandoned_cluster_ids:
+            check_new_record(after)
+            return
         check_changed_fields(before, after, COMMAND)
         _check_spec(after)
         changed_names = sorted(before.instances.keys() ^ after.instances.keys())
@@ -41,6 +45,14 @@ class Command:
             f"rule 6: a command raises established_ack_count to {after.established_ack_count}",
         )
         require(type(after.mode) is type(before.mode), f"rule R3: a command sets mode={after.mode}")
+        is_forgetting_release = (
+            after.disposition is Disposition.DELETION and before.completed_generation == before.generation
+        )
+        require(
+            after.is_ended == before.is_ended
+            and (not after.is_ended or after.disposition is before.disposition or is_forgetting_release),
+            f"rule 17: a command sets decommission={after.decommission}",
+        )
         require(after.failover or not before.failover, "rule 9: a command ends a failover")
         require(
             after.switchover == before.switchover or not (_is_gated(before) or _is_gated(after)),

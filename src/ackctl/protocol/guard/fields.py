@@ -58,6 +58,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "switchover": STEP | COMMAND | REBUILD,  # Policy
         "holds": COMMAND,
         "waits_skipped_at": COMMAND,
+        "restart": STEP | COMMAND | REBUILD,  # Policy
+        "decommission": STEP | COMMAND | REBUILD,  # Rules 17 and 18
         "mode": COMMAND | SUSPENSION | REBUILD,
         "abandoned_cluster_ids": REBUILD,
         "orphans": COMMAND | ORPHAN | REBUILD,
@@ -118,6 +120,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "tail_order": STEP,  # Rule 15
         "preparation": STEP,  # Policy
         "is_held": STEP,  # Policy
+        "restarted_incarnation": STEP,  # Rule 16
+        "disposition": STEP,  # Rule 17
         "manifest": IMMUTABLE,
     },
     PrimaryRole: {

@@ -14,6 +14,7 @@ from ackctl.protocol.guard.fields import (
 )
 from ackctl.protocol.guard.rules import check_record
 from ackctl.protocol.record import ClusterRecord, CreationDeferred, Importing, Recovering
+from ackctl.protocol.recovery.identity import create_manifest
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
 
 
@@ -32,7 +33,9 @@ class ModeUpdate(Struct, frozen=True):
 
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_changed_fields(before, after, SUSPENSION)
-        is_name_free = not (self.inventory.unreachable_hosts or self.inventory.list_instances())
+        is_name_free = not (
+            self.inventory.unreachable_hosts or self.inventory.is_name_in_use(before.abandoned_cluster_ids)
+        )
         require(
             isinstance(after.mode, Recovering)
             or (isinstance(before.mode, CreationDeferred) and (is_name_free or not after.is_managed)),
@@ -73,9 +76,25 @@ class Rebuild(Struct, frozen=True):
         check_struct_fields(before.name, before, after, REBUILD)
         check_record(after)
         found = self.inventory.list_instances()
+        self._check_decommission(before, after)
+        if after.is_ended:
+            return
         self._check_history(before, after, found)
         self._check_instances(before, after, found)
         self._check_durability(after)
+
+    def _check_decommission(self, before: ClusterRecord, after: ClusterRecord) -> None:
+        manifests = [item for item in self.inventory.list_manifests() if item.cluster_id == after.cluster_id]
+        sources = (
+            [*manifests, create_manifest(before)] if before.cluster_id == after.cluster_id else manifests
+        )
+        endings = {(manifest.disposition, manifest.is_ended) for manifest in sources}
+        newest = max(sources, key=lambda manifest: manifest.version, default=None)
+        require(
+            (after.is_ended or self.is_history_chosen or not (newest and newest.is_ended))
+            and (after.decommission is None or (after.disposition, after.is_ended) in endings),
+            f"rule 17: decommission={after.decommission} is not what the manifests of {after.name} show",
+        )
 
     def _check_history(self, before: ClusterRecord, after: ClusterRecord, found: list[FoundInstance]) -> None:
         has_ack_quorum = after.primary_role and len(after.durability.active_members) >= after.ack_count

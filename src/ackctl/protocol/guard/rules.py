@@ -12,6 +12,7 @@ from ackctl.protocol.evidence import ClusterEvidence
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.guard.errors import UnsafeTransitionError, require
 from ackctl.protocol.guard.fields import STEP, check_changed_fields
+from ackctl.protocol.guard.lifecycle import check_ended_record, check_shutdown_orders
 from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedRemoval, RequestedReplacement
@@ -26,6 +27,10 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
     check_versions(before, after)
     check_record(after)
     _check_intent(before, after)
+    check_shutdown_orders(view, after)
+    if after.is_ended:
+        check_ended_record(view, after)
+        return
     _check_ack_count(view, after)
     _check_write_start(view, after)
     _check_no_ops(view, after)

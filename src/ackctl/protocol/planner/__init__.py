@@ -14,6 +14,7 @@ from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import (
     acks,
     cloning,
+    decommission,
     failover,
     failure_detection,
     lag,
@@ -21,6 +22,7 @@ from ackctl.protocol.planner import (
     relaxation,
     removal,
     replication,
+    restart,
     settings,
     sizing,
     switchover,
@@ -133,6 +135,9 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
     if reason := find_unmanaged_reason(record, view.observations.values()):
         yield Blocked(reason)
         return
+    if decommission.is_out_of_service(view):
+        yield from decommission.plan_decommission(view, resources)
+        return
     if hosts := find_awaited_hosts(record, resources.get_unchecked_hosts()):
         yield Blocked(AwaitingHosts(record.name, hosts))
         return
@@ -188,10 +193,13 @@ def _plan_with_primary(
     elif not observation.is_gate_open and record.established_ack_count:
         yield gate_wait
     yield from replication.plan_purged_replicas(view, observation)
+    yield from restart.plan_current_instance(view)
     yield from switchover.defer_spare_admissions(view, acks.plan_ackers(view))
     yield from switchover.defer_spare_admissions(view, replication.plan_attachment(view, primary, role))
     yield from preparation.plan_holds(view)
-    yield from preparation.plan_preparation_ends(view, removal.get_unwanted_names(view))
+    yield from preparation.plan_preparation_ends(
+        view, removal.get_unwanted_names(view) | restart.get_draining_names(view)
+    )
     yield from sizing.plan_replacements(view, resources)
     if not record.is_paused:
         yield from sizing.plan_additions(view, resources)
@@ -202,6 +210,7 @@ def _plan_with_primary(
     yield from replication.plan_catch_up(view, observation)
     yield from acks.plan_ack_count(view, primary)
     if record.switchover and not is_read_only:
+        yield from restart.refuse_newer_target(view, record.switchover)
         yield from switchover.plan_switchover_preparation(view, record.switchover)
     if record.is_paused:
         yield Wait(Paused(record.name))
@@ -219,6 +228,9 @@ def _plan_with_primary(
         yield Wait(AwaitingBarrier(record.ack_count))
     if not observation.is_gate_open:
         yield gate_wait
+    if not record.is_paused:
+        yield from restart.plan_next_instance(view, resources)
+        yield from decommission.plan_release(view)
 
 
 def _explain_problems(view: ClusterView) -> Decisions:

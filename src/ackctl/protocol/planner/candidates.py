@@ -5,10 +5,13 @@ from collections.abc import Mapping, Sequence
 
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.versions import is_older
 from ackctl.protocol.view import ClusterView
 
 REBUILD_PENALTY = 4.5
 """Seconds without writes that are accepted to avoid the rebuild of a replica that is ahead."""
+NEWER_SERIES_PENALTY = 2 * REBUILD_PENALTY
+"""An older replica may be unable to follow a newer primary, and its host cannot clone one."""
 
 
 def select_quorum(
@@ -30,7 +33,10 @@ def choose_candidate(
     def get_rank(candidate: InstanceRecord) -> tuple[float, int, bool, bool, int]:
         evidence = fenced[candidate.name]
         return (
-            -_estimate_apply_time(evidence, elapsed) - _estimate_rebuild_cost(view, candidate, fenced),
+            -_estimate_apply_time(evidence, elapsed)
+            - _estimate_rebuild_cost(view, candidate, fenced)
+            - NEWER_SERIES_PENALTY
+            * any(is_older(view, other, candidate) for other in view.get_retained_instances()),
             len(evidence.held_set),
             candidate is view.primary,
             not candidate.is_leaving and not candidate.replacement_cause,

@@ -27,6 +27,7 @@ from ackctl.protocol.steps import (
     Step,
     StopInstance,
 )
+from ackctl.protocol.versions import is_older
 from ackctl.protocol.view import ClusterView
 
 
@@ -105,6 +106,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             replica.is_caught_up and view.get_problem(replica) is None,
             not is_withheld_from_clients(view, replica),
             replica.name == switchover_target,
+            not is_older(view, replica, view.primary),
             replica.configuration.is_held,
             not replica.get_preparation(PreparationKind.STOP),
             not view.is_lagging(replica),

@@ -25,7 +25,7 @@ def plan_password_replacement(view: ClusterView, primary: InstanceRecord) -> Dec
         observation = view.get_live_observation(replica)
         if not (observation and observation.is_source_connected):
             yield ReplaceStoredPassword(replica.name)
-        awaited_names = tuple(other.name for other in view.replicas if _is_reconnecting(view, other))
+        awaited_names = tuple(other.name for other in view.replicas if is_reconnecting(view, other))
         if not view.get_evidence(primary):
             awaited_names = (primary.name,)
         yield (
@@ -35,7 +35,7 @@ def plan_password_replacement(view: ClusterView, primary: InstanceRecord) -> Dec
         )
 
 
-def _is_reconnecting(view: ClusterView, replica: InstanceRecord) -> bool:
+def is_reconnecting(view: ClusterView, replica: InstanceRecord) -> bool:
     evidence = view.get_evidence(replica)
     is_connected = evidence is not None and evidence.is_source_connected
     return view.is_acker(replica) and not is_connected and not view.is_past_grace_period(replica)

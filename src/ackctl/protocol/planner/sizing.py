@@ -37,7 +37,8 @@ VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAIN
 
 def get_desired_size(view: ClusterView) -> int:
     """Return the instance count, the primary included. Replicas are added once a primary exists."""
-    return view.record.spec.replicas + 1 if view.primary else 1
+    has_spare = view.record.restart is not None and view.record.restart.has_spare
+    return view.record.spec.replicas + 1 + has_spare if view.primary else 1
 
 
 def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:

@@ -24,6 +24,7 @@ from ackctl.protocol.steps import (
     Promote,
     StartAcking,
 )
+from ackctl.protocol.versions import find_older_followers
 from ackctl.protocol.view import ClusterView
 
 TARGET_LAG = 0.1
@@ -50,6 +51,7 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
         for replica in ready_replicas
         if count_ackers(replica) >= view.record.ack_count
         and not find_differences(view, replica)
+        and not find_older_followers(view, replica)
         and not replica.get_preparation(PreparationKind.STOP)
     ]
 

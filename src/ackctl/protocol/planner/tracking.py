@@ -36,10 +36,14 @@ def plan_tracking(view: ClusterView) -> Decisions:
             yield Timer(instance.unhealthy_since + FAILURE_GRACE_PERIOD)
 
 
-def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Observation) -> Decisions:
+def plan_notices(instance: InstanceRecord, observation: Observation) -> Decisions:
     for notice in observation.notices:
         if notice.sequence > instance.notice_sequence:
             yield RecordNotice(instance.name, notice)
+
+
+def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Observation) -> Decisions:
+    yield from plan_notices(instance, observation)
     if (timing := observation.clone_timing) and timing.copy_rate and not instance.is_timing_recorded:
         yield RecordCloneTiming(instance.name, timing)
     durability, exposure = view.record.durability, observation.exposure

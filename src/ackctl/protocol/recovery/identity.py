@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import Configuration, Lifecycle, Manifest, ManifestMember
+from ackctl.protocol.configuration import Configuration, Disposition, Lifecycle, Manifest, ManifestMember
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
 
@@ -31,6 +31,10 @@ def create_manifest(record: ClusterRecord) -> Manifest:
         ack_count=record.ack_count,
         replica_count=record.spec.replicas,
         last_instance_number=record.last_instance_number,
+        disposition=record.disposition
+        if record.is_ended or record.disposition is Disposition.DELETION
+        else None,
+        is_ended=record.is_ended,
         members=tuple(
             (name, create_manifest_member(instance)) for name, instance in record.instances.items()
         ),

@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec import Struct
 
-from ackctl.protocol.configuration import Configuration, Lifecycle, ReplicaRole
+from ackctl.protocol.configuration import Configuration, Disposition, Manifest, ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import Placement
 
@@ -26,7 +26,7 @@ class InventoryEntry(Struct, frozen=True):
 
     @property
     def is_starting(self) -> bool:
-        is_expected_to_run = self.configuration.lifecycle is Lifecycle.RUNNING
+        is_expected_to_run = self.configuration.is_supervised
         return is_expected_to_run and self.observation.state is InstanceState.DOWN
 
     @property
@@ -59,9 +59,32 @@ class Inventory(Struct, frozen=True):
     def unreachable_hosts(self) -> set[str]:
         return self.placements.keys() - self.entries.keys()
 
+    def list_manifests(self) -> list[Manifest]:
+        manifests = (entry.configuration.manifest for entries in self.entries.values() for entry in entries)
+        return list(filter(None, manifests))
+
+    def find_deleted_clusters(self) -> dict[str, Manifest]:
+        """Return, by cluster ID, the manifests that prove a final deletion."""
+        return {
+            manifest.cluster_id: manifest
+            for manifest in self.list_manifests()
+            if manifest.is_ended and manifest.disposition is Disposition.DELETION
+        }
+
+    def is_name_in_use(self, abandoned_cluster_ids: Collection[str]) -> bool:
+        return not all(
+            instance.configuration.is_final
+            and instance.configuration.cluster_id in (None, *abandoned_cluster_ids)
+            and abandoned_cluster_ids
+            for instance in self.list_instances()
+        )
+
     def list_instances(self) -> list[FoundInstance]:
+        """Omit the tombstones of deleted clusters."""
+        deleted_ids = self.find_deleted_clusters()
         return [
             FoundInstance(entry.configuration, entry.observation, self.placements[host])
             for host, entries in self.entries.items()
             for entry in entries
+            if not (entry.configuration.is_final and entry.configuration.cluster_id in deleted_ids)
         ]

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from ackctl.config.spec import ClusterSpec
 from ackctl.protocol import commands
+from ackctl.protocol.configuration import Version
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.reasons import (
     AwaitingHosts,
@@ -17,24 +18,50 @@ from ackctl.protocol.reasons import (
 )
 from ackctl.protocol.record import ClusterRecord, CreationDeferred, Importing, Managed, Mode, Recovering
 from ackctl.protocol.recovery.histories import find_histories
+from ackctl.protocol.recovery.identity import create_manifest
 from ackctl.protocol.recovery.inventory import Inventory
 
 
 def declare_new_cluster(
-    name: str, spec: ClusterSpec, cluster_secret: str, inventory: Inventory
+    name: str,
+    spec: ClusterSpec,
+    cluster_secret: str,
+    inventory: Inventory,
+    tombstone: ClusterRecord | None = None,
 ) -> ClusterRecord:
-    return replace(commands.create_record(name, spec, cluster_secret), mode=choose_initial_mode(inventory))
+    """The successor of a deleted cluster reuses none of its instance names, versions and generations."""
+    record, predecessors = (
+        commands.create_record(name, spec, cluster_secret),
+        inventory.find_deleted_clusters(),
+    )
+    if tombstone:
+        predecessors[tombstone.cluster_id] = create_manifest(tombstone)
+        record = replace(record, generation=tombstone.generation + 1)
+    if manifests := predecessors.values():
+        record = replace(
+            record,
+            version=Version(max(manifest.version.epoch for manifest in manifests) + 1, 0),
+            last_instance_number=max(manifest.last_instance_number for manifest in manifests),
+            abandoned_cluster_ids=tuple(
+                sorted(set(predecessors).union(*(manifest.abandoned_cluster_ids for manifest in manifests)))
+            ),
+        )
+    return replace(record, mode=choose_initial_mode(record, inventory))
 
 
 def declare_stored_cluster(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
+    """A fleet file that still lists a stopped or released cluster leaves it alone."""
+    if record.is_managed and record.decommission:
+        return record
     if isinstance(record.mode, Recovering):
         record = replace(record, mode=replace(record.mode, needs_fleet_file=False))
     return commands.declare_spec(record, spec)
 
 
-def choose_initial_mode(inventory: Inventory) -> Mode:
+def choose_initial_mode(record: ClusterRecord, inventory: Inventory) -> Mode:
     """Return the mode of a cluster that is new to the store."""
-    if inventory.list_instances():
+    has_unknown_predecessor = inventory.find_deleted_clusters().keys() - record.abandoned_cluster_ids
+    if has_unknown_predecessor or inventory.is_name_in_use(record.abandoned_cluster_ids):
         return Recovering()
     if inventory.unreachable_hosts or not inventory.placements:
         return CreationDeferred(tuple(sorted(inventory.unreachable_hosts)))
@@ -44,7 +71,7 @@ def choose_initial_mode(inventory: Inventory) -> Mode:
 def choose_next_mode(record: ClusterRecord, inventory: Inventory) -> Mode:
     """Return the mode that follows from `inventory` without an operator."""
     if isinstance(record.mode, CreationDeferred):
-        return choose_initial_mode(inventory)
+        return choose_initial_mode(record, inventory)
     if not isinstance(record.mode, Recovering):
         return record.mode
     histories = find_histories(record, inventory)

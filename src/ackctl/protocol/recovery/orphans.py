@@ -25,7 +25,7 @@ def _is_orphan(record: ClusterRecord, instance: FoundInstance) -> bool:
         and configuration.cluster_id == record.cluster_id
         and is_same_instance(configuration.instance_id, member.configuration.instance_id)
     )
-    return not is_member and configuration.lifecycle is not Lifecycle.DELETED
+    return not is_member and not configuration.is_final
 
 
 def review_host(record: ClusterRecord, host: str, instances: list[FoundInstance]) -> ClusterRecord:

@@ -15,6 +15,7 @@ from ackctl.protocol.configuration import (
     INITIAL_VERSION,
     CloneOrder,
     Configuration,
+    Disposition,
     Lifecycle,
     Manifest,
     ManifestMember,
@@ -29,6 +30,7 @@ from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
     UNREPORTED_INCARNATION,
     ClusterRecord,
+    Decommission,
     Durability,
     Failover,
     Importing,
@@ -76,16 +78,29 @@ def recover_cluster(
         raise CommandError(f"{record.name}: no host is registered; apply the fleet file with all its hosts")
     histories = find_histories(record, inventory) or [get_record_history(record)]
     history = choose_history(record, histories, kept_history_id)
+    deleted_clusters = inventory.find_deleted_clusters()
     manifest = history.manifest or derive_manifest(record, history, inventory)
+    # A recovery that gave up the host with the tombstone has continued the cluster in a higher epoch.
+    manifest = max(
+        manifest, deleted_clusters.get(history.cluster_id, manifest), key=lambda item: item.version
+    )
     recovery = _Recovery(record, inventory, history, manifest, now)
-    recovery.require_highest_term()
+    if not manifest.is_ended:
+        recovery.require_highest_term()
     recovery.require_declared_engine()
-    cluster_ids = {*manifest.abandoned_cluster_ids, *(other.cluster_id for other in histories)}
+    cluster_ids = {
+        *manifest.abandoned_cluster_ids,
+        *deleted_clusters,
+        *(other.cluster_id for other in histories),
+    }
     return replace(
         recovery.create_record(),
         forced_epoch=manifest.forced_epoch if kept_history_id is None else 0,
         given_up_hosts=() if manifest.primary else tuple(sorted(inventory.lost_hosts)),
-        earlier_terms=collect_terms(history.cluster_id, histories),
+        earlier_terms=collect_terms(
+            history.cluster_id,
+            [*histories, replace(history, manifest=manifest)] if manifest.is_ended else histories,
+        ),
         abandoned_cluster_ids=tuple(sorted(cluster_ids - {history.cluster_id})),
     )
 
@@ -217,8 +232,12 @@ class _Recovery:
             barrier_requested_at=self.now,
             failover=None,
             switchover=None,
+            restart=None,
+            decommission=Decommission(disposition, is_final=self.manifest.is_ended)
+            if (disposition := self.manifest.disposition)
+            else None,
         )
-        if self.primary:
+        if self.primary and not record.is_ended:
             record = self._restore_roles(record, self.primary)
         for name in record.instances:
             record = record_updates.configure_instance(record, name)
@@ -245,6 +264,8 @@ class _Recovery:
     def _create_instance(self, name: str, member: ManifestMember, secret: str) -> InstanceRecord:
         """Return the member fenced. A deletion that was ordered needs a new proof."""
         lifecycle = Lifecycle.STOPPED if member.is_removed else Lifecycle.RUNNING
+        if self.manifest.disposition is Disposition.RELEASE:
+            lifecycle = Lifecycle.RELEASED
         instance = InstanceRecord(
             placement=self.inventory.placements.get(member.host)
             or Placement(member.host, member.zone, member.agent_address),
@@ -277,6 +298,7 @@ class _Recovery:
             role=FENCED_ROLE,
             errant_set=errant_set,
             tail_order=None,
+            disposition=self.manifest.disposition and found.configuration.disposition,
             manifest=None,
         )
         return replace(

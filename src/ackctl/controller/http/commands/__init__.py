@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from ackctl.api import types as api
-from ackctl.controller.http.commands import apply, clusters, hosts, recovery, rollouts
+from ackctl.controller.http.commands import apply, clusters, hosts, lifecycle, recovery, rollouts
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.idempotency import Edit
 
@@ -29,6 +29,9 @@ COMMAND_HANDLERS = dict(
         _bind_handler(api.FAILOVER, clusters.handle_failover),
         _bind_handler(api.HOLD, clusters.handle_hold),
         _bind_handler(api.SKIP_WAIT, clusters.handle_skip_wait),
+        _bind_handler(api.RESTART, lifecycle.handle_restart),
+        _bind_handler(api.DELETE, lifecycle.handle_delete),
+        _bind_handler(api.RELEASE, lifecycle.handle_release),
         _bind_handler(api.PAUSE, clusters.handle_pause),
         _bind_handler(api.RESUME, clusters.handle_resume),
         _bind_handler(api.CANCEL, clusters.handle_cancel),

@@ -35,7 +35,7 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
     }
     await check_changed_options(cache, context.agents, request)
     # A cluster that the store lacks may exist on the agents, after a loss or a restore of the store.
-    needs_inventory = new_hosts or request.clusters.keys() - cache.clusters.values.keys()
+    needs_inventory = new_hosts or not all(cache.get_existing_cluster(name) for name in request.clusters)
     hosts = cache.hosts.values | new_hosts if needs_inventory else {}
     inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
     _reject_host_aliases(
@@ -73,12 +73,14 @@ def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: Fleet
     }
 
     def declare_cluster(name: str, spec: ClusterSpec) -> tuple[StoredCluster, NewEvent]:
-        cluster = cache.clusters.values.get(name)
+        cluster, stored = cache.get_existing_cluster(name), cache.clusters.values.get(name)
         check_generation(name, cluster, request.expected_generations.get(name))
         if cluster is None:
             secret = secrets.token_hex(32)
             cluster = StoredCluster(
-                record=declare_new_cluster(name, spec, secret, inventory.get_inventory(name))
+                record=declare_new_cluster(
+                    name, spec, secret, inventory.get_inventory(name), stored.record if stored else None
+                )
             )
         else:
             cluster = cluster.declare_record(declare_stored_cluster(cluster.record, spec), is_resize=False)

@@ -16,6 +16,7 @@ from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts
 from ackctl.protocol import commands
+from ackctl.protocol.lifecycle_commands import cancel_change
 from ackctl.protocol.record import ClusterRecord
 
 
@@ -92,7 +93,7 @@ async def handle_resume(context: CommandContext, request: api.ResumeRequest) -> 
 
 
 async def handle_cancel(context: CommandContext, request: api.CancelRequest) -> list[Edit]:
-    return create_cluster_edits(context.cache, "cancel", request, commands.cancel_resize)
+    return create_cluster_edits(context.cache, "cancel", request, cancel_change)
 
 
 def resize_record(request: api.ResizeRequest, record: ClusterRecord) -> ClusterRecord:

@@ -38,7 +38,9 @@ def create_cluster_edits(
     def change_cluster(name: str) -> tuple[StoredCluster, NewEvent]:
         cluster = cache.clusters.values[name]
         check_generation(name, cluster, request.expected_generation)
-        record = change_record(cluster.record)
+        # A pattern or label neither revives a deleted cluster nor fails because of one.
+        is_skipped = cluster.record.decommission and command != "adopt" and name not in request.clusters
+        record = cluster.record if is_skipped else change_record(cluster.record)
         cluster = cluster.declare_record(record, is_resize=command == "resize")
         return cluster, create_command_event(command, record, arguments)
 

@@ -1,6 +1,7 @@
 """Maps an instance's directory onto the files of a foreign server, and fences that server's restarts."""
 
 import os
+import re
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -17,6 +18,8 @@ from ackctl.engines.mysql.imported import (
 from ackctl.engines.mysql.takeover.inspection import find_process
 from ackctl.engines.mysql.takeover.messages import ServerPlan
 from ackctl.transport.files import sync_directory, write_private_file
+
+_HEADER_PATTERN = re.compile(rb"\n# ackctl (?:manages this server as|has released) \S+ The options below ")
 
 
 def _store_server(context: InstanceContext, server: ImportedServer) -> None:
@@ -56,20 +59,25 @@ def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Map
         sync_directory(parent)
 
 
-def fence_option_files(context: InstanceContext, server: ImportedServer) -> None:
+def append_options(context: InstanceContext, server: ImportedServer, *, is_released: bool = False) -> None:
     """The last value of an option wins, so the original text stays, with its [client] groups."""
     header = (
-        f"# ackctl manages this server as {context.instance}. The options below keep every start fenced.\n"
+        f"\n# ackctl has released {context.instance}. The options below keep its role.\n"
+        if is_released
+        else f"\n# ackctl manages this server as {context.instance}. "
+        "The options below keep every start fenced.\n"
     )
     options = (context.runtime_directory / files.OPTION_FILE_NAME).read_text()
     for path in map(Path, server.option_files):
         with path.open("r+b") as file:
-            original_text, has_header, _ = file.read().partition(f"\n{header}".encode())
-            file.seek(len(original_text))
-            file.write(f"\n{header}{options}".encode())
-            if has_header:
-                file.truncate()
+            file.seek(len(_HEADER_PATTERN.split(file.read())[0]))
+            file.write(f"{header}{options}".encode())
+            file.truncate()
             file.flush()
             os.fsync(file.fileno())
+
+
+def fence_option_files(context: InstanceContext, server: ImportedServer) -> None:
+    append_options(context, server)
     remove_server_uuid(context.data_directory)
     _store_server(context, msgspec.structs.replace(server, is_managed=True))

@@ -14,6 +14,20 @@ from ackctl.protocol.commands import CommandError
 _RESERVED_SERVER_IDS = range(SERVER_ID_OFFSET, SERVER_ID_OFFSET + 10**6)
 
 
+def find_last_released_number(servers: Collection[ServerFacts]) -> int:
+    """Return the highest instance number in the accounts and server IDs of a released cluster, or else 0."""
+    numbers = [
+        int(number)
+        for facts in servers
+        for channel in facts.channels
+        if (number := channel.user.partition(REPLICA_USER_PREFIX)[2]).isdecimal()
+    ]
+    server_ids = (int(facts.variables["server_id"]) for facts in servers if numbers)
+    return max(
+        [0, *numbers, *(value - SERVER_ID_OFFSET for value in server_ids if value in _RESERVED_SERVER_IDS)]
+    )
+
+
 def find_primary_host(cluster: str, servers: Mapping[str, ServerFacts]) -> str:
     hosts = [
         host
@@ -82,7 +96,7 @@ class ImportPlan:
         # The source counts acks by server_id, so a needless change could count one replica twice.
         server_id = int(facts.variables["server_id"])
         is_duplicate = host != self._primary_host and self._list_hosts_with_same_id(host)
-        if is_duplicate or server_id in _RESERVED_SERVER_IDS:
+        if is_duplicate or server_id in _RESERVED_SERVER_IDS[self._get_number(self._primary_host) :]:
             server_id = SERVER_ID_OFFSET + self._get_number(host)
         declared_options = options.get_cluster_options(self._primary)
         return ServerPlan(

@@ -1,0 +1,45 @@
+# Restart, deletion and release
+
+## Restart at K = replicas
+
+| Option | Result |
+|---|---|
+| Restart anyway | The gate closes for the whole restart. It is kept as a mutant, which the model catches as a breach of promise 4. |
+| Lower K meanwhile | Not built. It weakens durability unasked, and is impossible at the floor. |
+| Refuse | Not built. The operator would run the same resize by hand. |
+| Add a temporary replica | Chosen. It is one term in `get_desired_size`, so placement, budgets and retained copies apply. It costs a clone. |
+
+A restarted incarnation counts as a failed copy. Stopping a spare acker directly would therefore leave a window in which a
+failover lacks its quorum, so the replica first leaves `ack_set` through a barrier. An incarnation whose shutdown is ordered
+gives no evidence, which keeps every other rule from attaching or promoting it.
+
+The first 1,200 random schedules with restarts found two wrong guesses. We took any instance that the command had not
+listed for the temporary one. In 9 schedules a replacement made every replica such an instance, and no switchover target
+was left. In 5, a listed instance became the temporary one, and the planner added and removed it without end. The size
+of the cluster now decides. With the durations of 2 TB, 4 of 2,400 schedules replaced a healthy replica: an hour-long
+transaction arrived just before it was detached, and its missing connection counted as a failure.
+
+The upgrade test declares `innodb_fast_shutdown = 2`, to check that the shutdown is clean anyway. It showed that no cluster
+could be created with that option, because it also applied to the shutdown that ends the initialization.
+
+## Deletion
+
+Reusing the lifecycle `stopped` was the first design. A stopped instance gives up its slot, can be evicted when the disk is
+low, and is no member after a recovery, so the deletion would not have been reversible. The instances stay members instead,
+and a cancellation takes the existing path of a power loss.
+
+At first any reachable member's confirmation permitted the deletion. In 2 of 2,400 schedules an unreachable primary and its
+acker went on acknowledging writes, which would have been deleted without retention. The stops must now prevent every commit.
+
+The final record stays as a tombstone. The next cluster of that name starts above its instance numbers and epoch, and lists
+it as abandoned, so agents' tombstones and old backups need no rule of their own. Without the store, the manifests in the
+agents' tombstones give the same values. Such a manifest decides a recovery only if it is the newest: a recovery that gave up
+its host may have continued the cluster.
+
+## Release
+
+An agent that forgets the instance fails the load balancer's health checks, and so every write. It also lets a later `apply`
+create an empty cluster under the same name. The agent therefore keeps a final state and a read-only probe.
+
+Storing the password only at the next start would avoid the reconnect, but a backup tool's `STOP REPLICA` and `START REPLICA`
+would then lose an acker with nothing to repair it. The reconnect happens while the primary's agent still writes heartbeats.

@@ -1,0 +1,51 @@
+"""The commands that restart, delete and release a cluster. `cancel_change` withdraws each."""
+
+from msgspec.structs import replace
+
+from ackctl.protocol.commands import CommandError, cancel_resize, require_managed, start_generation
+from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.record import ClusterRecord, Decommission, Restart, RestartPhase
+
+
+def request_restart(record: ClusterRecord) -> ClusterRecord:
+    """Continue a halted restart. Otherwise every instance restarts after this command."""
+    require_managed(record)
+    restart = record.restart or Restart({})
+    if restart.failure:
+        restart = replace(restart, failure=None)
+    else:
+        phases = {
+            name: restart.phases[name] if restart.awaits(name) else RestartPhase.PENDING
+            for name, instance in record.instances.items()
+            if not instance.is_removed and not restart.is_spare(name)
+        }
+        restart = replace(restart, phases=phases)
+    return (
+        record
+        if restart == record.restart
+        else start_generation(replace(record, restart=restart), record.spec)
+    )
+
+
+def request_decommission(record: ClusterRecord, disposition: Disposition) -> ClusterRecord:
+    """The deletion of a released cluster drops only its record."""
+    if record.disposition is disposition:
+        return record
+    is_released = record.is_ended and record.completed_generation == record.generation
+    if not (record.is_managed and is_released and disposition is Disposition.DELETION):
+        require_managed(record)
+    if record.restart and disposition is Disposition.RELEASE:
+        raise CommandError(f"{record.name}: a restart is in progress; wait for it, or cancel it")
+    decommission = Decommission(disposition, is_final=record.is_ended)
+    return replace(record, decommission=decommission, generation=record.generation + 1, previous_spec=None)
+
+
+def cancel_change(record: ClusterRecord) -> ClusterRecord:
+    if record.decommission and not record.is_ended:
+        record = replace(record, decommission=None, generation=record.generation + 1)
+        require_managed(record)
+        return record
+    if record.decommission or record.restart:
+        require_managed(record)
+        record = replace(record, restart=None, previous_spec=record.previous_spec or record.spec)
+    return cancel_resize(record)

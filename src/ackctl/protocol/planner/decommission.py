@@ -1,0 +1,145 @@
+"""Rules 17 and 18: delete a cluster after `removal_retention`, or release it while it is healthy."""
+
+from ackctl.config.times import format_time
+from ackctl.protocol.configuration import Disposition, Lifecycle
+from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.planner.decisions import Decisions, check_lag
+from ackctl.protocol.planner.lag import is_draining
+from ackctl.protocol.planner.preparation import explain_hold
+from ackctl.protocol.planner.settings import is_reconnecting
+from ackctl.protocol.planner.tracking import plan_notices
+from ackctl.protocol.reasons import (
+    AwaitingConfirmation,
+    ClusterDeleted,
+    ClusterReleased,
+    ClusterStopped,
+    Paused,
+    ReleasePending,
+    Wait,
+)
+from ackctl.protocol.record import Decommission
+from ackctl.protocol.resources import Resources
+from ackctl.protocol.steps import CompleteResize, FailClone, ForgetInstance
+from ackctl.protocol.steps.decommission import (
+    DeleteCluster,
+    PrepareRelease,
+    ReleaseCluster,
+    ReviveCluster,
+    StopCluster,
+)
+from ackctl.protocol.view import ClusterView
+
+
+def is_out_of_service(view: ClusterView) -> bool:
+    """Return whether `plan_decommission` replaces every other operation, failovers included."""
+    decommission = view.record.decommission
+    if decommission and (decommission.is_final or decommission.disposition is Disposition.DELETION):
+        return True
+    return any(instance.configuration.disposition is Disposition.DELETION for instance in view.instances)
+
+
+def plan_decommission(view: ClusterView, resources: Resources) -> Decisions:
+    record, decommission = view.record, view.record.decommission
+    for name, instance in record.instances.items():
+        if observation := view.observations.get(name):
+            yield from plan_notices(instance, observation)
+    if decommission and decommission.is_final:
+        yield from _plan_completion(view, decommission, resources)
+    elif decommission and decommission.disposition is Disposition.DELETION:
+        yield from _plan_retention(view, decommission)
+    else:
+        yield ReviveCluster()
+
+
+def _complete_generation(view: ClusterView) -> Decisions:
+    if view.record.completed_generation < view.record.generation:
+        yield CompleteResize(view.record.generation)
+
+
+def _plan_retention(view: ClusterView, decommission: Decommission) -> Decisions:
+    record = view.record
+    if decommission.stopped_at is None:
+        for instance in view.instances:
+            if order := instance.clone_order:
+                yield FailClone(instance.name, order.donor.instance, "the cluster is being deleted")
+        yield StopCluster(record.spec.removal_retention)
+        return
+    if unconfirmed_names := view.get_unconfirmed_stops():
+        yield Wait(AwaitingConfirmation(unconfirmed_names))
+        return
+    deadline = decommission.stopped_at + record.spec.removal_retention
+    if record.is_paused:
+        yield Wait(Paused(record.name))
+    elif view.now >= deadline:
+        yield DeleteCluster()
+    else:
+        yield from _complete_generation(view)
+        yield Wait(ClusterStopped(record.name, format_time(deadline)), deadline)
+
+
+def _plan_completion(view: ClusterView, decommission: Decommission, resources: Resources) -> Decisions:
+    record, is_deletion = view.record, decommission.disposition is Disposition.DELETION
+    unconfirmed_names = []
+    for name, instance in record.instances.items():
+        observation = view.get_current_observation(instance)
+        state = observation.state if observation else None
+        is_released = state is InstanceState.RELEASED and observation and observation.confirmed_version
+        if not instance.configuration.is_final:
+            yield DeleteCluster()  # A recovery orders no deletion itself.
+        elif (
+            state is InstanceState.DELETED
+            or (is_released and is_deletion)
+            or not resources.is_host_registered(instance.placement.host)
+        ):
+            yield ForgetInstance(name)
+        elif not is_released and (is_deletion or instance.configuration.lifecycle is Lifecycle.RELEASED):
+            unconfirmed_names.append(name)
+    if unconfirmed_names:
+        yield Wait(AwaitingConfirmation(tuple(unconfirmed_names)))
+    else:
+        yield from _complete_generation(view)
+        yield Wait(ClusterDeleted() if is_deletion else ClusterReleased())
+
+
+def plan_release(view: ClusterView) -> Decisions:
+    """A replica reconnects when it stores or erases its password, so only one does at a time."""
+    record = view.record
+    disposition = record.decommission.disposition if record.decommission else None
+    if disposition and (names := _find_unsettled_names(view)):
+        yield from filter(None, (explain_hold(view, replica) for replica in view.replicas))
+        yield Wait(ReleasePending(names))
+        return
+    for replica in view.replicas:
+        if replica.configuration.disposition is not disposition:
+            names = tuple(other.name for other in view.replicas if is_reconnecting(view, other))
+            yield Wait(AwaitingConfirmation(names)) if names else PrepareRelease(replica.name, disposition)
+            return
+    if disposition:
+        yield (
+            check_lag(view, view.replicas, len(view.replicas), record.spec.max_replica_lag)
+            or ReleaseCluster()
+        )
+
+
+def _find_unsettled_names(view: ClusterView) -> tuple[str, ...]:
+    """Nothing repairs an instance or deletes a retained copy after the release."""
+    record, primary = view.record, view.get_evidence(view.primary)
+    settled_names = {
+        replica.name
+        for replica in view.get_retained_instances()
+        if view.is_ready(replica)
+        and not (replica.needs_settings_check or is_draining(replica) or replica.configuration.is_held)
+    }
+    if (
+        primary
+        and primary.is_gate_open
+        and view.has_barrier_passed()
+        and not record.switchover
+        and (record.ack_count, len(view.replicas)) == (record.spec.ack_count, record.spec.replicas)
+    ):
+        settled_names.add(primary.instance)
+    return tuple(
+        name
+        for name, instance in record.instances.items()
+        if name not in settled_names and not instance.configuration.is_final
+    )

@@ -1,0 +1,37 @@
+"""Orders instances by engine release. MySQL supports replication only to the same series or a newer one."""
+
+from ackctl.protocol.evidence import ClusterEvidence
+from ackctl.protocol.record import InstanceRecord
+
+
+def parse_series(engine_version: str) -> tuple[int, ...]:
+    """Return the major and minor numbers, or an empty tuple for an unknown version."""
+    return tuple(int(part) for part in engine_version.split(".")[:2] if part.isdecimal())
+
+
+def get_series(view: ClusterEvidence, instance: InstanceRecord | None) -> tuple[int, ...]:
+    observation = view.get_live_observation(instance)
+    return parse_series(observation.engine_version) if observation else ()
+
+
+def is_older(view: ClusterEvidence, instance: InstanceRecord | None, other: InstanceRecord | None) -> bool:
+    return () < get_series(view, instance) < get_series(view, other)
+
+
+def find_older_followers(view: ClusterEvidence, target: InstanceRecord) -> tuple[str, ...]:
+    """Return the instances that a switchover to `target` would leave permanently behind a newer primary."""
+    if not is_older(view, view.primary, target):
+        return ()
+    restart = view.record.restart
+
+    def is_temporary(instance: InstanceRecord) -> bool:
+        if restart is None or restart.failure:
+            return False
+        return restart.is_spare(instance.name) or (instance is view.primary and restart.awaits(instance.name))
+
+    return tuple(
+        instance.name
+        for instance in view.instances
+        if is_older(view, instance, target)
+        and not (instance.is_leaving or instance.replacement_cause or is_temporary(instance))
+    )
