@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution
+from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.reasons import FailoverUnsafe
 from ackctl.protocol.record import CreationDeferred, Orphan, Recovering
 from tests.model.test_regressions import apply_and_recover, commit_write, run_rounds, run_until
@@ -169,3 +170,35 @@ def test_member_that_was_unreachable_during_the_recovery_and_returns_empty_is_re
     faults.wipe_host(world, "db-3")
     heal_nodes(world)
     run_until(world, lambda: world.record.instances["db-3"].is_defective)
+
+
+def test_recovery_during_a_failover_keeps_the_no_ops():
+    world = liveness.create_ready_world(2, 1, 1)
+    assert faults.write_no_op(world, "db-2")
+    run_until_idle(world)
+    no_op_set = world.record.no_op_set
+    assert no_op_set
+    for name in world.nodes:
+        faults.kill_process(world, name)
+    run_until(world, lambda: world.nodes["db-1"].configuration.role == FENCED_ROLE)
+    restore.restore_store(world, None)
+    assert liveness.check_completion(Execution(world)) == "ready"
+    assert (world.record.no_op_set, set(world.record.instances)) == (no_op_set, {"db-1", "db-2", "db-3"})
+
+
+def test_recovery_is_refused_while_a_host_that_may_know_a_higher_term_is_unreachable():
+    world = liveness.create_ready_world(2, 1, 1)
+    commit_write(world)
+    restore.restore_store(world, world.record, ("db-2",))
+    faults.kill_process(world, "db-1")
+    assert not apply_and_recover(world)
+    assert liveness.check_completion(Execution(world)) == "ready"
+
+
+def test_recovery_is_refused_after_the_permanent_loss_of_every_copy():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    restore.restore_store(world, world.record, has_stale_sender=False)
+    for name in world.nodes:
+        faults.wipe_host(world, name)
+    assert liveness.check_completion(Execution(world)) == "recovery refused without a copy"

@@ -2,6 +2,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_retention import get_released_set
+from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.record_updates import update_instance
 from ackctl.protocol.view import ClusterView
 from tests.support.controller_records import create_placed_record, create_resources, start_clone
@@ -60,3 +61,27 @@ def test_hold_for_a_lost_replica_ends_although_no_host_can_replace_it():
     cluster.run_for(20, interval=1)
     assert cluster.outcome.reason.code == "no_capacity"
     assert (get_release(cluster), cluster.record.primary_role.retains_logs) == ("a:1-30", False)
+
+
+def test_release_includes_no_ops():
+    """Otherwise the first log file that has one would never be purged, nor would any later file."""
+    cluster = PlannedCluster()
+    cluster.record = replace(cluster.record, no_op_set=GtidSet.parse("a:5"))
+    assert get_release(cluster) == "a:1-20"
+
+
+def test_clone_holds_the_log_until_its_unreachable_recipient_is_replaced():
+    cluster = PlannedCluster()
+    cluster.declare(replicas=3)
+    cluster.run_for(0.1)
+    since = cluster.now - 2 * cluster.record.spec.replace_after
+    cluster.record = update_instance(
+        cluster.record, "db-4", unhealthy_since=since, clone_base_set=GtidSet.parse("a:1-5")
+    )
+    cluster.unreachable.add("db-4")
+    assert cluster.record.instances["db-4"].clone_order
+    assert get_release(cluster) == "a:1-5"
+    cluster.record = update_instance(
+        cluster.record, "db-4", detected_cause=ReplacementCause.PROVISIONING_FAILED
+    )
+    assert get_release(cluster) == "a:1-20"

@@ -188,6 +188,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     primary: tuple[str, str] | None
     """The instance and incarnation."""
     checkpoint: GtidSet
+    no_op_set: GtidSet = EMPTY_GTID_SET
     ack_count: int
     replica_count: int
     last_instance_number: int

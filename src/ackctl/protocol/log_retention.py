@@ -19,6 +19,8 @@ def needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
         return False
     if view.primary_observation and instance.name in view.primary_observation.connected_replicas:
         return True
+    if instance.clone_order and not instance.replacement_cause:
+        return True  # The planner waits longer than `replace_after` for a clone's recipient.
     since = instance.unhealthy_since
     return since is None or view.now < since + view.record.spec.replace_after
 
@@ -49,4 +51,5 @@ def get_released_set(view: ClusterView) -> GtidSet | None:
         elif position is not None and instance.is_leaving and not instance.is_defective:
             # It is about to become a retained copy, and agents keep a release.
             positions.append(position)
-    return functools.reduce(operator.and_, positions) if positions else None
+    # Positions omit the no-ops, but the log files that an agent compares with this set have them.
+    return functools.reduce(operator.and_, positions) | view.record.no_op_set if positions else None

@@ -28,6 +28,7 @@ def create_manifest(record: ClusterRecord) -> Manifest:
         abandoned_cluster_ids=record.abandoned_cluster_ids,
         primary=record.primary,
         checkpoint=record.durability.checkpoint,
+        no_op_set=record.no_op_set,
         ack_count=record.ack_count,
         replica_count=record.spec.replicas,
         last_instance_number=record.last_instance_number,

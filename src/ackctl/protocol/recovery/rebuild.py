@@ -24,7 +24,6 @@ from ackctl.protocol.configuration import (
     Version,
     WriteMode,
 )
-from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.reasons import ConflictingHistories, ImportIncomplete, Reason
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
@@ -228,7 +227,7 @@ class _Recovery:
             ack_count=self.record.spec.ack_count,
             established_ack_count=0,
             durability=Durability(min_ack_count=self.record.spec.ack_count),
-            no_op_set=self._collect_no_ops(),
+            no_op_set=self.record.no_op_set | self.manifest.no_op_set,
             barrier_requested_at=self.now,
             failover=None,
             switchover=None,
@@ -242,13 +241,6 @@ class _Recovery:
         for name in record.instances:
             record = record_updates.configure_instance(record, name)
         return record
-
-    def _collect_no_ops(self) -> GtidSet:
-        no_op_set = self.record.no_op_set
-        for found in self.found_members.values():
-            if isinstance(role := found.configuration.role, PrimaryRole):
-                no_op_set |= role.no_op_set
-        return no_op_set
 
     def _choose_epoch(self) -> int:
         """The clock, in milliseconds, keeps the epoch above one that only an unreachable host has seen."""
