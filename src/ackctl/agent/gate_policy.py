@@ -105,10 +105,21 @@ class Lease(Struct, frozen=True, kw_only=True):
     """A transaction outside `probe_set` was logged, and so acked, after this time."""
     overdue_seconds: float | None = None
     """How long the agent has been waiting for a renewal."""
+    checked_at: float = -math.inf
 
     @property
     def expires_at(self) -> float:
         return self.renewed_at + LEASE_DURATION
+
+    @property
+    def is_lost(self) -> bool:
+        return self.checked_at >= self.expires_at and (self.overdue_seconds or 0.0) >= LEASE_RENEWAL_TIMEOUT
+
+
+class StatusSample(Struct, frozen=True):
+    engine: EngineStatus
+    read_at: float
+    """When the read began."""
 
 
 class AckWait(Struct, frozen=True, kw_only=True):
@@ -136,7 +147,6 @@ class GateState(Struct, frozen=True, kw_only=True):
     shortage_since: float | None = None
     unlogged_marker_since: float | None = None
     committed_at: float = -math.inf
-    decided_at: float = -math.inf
     previous_status: EngineStatus | None = None
     isolated_at: float | None = None
     """The last time at which no replica's agent reported. None until the first report."""
@@ -229,7 +239,6 @@ def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now
             state.unlogged_marker_since if engine.has_waiting_commits and not has_logged else None
         ),
         committed_at=now if has_committed else state.committed_at,
-        decided_at=now,
         previous_status=engine,
         isolated_at=_track_isolation(state.isolated_at, status, now),
     )
@@ -242,36 +251,56 @@ def _track_isolation(isolated_at: float | None, status: GateStatus, now: float) 
     return isolated_at if has_report else now
 
 
-def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> Lease:
-    lease, engine = state.lease, status.engine
+def advance_lease(
+    lease: Lease,
+    role: PrimaryRole,
+    replicas: Mapping[str, ReplicaProgress],
+    sample: StatusSample | None,
+    now: float,
+) -> Lease:
+    """Renew `lease` from the grants of `replicas` and from the commits that `sample` shows."""
+    now = max(now, lease.checked_at)
     renewed_at, probe_set, probed_at = lease.renewed_at, lease.probe_set, lease.probed_at
-    is_probe_acked = probe_set is not None and not engine.applied_set <= probe_set
-    if is_probe_acked:
-        renewed_at = max(renewed_at, probed_at)
-    if is_probe_acked or probe_set in (None, engine.held_set):
-        probe_set, probed_at = engine.held_set, now
+    if sample:
+        is_probe_acked = probe_set is not None and not sample.engine.applied_set <= probe_set
+        if is_probe_acked:
+            renewed_at = max(renewed_at, probed_at)
+        if is_probe_acked or probe_set in (None, sample.engine.held_set):
+            probe_set, probed_at = sample.engine.held_set, sample.read_at
     grant_times = sorted(
-        replica.granted_at for name, replica in status.replicas.items() if name in role.allowed_replicas
+        replica.granted_at for name, replica in replicas.items() if name in role.allowed_replicas
     )
     if len(grant_times) >= role.ack_count:
         renewed_at = max(renewed_at, grant_times[-role.ack_count])
-    is_just_renewed = renewed_at > lease.renewed_at and renewed_at >= state.decided_at
+    is_just_renewed = renewed_at > lease.renewed_at and renewed_at >= lease.checked_at
     if is_just_renewed or now - renewed_at < LEASE_RENEWAL_AGE:
         overdue_seconds = None
     elif lease.overdue_seconds is None:
         overdue_seconds = 0.0
     else:
-        overdue_seconds = lease.overdue_seconds + min(now - state.decided_at, MAX_COUNTED_POLL_INTERVAL)
-    # This evidence is weaker, because a proxy can supply it, so the lease stays overdue.
-    if status.responsive_acker_count >= role.ack_count and _is_marker_delayed_by_workload(state, status, now):
-        renewed_at = max(renewed_at, now - CONNECTION_EVIDENCE_AGE)
-        overdue_seconds = overdue_seconds and BLOCKED_MARKER_TIMEOUT
+        overdue_seconds = lease.overdue_seconds + min(now - lease.checked_at, MAX_COUNTED_POLL_INTERVAL)
     return Lease(
-        renewed_at=renewed_at, probe_set=probe_set, probed_at=probed_at, overdue_seconds=overdue_seconds
+        renewed_at=renewed_at,
+        probe_set=probe_set,
+        probed_at=probed_at,
+        overdue_seconds=overdue_seconds,
+        checked_at=now,
     )
 
 
-def _is_marker_delayed_by_workload(state: GateState, status: GateStatus, now: float) -> bool:
+def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> Lease:
+    lease = advance_lease(state.lease, role, status.replicas, StatusSample(status.engine, now), now)
+    # This evidence is weaker, because a proxy can supply it, so the lease stays overdue.
+    if status.responsive_acker_count >= role.ack_count and is_marker_delayed_by_workload(state, status, now):
+        return replace(
+            lease,
+            renewed_at=max(lease.renewed_at, now - CONNECTION_EVIDENCE_AGE),
+            overdue_seconds=lease.overdue_seconds and BLOCKED_MARKER_TIMEOUT,
+        )
+    return lease
+
+
+def is_marker_delayed_by_workload(state: GateState, status: GateStatus, now: float) -> bool:
     """Return whether a lock or a large transaction explains why no commit renews the lease."""
     if (state.lease.overdue_seconds or 0.0) < BLOCKED_MARKER_TIMEOUT:
         return False
@@ -321,7 +350,7 @@ def _find_closure_cause(
         return ClosureCause.COMMIT_TIMEOUT
     if status.engine.is_log_failed:
         return ClosureCause.LOG_FAILED
-    if is_lease_expired and (lease.overdue_seconds or 0.0) >= LEASE_RENEWAL_TIMEOUT:
+    if lease.is_lost:
         return ClosureCause.LEASE_EXPIRED
     return None if _is_opening_permitted(role, status) else ClosureCause.NOT_PERMITTED
 
@@ -349,7 +378,7 @@ def _has_working_quorum(state: GateState, status: GateStatus, now: float) -> boo
         isinstance(state.phase, Closed)
         and status.has_barrier
         and not status.engine.applied_set <= state.phase.held_set
-        and now < state.lease.expires_at
+        and max(now, state.lease.checked_at) < state.lease.expires_at
     )
 
 

@@ -67,6 +67,8 @@ class IncarnationMonitor:
         self._role: Role = FENCED_ROLE
         self._role_changed_at = time.monotonic()
         self._error: str | None = None
+        self._flush_task: asyncio.Task[None] | None = None
+        self._flush_error: str | None = None
         self._unresponsive_timer: asyncio.TimerHandle | None = None
         self._has_paused_receiver = False
         self._replication_backoff = Backoff(0.5, MAX_REPAIR_DELAY)
@@ -116,10 +118,11 @@ class IncarnationMonitor:
                 else:
                     backoff.reset()
                     timeout = self._get_poll_interval(status)
-                await self._flush_state()
+                self._start_state_flush()
                 await instance.wait_for_wakeup(timeout)
         finally:
             self._cancel_unresponsive_timer()
+            self._gate.stop_watchdog()
             self._gate.cancel_markers()
             instance.host.leases.remove_instance(self._grantor)
             self._predecessor_fence.set_predecessor(None)
@@ -147,11 +150,19 @@ class IncarnationMonitor:
             self._withdraw_confirmation()
         self._publish_status(status)
 
+    def _start_state_flush(self) -> None:
+        """The gate and the reports must not wait for the disk."""
+        if self._flush_task is None or self._flush_task.done():
+            self._flush_task = asyncio.create_task(self._flush_state())
+
     async def _flush_state(self) -> None:
         try:
             await self._instance.state_file.flush()
         except OSError as error:
-            self._instance.amend_observation(error=f"cannot store the agent's state: {error}")
+            self._flush_error = f"cannot store the agent's state: {error}"
+            self._instance.amend_observation(error=self._flush_error)
+        else:
+            self._flush_error = None
 
     async def _read_status(self) -> EngineStatus:
         self._gate.collect_barrier()
@@ -165,6 +176,7 @@ class IncarnationMonitor:
             if state_file.current.guarantee is not None:
                 self._instance.record_exposure("the process was restarted without the agent")
             self._withdraw_confirmation()
+            self._gate.stop_watchdog()
             self._role = FENCED_ROLE
             state_file.update(incarnation=status.incarnation, released_at=None)
         track_semi_sync(self._instance, status)
@@ -248,9 +260,9 @@ class IncarnationMonitor:
 
     async def _apply_configuration(self, configuration: Configuration, status: EngineStatus) -> EngineStatus:
         role = configuration.role if configuration.incarnation == status.incarnation else FENCED_ROLE
-        if not isinstance(role, PrimaryRole) and isinstance(self._role, PrimaryRole):
+        is_demotion = not isinstance(role, PrimaryRole) and isinstance(self._role, PrimaryRole)
+        if is_demotion:
             self._gate.cancel_markers()
-            self._gate = WriteGate(self._instance)
             self._replica_monitor = ReplicaMonitor(self._instance)
         self._withdraw_confirmation()
         if await needs_stop_for_demotion(self._instance, configuration.tail_order):
@@ -271,6 +283,10 @@ class IncarnationMonitor:
             await self._instance.engine.store_source_password()
             status = await self._read_status()
         self._marker_set = await find_markers(self._instance, configuration.tail_order, self._marker_set)
+        if is_demotion:
+            self._gate.stop_watchdog()
+            self._gate.cancel_markers()
+            self._gate = WriteGate(self._instance)
         self._applied_configuration, self._role = configuration, role
         self._predecessor_fence.set_predecessor(find_predecessor(configuration))
         self._role_changed_at = time.monotonic()
@@ -388,7 +404,7 @@ class IncarnationMonitor:
             recovery_size=status.recovery_size,
             redo_rate=status.redo_rate,
             page_write_rate=status.page_write_rate,
-            error=self._error or self._gate.error or status.replication_error,
+            error=self._flush_error or self._error or self._gate.error or status.replication_error,
             activities=select_reported_activities(self._activities),
             is_log_failed=status.is_log_failed,
             apply_rate=round(self._apply_meter.rate, 1),

@@ -50,13 +50,22 @@ class Supervisor:
                 instance.log.error(
                     "supervision_failed", error=description, exc_info=not isinstance(error, OPERATION_ERRORS)
                 )
-                has_had_data = instance.state_file.current.provisioning.has_had_data
-                instance.publish_observation(
-                    InstanceState.DOWN if has_had_data else InstanceState.PROVISIONING, error=description
-                )
+                self._publish_failure(description)
                 await instance.wait_for_wakeup(self._failure_backoff.schedule_retry(time.monotonic()))
             else:
                 self._failure_backoff.reset()
+
+    def _publish_failure(self, description: str) -> None:
+        instance, state = self._instance, self._instance.state_file.current
+        if state.incarnation and instance.has_process():
+            # Rule 13 takes `DOWN` as evidence that the process serves no client.
+            instance.publish_observation(
+                InstanceState.UNRESPONSIVE, incarnation=state.incarnation, error=description
+            )
+        elif state.provisioning.has_had_data:
+            instance.publish_observation(InstanceState.DOWN, error=description)
+        else:
+            instance.publish_observation(InstanceState.PROVISIONING, error=description)
 
     async def _advance_lifecycle(self) -> None:
         instance = self._instance

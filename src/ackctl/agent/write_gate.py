@@ -2,8 +2,9 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from ackctl.agent.gate_policy import (
-    BLOCKED_MARKER_TIMEOUT,
     LEASE_DURATION,
     LEASE_RENEWAL_AGE,
     Closed,
@@ -18,8 +19,10 @@ from ackctl.agent.gate_policy import (
     WriteMarker,
     decide_gate,
     get_late_replicas,
+    is_marker_delayed_by_workload,
 )
 from ackctl.agent.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.lease_watchdog import OVERDUE_LEASE_POLL_INTERVAL, LeaseWatchdog, publish_lease
 from ackctl.agent.roles import close_gate, disable_semi_sync
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.tcp_table import list_responsive_peer_ports
@@ -27,8 +30,6 @@ from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import EngineStatus
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.gtid import GtidSet
-
-OVERDUE_LEASE_POLL_INTERVAL = 0.05
 
 _CLOSURE_MESSAGES = {
     ClosureCause.TOO_FEW_ACKERS: "too few ackers are connected",
@@ -57,6 +58,17 @@ class WriteGate:
         self._current_markers: set[asyncio.Task[None]] = set()
         """Those that began after the last confirmation. Only they can be a barrier."""
         self._committed_barrier_set: GtidSet | None = None
+        self._watchdog: LeaseWatchdog | None = None
+
+    def stop_watchdog(self) -> None:
+        """Take over its lease, and its closure of the gate."""
+        watchdog, self._watchdog = self._watchdog, None
+        if watchdog is None:
+            return
+        watchdog.cancel()
+        self._state = replace(self._state, lease=watchdog.lease)
+        if watchdog.is_lease_lost and (status := self._state.previous_status):
+            self._state = replace(self._state, phase=Closed(status.held_set, ClosureCause.LEASE_EXPIRED))
 
     def invalidate_barrier(self) -> None:
         """Ignore every marker that began before now."""
@@ -93,22 +105,28 @@ class WriteGate:
         gate_status = GateStatus(
             engine=status,
             replicas=instance.host.leases.get_replica_progress(instance.name),
-            responsive_acker_count=await self._count_responsive_ackers(status),
             released_at=instance.state_file.current.released_at,
             has_barrier=self.barrier_set is not None,
             is_marker_pending=bool(self._current_markers) or self.barrier_set != self._committed_barrier_set,
             marker_session_count=len(self._markers),
             heartbeat_interval=instance.host.settings.heartbeat_interval,
         )
+        if status.is_gate_open and is_marker_delayed_by_workload(self._state, gate_status, read_at):
+            acker_count = await self._count_responsive_ackers(status)
+            gate_status = replace(gate_status, responsive_acker_count=acker_count)
+        self.stop_watchdog()
         self._state, actions = decide_gate(self._state, role, gate_status, read_at)
         self.late_replicas = get_late_replicas(self._state, role, gate_status)
-        instance.lease_expires_at = self._state.lease.expires_at
-        instance.host.leases.set_lease_expiry(instance.name, instance.lease_expires_at)
+        publish_lease(instance, self._state.lease)
         wait = self._state.ack_wait
         instance.host.leases.set_waiting(instance.name, wait is not None and wait.started_at < read_at)
+        is_open = not isinstance(self._state.phase, Closed)
+        if is_open:
+            message = _describe_closure(ClosureCause.LEASE_EXPIRED, role, status)
+            self._watchdog = LeaseWatchdog(instance, role, self._state.lease, self._start_marker, message)
         if may_only_close:
             actions = [action for action in actions if isinstance(action, CloseGate)]
-        elif not isinstance(self._state.phase, Closed):
+        elif is_open:
             await self._store_guarantee(role, status)
         elif status.keeps_readers:
             # The agent's loop syncs this while the ackers connect, instead of just before the gate opens.
@@ -118,9 +136,6 @@ class WriteGate:
         return any(not isinstance(action, WriteMarker) for action in actions)
 
     async def _count_responsive_ackers(self, status: EngineStatus) -> int:
-        """The kernel's table lists every connection of the host, so it is read only when it can matter."""
-        if not status.is_gate_open or (self._state.lease.overdue_seconds or 0.0) < BLOCKED_MARKER_TIMEOUT:
-            return 0
         ports = await asyncio.to_thread(list_responsive_peer_ports, self._instance.engine.context.port)
         return status.connected_acker_count - len(status.replica_ports - ports)
 
@@ -130,6 +145,8 @@ class WriteGate:
             case CloseGate(cause):
                 await instance.engine.set_gate(is_open=False)
                 instance.add_notice("gate_closed", _describe_closure(cause, role, status))
+            case OpenGate() if self._watchdog and self._watchdog.is_lease_lost:
+                pass  # The lease has expired while the guarantee was stored.
             case OpenGate(ends_outage):
                 await instance.engine.set_gate(is_open=True)
                 if ends_outage:
@@ -140,10 +157,13 @@ class WriteGate:
                 await disable_semi_sync(instance, await close_gate(instance), purpose)
                 await instance.engine.set_ack_count(role.ack_count)
             case WriteMarker():
-                marker = asyncio.create_task(self._write_marker())
-                for markers in (self._markers, self._current_markers):
-                    markers.add(marker)
-                    marker.add_done_callback(markers.discard)
+                self._current_markers.add(marker := self._start_marker())
+                marker.add_done_callback(self._current_markers.discard)
+
+    def _start_marker(self) -> asyncio.Task[None]:
+        self._markers.add(marker := asyncio.create_task(self._write_marker()))
+        marker.add_done_callback(self._markers.discard)
+        return marker
 
     def _update_guarantee(self, role: PrimaryRole, status: EngineStatus) -> AckGuarantee:
         state_file = self._instance.state_file

@@ -1,0 +1,89 @@
+"""The lease and the gate depend neither on the agent's disk nor on a slow operation of its monitor."""
+
+import asyncio
+import threading
+import time
+
+import pytest
+
+from ackctl.agent import incarnation
+from ackctl.agent.gate_policy import LEASE_DURATION
+from ackctl.agent.leases import LeaseExchange
+from ackctl.agent.state_file import StateFile
+from ackctl.protocol.observation import InstanceState
+from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
+
+
+async def poll_until(predicate):
+    async with asyncio.timeout(WAIT_TIMEOUT):
+        while not predicate():
+            await asyncio.sleep(0.02)
+
+
+async def block_monitor(agent, monkeypatch):
+    """The primary's next configuration is never applied."""
+    is_blocked = asyncio.Event()
+
+    async def wait_forever(*_):
+        is_blocked.set()
+        await asyncio.Future()
+
+    monkeypatch.setattr(incarnation, "OPERATION_TIMEOUT", None)
+    monkeypatch.setattr(incarnation, "abort_abandoned_clones", wait_forever)
+    await agent.send_configuration(PRIMARY)
+    await asyncio.wait_for(is_blocked.wait(), WAIT_TIMEOUT)
+
+
+def drop_grants(monkeypatch):
+    monkeypatch.setattr(LeaseExchange, "get_replica_progress", lambda *_: {})
+
+
+@pytest.mark.parametrize("is_status_blocked", [False, True])
+async def test_lease_expiry_closes_the_gate_of_a_blocked_monitor(agent, monkeypatch, is_status_blocked):
+    await agent.create_cluster(REPLICA)
+    await block_monitor(agent, monkeypatch)
+    if is_status_blocked:
+        monkeypatch.setattr(agent.host.instances[PRIMARY].engine, "read_status", asyncio.Future)
+    agent.set_faults(REPLICA, lose_acks=True)
+    drop_grants(monkeypatch)
+
+    await poll_until(lambda: not agent.call_admin(PRIMARY, "read_status")["is_gate_open"])
+
+
+@pytest.mark.parametrize("evidence", ["grants", "markers"])
+async def test_blocked_monitor_keeps_its_lease(agent, monkeypatch, evidence):
+    await agent.create_cluster(REPLICA)
+    await block_monitor(agent, monkeypatch)
+    instance, blocked_at = agent.host.instances[PRIMARY], time.monotonic()
+    if evidence == "grants":
+        monkeypatch.setattr(instance.engine, "read_status", asyncio.Future)
+    else:
+        drop_grants(monkeypatch)
+
+    await poll_until(lambda: instance.lease_expires_at > blocked_at + 2.5 * LEASE_DURATION)
+    assert await agent.write_key() == "OK"
+
+
+async def test_gate_closes_and_reopens_while_the_state_file_hangs(agent, monkeypatch):
+    await agent.create_cluster(REPLICA, commit_timeout=1.0)
+    is_healed = threading.Event()
+    monkeypatch.setattr(StateFile, "_replace_file", lambda *_: is_healed.wait())
+    try:
+        assert await (await agent.start_waiting_write()) == "UNKNOWN"
+        agent.set_faults(REPLICA, lose_acks=False)
+        await agent.wait_for_notice(PRIMARY, "gate_opened")
+        assert await agent.write_key() == "OK"
+    finally:
+        is_healed.set()
+
+
+async def test_running_primary_is_not_reported_as_exited_when_its_monitor_fails(agent, monkeypatch):
+    """A promotion does not wait for the lease of a primary that is `DOWN`."""
+    await agent.create_cluster(REPLICA)
+
+    async def raise_parse_error():
+        raise ValueError("unexpected status")
+
+    monkeypatch.setattr(agent.host.instances[PRIMARY].engine, "read_status", raise_parse_error)
+    observation = await agent.wait_until(PRIMARY, lambda seen: seen.error == "unexpected status")
+    assert observation.state is InstanceState.UNRESPONSIVE
