@@ -108,3 +108,9 @@ def test_timeout_of_a_request_removes_only_a_minority():
         report_requests(chain, fast_names, (b"init", b"ack"), now)
         assert chain.merge_request(30, now) == expected
     assert list(chain.removal_causes) == ["d"]
+
+
+def test_request_is_forwarded_before_a_mysql_donor_would_abort():
+    chain = Chain(NAMES)
+    report_requests(chain, "abc", (b"ack",))
+    assert [chain.merge_request(1900, now) for now in (0, 900)] == [None, b"ack"]

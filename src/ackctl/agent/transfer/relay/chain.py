@@ -14,6 +14,8 @@ MIN_SLOWDOWN = 1.5
 """A member delays the others only while they could be this many times as fast without it."""
 DELAY_DECAY_RATE = 0.02
 """Seconds of delay that expire each second, so that rare pauses never add up to a removal."""
+MAX_REQUEST_TIMEOUT = 900.0
+"""A MySQL donor aborts the clone of every member when it has waited 30 minutes for an ACK."""
 MIN_TRIAL_DURATION = 2.0
 THROUGHPUT_GAIN = 0.4
 _NO_REPORT = MemberReport()
@@ -83,7 +85,7 @@ class Chain:
 
     def merge_request(self, timeout: float, now: float) -> bytes | None:
         """Return the next request once every member has sent it, or has been removed after `timeout`."""
-        index = self._request_count
+        index, timeout = self._request_count, min(timeout, MAX_REQUEST_TIMEOUT)
         requests = {
             name: member.report.requests[index]
             for name, member in self.members.items()
