@@ -23,7 +23,7 @@ MIN_WINDOW_WAIT_COUNT = 5
 BASELINE_WINDOW_COUNT = 30
 MEDIAN_FACTOR = 1.3
 TAIL_FACTOR = 1.2
-MIN_LATENCY_MARGIN = 0.0004
+MIN_LATENCY_MARGIN = 0.0006
 SURGE_FACTOR = 3.0
 """One window at this multiple of the threshold causes a back-off. A lower excess needs two in sequence."""
 TRANSFER_TIMEOUT = 1.5
@@ -78,6 +78,7 @@ class AckWaitHistory:
         self._window_start: AckWaitSample | None = None
         self._baseline: deque[float] = deque(maxlen=BASELINE_WINDOW_COUNT)
         self._back_off_latencies: deque[float] = deque(maxlen=BACK_OFFS_PER_PAUSE)
+        self._pause_interval = MIN_PAUSE_INTERVAL
         self._pause_latencies: list[float] = []
         self._requested_at = self._paused_at = self._measured_at = -math.inf
 
@@ -130,7 +131,7 @@ class AckWaitHistory:
         threshold = compute_latency_threshold(self._baseline)
         is_baseline_suspect = len(self._back_off_latencies) == BACK_OFFS_PER_PAUSE or not threshold
         if now - self._measured_at > MAX_PAUSE_INTERVAL or (
-            is_baseline_suspect and now - self._paused_at > MIN_PAUSE_INTERVAL
+            is_baseline_suspect and now - self._paused_at > self._pause_interval
         ):
             self._pause_latencies = []
             return LatencyState.MEASURING_BASELINE
@@ -146,7 +147,10 @@ class AckWaitHistory:
         if len(self._pause_latencies) < PAUSE_WINDOW_COUNT:
             return LatencyState.MEASURING_BASELINE
         latencies = self._pause_latencies[SETTLING_WINDOW_COUNT:]
-        if max(latencies) > compute_latency_threshold(self._baseline):
+        # A pause that confirms the baseline only costs time.
+        self._pause_interval = min(3 * self._pause_interval, MAX_PAUSE_INTERVAL)
+        if statistics.median_low(latencies) > compute_latency_threshold(self._baseline):
+            self._pause_interval = MIN_PAUSE_INTERVAL
             self._verdict = replace(self._verdict, refutation_count=self._verdict.refutation_count + 1)
         self._baseline.extend(latencies)
         self._back_off_latencies.clear()

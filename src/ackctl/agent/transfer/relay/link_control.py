@@ -45,7 +45,9 @@ CONFIRMATION_TOLERANCE = 0.1
 MIN_PROBED_CAPACITY_FACTOR = 0.97
 """The cruise before a probe built no queue, so a lower estimate from the probe is an error."""
 SURGE_DELAY = 0.002
-BURST_DURATION = 0.002
+STEP_DURATION = 0.001
+FULL_LINK_STEP_DURATION = 0.00025
+BURST_DURATION = 0.001
 
 
 class Delivery(NamedTuple):
@@ -78,8 +80,13 @@ class LinkController:
         """Return the unacknowledged bytes at which the sender stops, as after a drop in capacity."""
         return self.rate * (self.get_threshold() + SURGE_DELAY)
 
+    def get_step_duration(self) -> float:
+        """Return how long one chunk may occupy the link. An ack can wait that long behind it."""
+        is_link_full = self._capacity is not None and self.rate < REFUTATION_FACTOR * self._capacity
+        return FULL_LINK_STEP_DURATION if is_link_full else STEP_DURATION
+
     def get_burst_size(self) -> float:
-        return self.rate * (BURST_DURATION + JITTER_FACTOR * self._jitter)
+        return self.rate * (self.get_step_duration() + BURST_DURATION + JITTER_FACTOR * self._jitter)
 
     def add_delivery(self, delivery: Delivery, max_rate: float, is_rate_limited: bool) -> None:
         """`is_rate_limited` means that the sender had more data than the pacing let it send."""

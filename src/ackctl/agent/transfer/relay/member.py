@@ -98,6 +98,7 @@ class MemberRelay:
             with self._busy_stopwatch:
                 await writer.drain()
             self._consumed_offset += len(chunk)
+            await self._wait_for_batch(self._consumed_offset)
         return self._route.end_cause
 
     @contextlib.asynccontextmanager
@@ -189,3 +190,9 @@ class MemberRelay:
             bucket.token_count -= len(chunk)
             if bucket.token_count < 0:
                 await asyncio.sleep(max(TIMER_RESOLUTION, -bucket.token_count / rate))
+            await self._wait_for_batch(offset)
+
+    async def _wait_for_batch(self, offset: int) -> None:
+        """Only the donor's link needs small chunks. Each would cost a wakeup on every later hop."""
+        if offset == self._buffer.end_offset:
+            await asyncio.sleep(TIMER_RESOLUTION)

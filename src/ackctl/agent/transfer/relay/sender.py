@@ -1,7 +1,9 @@
 """The source's paced connection to the first member."""
 
 import asyncio
+import contextlib
 import math
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from time import monotonic
@@ -58,7 +60,8 @@ class PacedSender:
         while True:
             now, max_rate, controller = monotonic(), self._get_max_rate(), self._controller
             cap_burst_size = max(1.0, max_rate * CAP_BURST_DURATION)
-            min_size = max(MIN_CHUNK_SIZE, self.get_rate_limit() * TIMER_RESOLUTION / 2)
+            step_duration = controller.get_step_duration() if controller else TIMER_RESOLUTION
+            min_size = max(MIN_CHUNK_SIZE, self.get_rate_limit() * step_duration / 2)
             min_size = max(1.0, min(min_size, cap_burst_size / 2, MAX_CHUNK_SIZE))
             size = cap_size = self._cap_bucket.refill_tokens(max_rate, cap_burst_size, now)
             if controller:
@@ -71,9 +74,15 @@ class PacedSender:
                     size = 0
             if size >= min_size:
                 return int(min(size, MAX_CHUNK_SIZE))
-            if cap_size >= min_size:
-                with self._link_stopwatch:
-                    await asyncio.sleep(TIMER_RESOLUTION)
-            else:
-                await asyncio.sleep(max(TIMER_RESOLUTION, min((min_size - size) / max_rate, WINDOW_DURATION)))
+            delay = min(max(step_duration, (min_size - size) / self.get_rate_limit()), WINDOW_DURATION)
+            with self._link_stopwatch if cap_size >= min_size else contextlib.nullcontext():
+                await _sleep_precisely(delay)
             self._waited_at = monotonic()
+
+
+async def _sleep_precisely(duration: float) -> None:
+    """The event loop cannot wait for less than a millisecond, and nothing else in it is that urgent."""
+    if duration < TIMER_RESOLUTION:
+        time.sleep(duration)
+        duration = 0
+    await asyncio.sleep(duration)

@@ -37,4 +37,5 @@ class StreamBuffer:
         chunk = self._chunks[index]
         if (start := len(chunk) - (self._chunk_ends[index] - offset)) < 0:
             raise ConnectionAbortedError(f"offset={offset} has been discarded")
-        return chunk[start : start + max_size]
+        end_index = max(index + 1, bisect.bisect_right(self._chunk_ends, offset + max_size))
+        return b"".join([chunk[start : start + max_size], *self._chunks[index + 1 : end_index]])
