@@ -52,3 +52,13 @@ With `max_event_bytes=20000`, in-memory agents and SQLite, one controller had 68
 69.3 after 1,120. With the simulator, etcd and 120 switchovers, the traced heap was 917, 945 and 907 KiB after 80, 160 and
 240 resizes. One guess was cyclic garbage, since the young generation's threshold is 50,000. It was wrong: no collection
 ran during the first of these runs, and a forced one then found 164 objects.
+
+With the default limits, memory grew by 4.3 KiB for each resize on SQLite and 4.2 on etcd, over 1,600 and 1,440 resizes. A
+resize added 2.3 kB of events in 4.9 batches, so `max_event_batches` should end that growth near 10,000 resizes and
+45 MiB; no run went that far. A client that also read up to 10,000 events every 80 resizes raised the growth to 21 KiB,
+presumably as the peak of ever larger responses. No leak was found, so nothing was changed. The original soak, which also
+kills processes, was not repeated.
+
+`tests/monitoring/test_controller_memory.py` allows 480 new blocks in 160 resizes. It measured -77, and 1,746 when the
+controller kept each resize's measurement. It does not notice a deleted instance's observation that is never dropped,
+probably because the cluster then unsubscribes from that host.

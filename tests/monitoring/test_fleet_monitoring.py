@@ -18,14 +18,15 @@ from ackctl.api.client import Client, ClientSettings
 from ackctl.config.spec import HostSpec
 from ackctl.controller.main import serve_controller
 from ackctl.controller.settings import ControllerSettings
-from ackctl.lab.fleet import LocalFleet
+from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.local.nodes import ACKCTL_COMMAND
 from ackctl.lab.waiting import wait_until
 from ackctl.store import StoreSettings
 from ackctl.transport.certificates import create_authority, issue_certificate
 from ackctl.transport.client import create_session
 from ackctl.transport.settings import SecuritySettings
-from tests.support.browser import expect_texts, open_page
+from benchmarks.fleet.in_memory.fleet import InMemoryFleet
+from tests.support.browser import expect_texts, open_fleet_page, open_page
 from tests.support.fleet_files import format_fleet_file
 
 
@@ -57,6 +58,19 @@ async def test_newcomer_logs_in_from_the_output_of_local_up_and_reaches_every_ev
             )
             output = fleet.run_command("status", "payments", check=False).stdout
             assert "unknown, K=1, ackers unknown, commit rate unknown" in output
+
+
+async def test_dashboard_of_400_clusters_on_two_controllers(tmp_path):
+    fleet_file = format_fleet_file(*(f"c{index}" for index in range(400)), replicas=1)
+    with InMemoryFleet.start(tmp_path, fleet_file, FleetOptions(host_count=8, controller_count=2)) as fleet:
+        name = next(status.name for status in fleet.get_statuses() if status.controller == "controller-2")
+        fleet.client.call(api.RESIZE, api.ResizeRequest(clusters=(name,), replicas=3))
+        async with open_fleet_page(fleet) as page:
+            await expect(page.locator("#counts > *")).to_have_text(["400 clusters", "400 ready"])
+            await page.get_by_label("Filter").fill(name)
+            await page.locator(".row").click()
+            await expect_texts(page.locator("#detail"), "Working ackers32 spare", "Generation 2, complete")
+            await expect(page.locator("path.observed")).to_have_attribute("d", re.compile("^M"))
 
 
 def test_history_survives_the_move_of_a_cluster_to_another_controller(start_fleet):

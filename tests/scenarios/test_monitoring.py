@@ -42,7 +42,8 @@ def test_suspended_processes_are_not_shown_as_healthy(start_scenario):
             await expect(page.get_by_role("img", name="with an outage")).to_be_visible()
             await expect(page.locator("line.failover").last).to_be_attached()
 
-    with start_scenario(replicas=3, ack_count=2, ack_floor=2) as scenario:
+    # Without a spare host, no replacement ends the outage before the page has shown it.
+    with start_scenario(host_count=4, replicas=3, ack_count=2, ack_floor=2) as scenario:
         fleet = scenario.fleet
         asyncio.run(check_dashboard())
         failover_time = scenario.get_events("start_failover")[-1].time

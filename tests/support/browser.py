@@ -30,8 +30,8 @@ async def open_page(url, token_path, **options):
     assert all(request.method == "GET" and request.url.startswith(url) for request in requests)
 
 
-def open_fleet_page(fleet, controller="controller-1", **options):
-    url = f"http://{fleet.layout.nodes[controller].address}/"
+def open_fleet_page(fleet, **options):
+    url = f"http://{fleet.layout.nodes['controller-1'].address}/"
     return open_page(url, fleet.launcher.read_only_token_path, **options)
 
 
