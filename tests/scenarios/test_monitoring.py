@@ -8,7 +8,7 @@ from playwright.async_api import expect
 from ackctl.api import types as api
 from ackctl.lab import faults
 from tests.support.browser import expect_texts, open_fleet_page
-from tests.support.scenario import CLUSTER
+from tests.support.scenario import CLUSTER, SUCCESS
 
 
 def get_clone(status):
@@ -30,12 +30,18 @@ def test_suspended_processes_are_not_shown_as_healthy(start_scenario):
                 scenario.inject(faults.Pause(scenario.replicas[1])),
             ):
                 await expect_texts(figures, "Writesrefused", "Working ackers11 missing")
+                scenario.declare(max_clone_rate="100MB/s")
                 assert scenario.get_status().commit_latency is None
                 assert (
                     "refused, K=2, 1 acker working"
                     in fleet.run_command("status", CLUSTER, check=False).stdout
                 )
+                assert scenario.write(scenario.primary) != SUCCESS
             primary = scenario.wait_until_ready().primary
+            report = scenario.get_events("complete_resize")[0].details["report"]
+            refused_count = report["refused_write_count"]
+            assert report["closed_seconds"] > 0
+            assert refused_count > 0 if scenario.engine == "sim" else refused_count is None
             with scenario.inject(faults.Pause(primary)):
                 scenario.wait_for_status(lambda status: status.primary != primary and status.is_gate_open)
             await page.reload()
