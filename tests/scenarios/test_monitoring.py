@@ -57,6 +57,14 @@ def test_suspended_processes_are_not_shown_as_healthy(start_scenario):
         assert [point for point in points if point.time <= failover_time][-1].has_outage
 
 
+def test_suspended_primary_is_killed_once_it_has_a_successor(start_scenario):
+    with start_scenario() as scenario:
+        with scenario.inject(faults.Pause(scenario.primary)):
+            scenario.wait_for_events("deposed_primary_stopped")
+            scenario.wait_for_events("restart")
+        assert scenario.wait_until_ready().primary != scenario.primary
+
+
 def test_report_covers_a_stalled_clone_a_controller_crash_and_a_removal(start_scenario):
     with start_scenario() as scenario:
         fleet = scenario.fleet

@@ -12,7 +12,7 @@ from ackctl.agent.commit_meter import CommitMeter
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_continuity import continue_log
-from ackctl.agent.log_tail import find_markers, needs_stop_for_demotion, track_semi_sync
+from ackctl.agent.log_tail import find_markers, needs_stop_for_demotion, stop_when_deposed, track_semi_sync
 from ackctl.agent.no_op_writer import NoOpWriter
 from ackctl.agent.predecessor import PredecessorFence, find_predecessor
 from ackctl.agent.provisioning import abort_abandoned_clones
@@ -70,6 +70,7 @@ class IncarnationMonitor:
         self._flush_task: asyncio.Task[None] | None = None
         self._flush_error: str | None = None
         self._unresponsive_timer: asyncio.TimerHandle | None = None
+        self._stop_task: asyncio.Task[None] | None = None
         self._has_paused_receiver = False
         self._replication_backoff = Backoff(0.5, MAX_REPAIR_DELAY)
         self._activity_tracker = ActivityTracker()
@@ -444,6 +445,9 @@ class IncarnationMonitor:
             self._unresponsive_timer = loop.call_later(UNRESPONSIVE_TIMEOUT, self._publish_unresponsive)
 
     def _cancel_unresponsive_timer(self) -> None:
+        if self._stop_task is not None:
+            self._stop_task.cancel()
+            self._stop_task = None
         if self._unresponsive_timer is not None:
             self._unresponsive_timer.cancel()
             self._unresponsive_timer = None
@@ -451,6 +455,8 @@ class IncarnationMonitor:
     def _publish_unresponsive(self) -> None:
         self._unresponsive_timer = None
         self._start_unresponsive_timer()
+        if self._stop_task is None and isinstance(self._role, PrimaryRole):
+            self._stop_task = asyncio.create_task(stop_when_deposed(self._instance))
         incarnation, status = self._instance.state_file.current.incarnation, self._status
         self._instance.publish_observation(
             InstanceState.UNRESPONSIVE if incarnation else InstanceState.DOWN,

@@ -15,6 +15,7 @@ from ackctl.protocol.log_tail import CutTail, FindMarkers, HoldTail, TailOrder
 from ackctl.transport.files import sync_directory
 
 READ_ONLY_TIMEOUT = 0.5
+ORDER_POLL_INTERVAL = 0.01
 
 
 def track_semi_sync(instance: Instance, status: EngineStatus) -> None:
@@ -54,6 +55,17 @@ async def needs_stop_for_demotion(instance: Instance, order: TailOrder | None) -
         _report_refusal(instance, f"{committed_set} were committed without the successor's ack")
         return False
     return status.has_waiting_commits or not status.is_read_only
+
+
+async def stop_when_deposed(instance: Instance) -> None:
+    """Run while a primary does not answer. If it resumed after a promotion, it would serve stale reads."""
+    while not isinstance(instance.configuration.tail_order, CutTail):
+        await asyncio.sleep(ORDER_POLL_INTERVAL)
+    instance.add_notice("deposed_primary_stopped", "it has a successor and does not answer")
+    try:
+        await instance.engine.stop()
+    except OPERATION_ERRORS as error:
+        instance.log.warning("engine_operation_failed", error=describe_error(error))
 
 
 async def find_markers(instance: Instance, order: TailOrder | None, known_set: GtidSet) -> GtidSet:
