@@ -1,11 +1,15 @@
 """Who may read a server's log, and whose acks count."""
 
 import contextlib
+import functools
 import shutil
 import subprocess
 
+import asyncmy
 import pytest
+from asyncmy.errors import MySQLError
 
+from ackctl.engines.interface import ProcessState
 from ackctl.engines.mysql.credentials import derive_replica_password
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
@@ -125,3 +129,15 @@ async def test_only_allowed_replicas_have_an_account(mysql_cluster):
         assert await server.execute_as_root(query) == f"ackctl_replica_{number}"
         if number == 3:
             await server.restart_process()
+
+
+async def test_user_name_in_the_error_log_is_not_read_as_a_message_of_the_server(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    for user in ("[System] [MY-013172]", "[ERROR] [MY-1] [InnoDB] text"):
+        await primary.execute_as_root("CREATE USER %s IDENTIFIED BY 'password'", user)
+        with pytest.raises(MySQLError, match="Access denied"):
+            await asyncmy.connect(host="127.0.0.1", port=primary.context.port, user=user)
+        query = "SELECT COUNT(*) FROM performance_schema.error_log WHERE INSTR(data, %s)"
+        await wait_until(functools.partial(primary.execute_as_root, query, user))
+    assert primary.engine.get_process_state() is ProcessState.RUNNING
+    assert primary.engine.read_storage_error() is None

@@ -21,10 +21,12 @@ from ackctl.protocol.activity import ActivitySample
 
 PID_FILE_NAME = "mysqld.pid"
 
-_SHUTDOWN_PATTERN = re.compile(rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
+_LINE_PREFIX = rb"(?m)^\S+ [0-9]+ "
+"""The time and the thread ID. A message can quote a client's text, in which the server replaces newlines."""
+_SHUTDOWN_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
 """Received SHUTDOWN, received RESTART, normal shutdown, shutdown complete. No verbosity hides them."""
-_STORAGE_ERROR_PATTERN = re.compile(rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
-_READY_PATTERN = re.compile(rb"\[System\] \[MY-010931\]")
+_STORAGE_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
+_READY_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010931\]")
 
 
 def resolve_program(mysqld_path: str) -> str:
