@@ -1,5 +1,6 @@
 """What the MySQL driver reports of a busy applier, and how it treats readers and statement-based events."""
 
+import contextlib
 import time
 from unittest import mock
 
@@ -7,8 +8,10 @@ import pytest
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import ApplierMode, EngineError
+from ackctl.engines.mysql.locks import list_applier_blockers
 from ackctl.engines.mysql.no_ops import is_no_op_statement
 from ackctl.protocol.activity import ActivityKind, ActivitySample
+from tests.support.engine_cluster import wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -46,6 +49,29 @@ async def test_each_lock_is_named_with_its_holder_and_can_be_preempted(mysql_clu
     await replica.wait_for_status(
         lambda status: status.lag_seconds == 0 and ActivityKind.APPLY not in status.activities
     )
+
+
+async def test_search_for_blockers_does_not_pair_queued_readers_with_lock_holders(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    session_count, is_waiting = 150, "state = 'Waiting for table metadata lock'"
+    async with contextlib.AsyncExitStack() as stack, replica.open_root_session() as root:
+        for _ in range(session_count):
+            holder = await stack.enter_async_context(replica.open_app_session())
+            await holder.execute("BEGIN; TABLE items")
+        await primary.execute_as_root("ALTER TABLE app.items ADD extra INT")
+        await wait_until(lambda: root.list_threads(is_waiting))
+        for _ in range(session_count):
+            replica.start_task(replica.read_row("key"))
+        await wait_until(lambda: root.list_threads(is_waiting), lambda ids: len(ids) > session_count)
+
+        async def count_row_reads():
+            rows = await root.execute("SHOW SESSION STATUS LIKE 'Handler_read%'")
+            return sum(int(row["Value"]) for row in rows)
+
+        initial_count = await count_row_reads()
+        assert len(await list_applier_blockers(root)) == session_count
+        assert await count_row_reads() - initial_count < session_count**2
 
 
 async def test_long_statement_progresses(mysql_cluster):
@@ -162,3 +188,14 @@ async def test_no_ops_are_proved_after_a_crash_and_in_versioned_comments(mysql_c
     await replica.execute_as_root("SET GLOBAL super_read_only = OFF")
     await replica.execute_as_root("/*!99999 FLUSH */ TRUNCATE app.items")
     assert (await replica.engine.read_status()).no_op_set == status.no_op_set
+
+
+async def test_new_agent_does_not_search_the_log_for_proved_no_ops(mysql_cluster):
+    (replica,) = await mysql_cluster.start_copies(1)
+    await replica.execute_as_root("FLUSH SLOW LOGS; FLUSH SLOW LOGS")
+    no_op_set = (await replica.engine.read_status()).no_op_set
+    await replica.engine.disconnect()
+    replica.engine = replica.engine_class(replica.context)
+    await replica.engine.connect()
+    with mock.patch("ackctl.engines.mysql.no_ops.read_events_after_gtid", side_effect=AssertionError):
+        assert len(no_op_set) == 2 and (await replica.engine.read_status()).no_op_set == no_op_set

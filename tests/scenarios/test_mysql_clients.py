@@ -1,10 +1,16 @@
-"""Log readers and scheduled events on a managed MySQL cluster."""
+"""Log readers, scheduled events and XA transactions on a managed MySQL cluster."""
 
+import asyncio
+import contextlib
 import subprocess
 
+import asyncmy
 import pytest
 
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.sessions import Session
+from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
 from tests.support.scenario import CLUSTER, TIMEOUT
@@ -42,4 +48,37 @@ def test_reader_stays_connected_and_an_event_follows_the_primary(start_scenario,
         query = "SELECT 1 FROM app.single_write WHERE id = CAST(@@server_id AS BINARY)"
         wait_until(lambda: scenario.run_as_root(target, query), "the event on the new primary", TIMEOUT)
         assert scenario.run_as_root(primary, "SELECT @@event_scheduler")[0][0] == "OFF"
+        assert scenario.get_events("mark_exposed") == scenario.get_events("mark_errant") == []
+
+
+@pytest.mark.mysql
+@pytest.mark.parametrize("engine", ["mysql"])
+def test_xa_transaction_cannot_commit_on_the_former_primary(start_scenario):
+    with start_scenario(replicas=2, ack_floor=1, host_count=3) as scenario:
+        account, target = ensure_application_account(scenario.fleet.directory), scenario.replicas[0]
+        host, port = parse_address(scenario.addresses[scenario.primary])
+
+        async def commit_after_switchover():
+            connection = await asyncmy.connect(
+                host=host,
+                port=port,
+                user=account.user,
+                password=account.password,
+                autocommit=True,
+                allow_public_key_retrieval=True,
+            )
+            with contextlib.closing(Session(connection)) as session:
+                await session.execute(
+                    "XA START 'a'; INSERT INTO app.single_write VALUES ('xa'); XA END 'a'; XA PREPARE 'a'"
+                )
+                await asyncio.to_thread(
+                    scenario.fleet.run_command, "switchover", CLUSTER, "--to", target, "--wait"
+                )
+                with pytest.raises(EngineError):
+                    await session.execute("XA COMMIT 'a'")
+
+        asyncio.run(commit_after_switchover())
+        scenario.run_as_root(target, "XA COMMIT 'a'")
+        query = "SELECT 1 FROM app.single_write WHERE id = 'xa'"
+        wait_until(lambda: scenario.run_as_root(scenario.primary, query), "the replicated commit", TIMEOUT)
         assert scenario.get_events("mark_exposed") == scenario.get_events("mark_errant") == []

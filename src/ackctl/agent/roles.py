@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 
+from ackctl.agent.clients import ROUTING_DELAY
 from ackctl.agent.instance import Instance
 from ackctl.agent.predecessor import close_predecessor_gate
 from ackctl.agent.replica_monitor import end_blocking_sessions
@@ -68,7 +69,7 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
         values["read_only"] = (status.is_read_only, is_read_only)
         values["draining"] = (bool(status.is_draining), False)
         allowed_replicas = role.allowed_replicas
-        if role.write_mode is WriteMode.GATED:
+        if role.write_mode is WriteMode.GATED or (is_read_only and status.may_commit_read_only):
             values["gate_open"] = (status.is_gate_open, False)
         if is_read_only:
             values["waiting_commits"] = (status.has_waiting_commits, False)
@@ -188,6 +189,8 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
 
 def _is_quiescent(status: EngineStatus) -> bool:
     """No commit waits and none can start, so no client gets a success when semi-sync is disabled."""
+    if status.is_gate_open and status.may_commit_read_only:
+        return False
     return status.is_read_only and not status.has_waiting_commits and not status.unsafe_settings
 
 
@@ -250,6 +253,9 @@ async def _apply_replica_role(instance: Instance, role: ReplicaRole, status: Eng
     if status.source_address != source_address or (source_address and status.is_acking != role.acking):
         await engine.set_source(source_address, acking=role.acking)
     if role.serving and not status.is_gate_open:
+        if status.may_commit_read_only:
+            # A transaction manager reconnects at once to repeat its commit, and must reach the successor.
+            await asyncio.sleep(ROUTING_DELAY)
         await engine.set_gate(is_open=True)
 
 

@@ -124,6 +124,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     is_read_only: bool
     keeps_readers: bool | None = None
     """`admit_markers` has closed the gate, so clients still read. None if the process cannot do that."""
+    may_commit_read_only: bool = False
+    """On a read-only primary: its clients use transactions that only a closed gate keeps from committing."""
     is_log_failed: bool
     unsafe_settings: tuple[str, ...]
     """Fixed settings that have drifted, such as the ack timeout, each as `name=value`."""

@@ -7,8 +7,9 @@ from ackctl.engines.mysql.sessions import Session
 
 _WORKER_IDS = "SELECT thread_id FROM performance_schema.replication_applier_status_by_worker"
 _CLIENT_THREADS = f"""(
-    SELECT thread_id, processlist_id, processlist_user FROM performance_schema.threads
+    SELECT DISTINCT thread_id, processlist_id, processlist_user FROM performance_schema.threads
     WHERE connection_type IS NOT NULL AND processlist_user != '{ADMIN_USER}') AS clients"""
+"""DISTINCT materializes the table. Each index lookup in performance_schema would scan all of its rows."""
 
 # The locks are read last, so a lock of an earlier statement has outlived that statement.
 _EXPLICIT_LOCK_QUERIES = f"""
@@ -27,19 +28,24 @@ _EXPLICIT_LOCK_QUERIES = f"""
 _APPLIER_BLOCKERS_QUERY = f"""
     SELECT processlist_id AS id, processlist_user AS user, object, is_conflict
     FROM (
-        SELECT pending.owner_thread_id AS waiter, held.owner_thread_id AS holder,
+        SELECT held.owner_thread_id AS holder,
             CONCAT_WS('.', held.object_schema, held.object_name) AS object,
             pending.lock_type = 'EXCLUSIVE'
                 OR held.lock_type NOT IN ('SHARED_READ', 'SHARED_HIGH_PRIO', 'INTENTION_EXCLUSIVE')
                 AS is_conflict
-        FROM performance_schema.metadata_locks AS pending JOIN performance_schema.metadata_locks AS held
+        FROM (
+            SELECT DISTINCT object_type, object_schema, object_name, lock_type
+            FROM performance_schema.metadata_locks
+            WHERE lock_status = 'PENDING' AND owner_thread_id IN ({_WORKER_IDS})
+        ) AS pending STRAIGHT_JOIN performance_schema.metadata_locks AS held
             ON (held.object_type, held.object_schema, held.object_name)
                 <=> (pending.object_type, pending.object_schema, pending.object_name)
-        WHERE pending.lock_status = 'PENDING' AND held.lock_status = 'GRANTED'
-        UNION SELECT requesting_thread_id, blocking_thread_id, '', 1 FROM performance_schema.data_lock_waits
-    ) AS waits JOIN {_CLIENT_THREADS} ON thread_id = holder
-    WHERE waiter IN ({_WORKER_IDS}) ORDER BY id
+        WHERE held.lock_status = 'GRANTED'
+        UNION SELECT blocking_thread_id, '', 1 FROM performance_schema.data_lock_waits
+        WHERE requesting_thread_id IN ({_WORKER_IDS})
+    ) AS waits JOIN {_CLIENT_THREADS} ON thread_id = holder ORDER BY id
 """
+"""Selects the workers' requests before the join, because thousands of readers can be queued behind them."""
 
 
 class LockHolder(NamedTuple):

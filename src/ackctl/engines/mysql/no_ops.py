@@ -1,6 +1,7 @@
 """Transactions that change no data. Even under super_read_only, FLUSH and ANALYZE TABLE get a GTID."""
 
 import asyncio
+import contextlib
 import os
 import re
 import struct
@@ -10,9 +11,12 @@ from pathlib import Path
 from ackctl.engines.mysql.credentials import MARKER_USER
 from ackctl.engines.mysql.sessions import Connector, Row, Session
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.transport.files import write_private_file
 
 GRANT_STATEMENT = f"GRANT SESSION_VARIABLES_ADMIN ON *.* TO {MARKER_USER}@localhost"
 SEARCH_CHUNK_SIZE = 1024**2
+CACHE_FILE_NAME = "no-ops"
+"""Each proof searches a log file, so repeating all of them would exceed the timeouts of a status read."""
 
 _NO_OP_PATTERN = re.compile(
     r"(?:use `(?:[^`]|``)*+`; )?(?>\s|/\*![0-9]*|/\*.*?\*/|(?:--\s|#)[^\n]*)*+"
@@ -32,9 +36,13 @@ def is_no_op_statement(statement: str) -> bool:
 class NoOpReader:
     """Finds the no-ops that a replica has logged under its own UUIDs. Valid for one run of the server."""
 
-    def __init__(self, earlier_uuids: list[str]) -> None:
+    def __init__(self, earlier_uuids: list[str], runtime_directory: Path) -> None:
         self.no_op_set = EMPTY_GTID_SET
         self._examined_numbers = dict.fromkeys(earlier_uuids, 0)
+        self._cache_path = runtime_directory / CACHE_FILE_NAME
+        self._cached_set = EMPTY_GTID_SET
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            self._cached_set = GtidSet.parse(self._cache_path.read_text())
 
     async def examine_transactions(
         self, session: Session, logged_set: GtidSet, server_uuid: str, index_path: Path
@@ -46,10 +54,16 @@ class NoOpReader:
                 continue
             last_number = intervals[-1][1]
             for number in range(last_number, self._examined_numbers[origin], -1):
-                if not await _is_no_op(session, index_path, (origin, number)):
+                gtid = (origin, number)
+                if gtid not in self._cached_set and not await _is_no_op(session, index_path, gtid):
                     break
                 self.no_op_set |= GtidSet.from_intervals([(origin, number, number)])
             self._examined_numbers[origin] = last_number
+        if not self.no_op_set <= self._cached_set:
+            self._cached_set = self.no_op_set
+            # A full disk must not fail the status read that reports it.
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(write_private_file, self._cache_path, str(self._cached_set))
 
 
 async def _is_no_op(session: Session, index_path: Path, gtid: tuple[str, int]) -> bool:

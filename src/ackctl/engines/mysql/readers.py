@@ -12,9 +12,10 @@ _REFUSAL = (
 """As a prefix of init_connect, it fails for a reader. The server skips it for CONNECTION_ADMIN and SUPER."""
 
 OPERATOR_USERS_QUERY = (
-    "SELECT user FROM mysql.user WHERE 'Y' IN (process_priv, reload_priv, super_priv) "
-    "UNION SELECT user FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN'"
+    "SELECT user FROM (SELECT user FROM mysql.user WHERE 'Y' IN (process_priv, reload_priv, super_priv) "
+    "UNION SELECT user FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN') AS operators"
 )
+"""Without the derived table, the server would run the UNION once for each session."""
 _READERS_QUERY = f"""
     SELECT processlist_id AS id
     FROM performance_schema.threads

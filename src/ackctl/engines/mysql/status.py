@@ -126,6 +126,15 @@ def _list_unsafe_settings(variables: Row, *, is_relaxed: bool) -> tuple[str, ...
     )
 
 
+async def _has_used_xa(session: Session) -> bool:
+    """XA PREPARE and XA COMMIT ignore super_read_only, and any session can commit a prepared transaction."""
+    prepared, counters = await session.execute_batch(
+        "XA RECOVER CONVERT XID; SHOW GLOBAL STATUS "
+        "WHERE variable_name IN ('Com_xa_start', 'Com_xa_commit', 'Com_xa_rollback') AND value != '0'"
+    )
+    return bool(prepared or counters)
+
+
 class StatusReader:
     """Valid for one run of the server."""
 
@@ -141,7 +150,7 @@ class StatusReader:
         self._fallback_count = 0
         self._thread_cache = ReplicaThreadCache()
         self._applier_reader = ApplierReader()
-        self._no_op_reader = NoOpReader(read_earlier_uuids(context))
+        self._no_op_reader = NoOpReader(read_earlier_uuids(context), context.runtime_directory)
 
     async def read_status(self, session: Session, *, keeps_readers: bool = False) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:
@@ -200,6 +209,9 @@ class StatusReader:
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
             keeps_readers=keeps_readers,
+            may_commit_read_only=bool(
+                variables["read_only"] and is_semi_sync and await _has_used_xa(session)
+            ),
             is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=_list_unsafe_settings(variables, is_relaxed=is_relaxed),
             is_relaxed=is_relaxed,
