@@ -17,15 +17,23 @@ Timestamp = Annotated[float, Meta(ge=0, le=2**33)]
 class RolloutOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """Without any field, the controller decides whether the change needs a rollout."""
 
-    canary_count: Annotated[int, Meta(ge=0, le=20_000)] | None = None
-    """The default is 1, or the length of `canary_clusters`."""
-    canary_clusters: Annotated[tuple[Annotated[str, Meta(max_length=253)], ...], Meta(max_length=100)] = ()
-    """These change first. The other clusters follow in the order of their names."""
-    canary_duration: Annotated[float, Meta(ge=0, le=30 * 86400)] | None = None
-    """How long the changed canaries must stay healthy before other clusters start."""
+    canary_count: Annotated[
+        Annotated[int, Meta(ge=0, le=20_000)] | None,
+        Meta(description="The default is 1, or the length of `canary_clusters`."),
+    ] = None
+    canary_clusters: Annotated[
+        Annotated[tuple[Annotated[str, Meta(max_length=253)], ...], Meta(max_length=100)],
+        Meta(description="These change first. The other clusters follow in the order of their names."),
+    ] = ()
+    canary_duration: Annotated[
+        Annotated[float, Meta(ge=0, le=30 * 86400)] | None,
+        Meta(description="How long the changed canaries must stay healthy before other clusters start."),
+    ] = None
     max_concurrent: Annotated[int, Meta(ge=1, le=20_000)] | None = None
-    max_latency: Annotated[float, Meta(gt=0, le=3600)] | None = None
-    """The bound on a changed cluster's `commit_latency`."""
+    max_latency: Annotated[
+        Annotated[float, Meta(gt=0, le=3600)] | None,
+        Meta(description="The bound on a changed cluster's `commit_latency`."),
+    ] = None
     ready_by: Timestamp | None = None
     revert_at: Timestamp | None = None
 
@@ -42,8 +50,9 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
     actor: str
     created_at: float
     state: RolloutStateName
-    phase: RolloutPhase
-    """Differs from `state` while the rollout is paused or halted."""
+    phase: Annotated[
+        RolloutPhase, Meta(description="Differs from `state` while the rollout is paused or halted.")
+    ]
     reason: str
     next_action: str | None = None
     halt_code: str | None = None
@@ -53,16 +62,25 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
     canary_duration: float
     max_concurrent: int
     start_at: float
-    estimated_finish_at: float | None = None
-    """Of the change, or of the revert once it has begun. It assumes that a stopped rollout resumes now."""
+    estimated_finish_at: Annotated[
+        float | None,
+        Meta(
+            description="Of the change, or of the revert once it has begun. It assumes that a stopped "
+            "rollout resumes now."
+        ),
+    ] = None
     ready_by: float | None = None
-    ready_at: float | None = None
-    """When the last cluster finished the change."""
+    ready_at: Annotated[float | None, Meta(description="When the last cluster finished the change.")] = None
     revert_at: float | None = None
-    deadline_problem: str | None = None
-    """Set while `ready_by` is slipping, and after it was missed."""
-    clusters: tuple[RolloutClusterStatus, ...] = ()
-    """In the order of their starts. Empty in the responses of the status and fleet routes."""
+    deadline_problem: Annotated[
+        str | None, Meta(description="Set while `ready_by` is slipping, and after it was missed.")
+    ] = None
+    clusters: Annotated[
+        tuple[RolloutClusterStatus, ...],
+        Meta(
+            description="In the order of their starts. Empty in the responses of the status and fleet routes."
+        ),
+    ] = ()
 
 
 class RolloutsResponse(Struct, frozen=True, kw_only=True):

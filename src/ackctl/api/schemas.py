@@ -1,15 +1,12 @@
 """The OpenAPI description of the API and the JSON Schema of the fleet file, generated from the types."""
 
-import ast
-import inspect
 from importlib.metadata import version
-from itertools import pairwise
 from typing import Any
 
 import msgspec
 
-from ackctl.api import rollouts, types
-from ackctl.config import limits, spec
+from ackctl.api import types
+from ackctl.config import spec
 from ackctl.config.fleet_file import FLEET_UNITS, Fleet
 from ackctl.config.validation import CLUSTER_NAME_PATTERN, HOST_NAME_PATTERN
 
@@ -18,7 +15,9 @@ Schema = dict[str, Any]
 
 def create_openapi_document() -> Schema:
     route_types = [t for route in types.ROUTES for t in (route.request_type, route.response_type)]
-    components = _create_components([*route_types, types.ErrorResponse], "#/components/schemas/{name}")
+    _, components = msgspec.json.schema_components(
+        [*route_types, types.ErrorResponse], ref_template="#/components/schemas/{name}"
+    )
     return {
         "openapi": "3.1.0",
         "info": {
@@ -64,7 +63,7 @@ def _create_operation(route: types.Route[Any, Any], components: Schema) -> Schem
 
 def create_fleet_schema() -> Schema:
     """Describe keys and types. `ackctl validate` also checks the relations between values."""
-    definitions = _create_components([Fleet], "#/$defs/{name}")
+    _, definitions = msgspec.json.schema_components([Fleet], ref_template="#/$defs/{name}")
     for definition in definitions.values():
         properties = definition["properties"]
         for key in properties.keys() & FLEET_UNITS.keys():
@@ -89,29 +88,4 @@ def create_fleet_schema() -> Schema:
         **root,
         "title": "ackctl fleet file",
         "$defs": definitions,
-    }
-
-
-def _create_components(root_types: list[type], reference_template: str) -> Schema:
-    """Return a schema for each struct. Add the docstrings of fields, which msgspec cannot see."""
-    _, components = msgspec.json.schema_components(root_types, ref_template=reference_template)
-    docstrings: dict[str, dict[str, str]] = {}
-    for module in (spec, limits, rollouts, types):
-        for node in ast.parse(inspect.getsource(module)).body:
-            if isinstance(node, ast.ClassDef):
-                inherited = (
-                    item for base in node.bases for item in docstrings.get(ast.unparse(base), {}).items()
-                )
-                docstrings[node.name] = dict(inherited) | _read_field_docstrings(node)
-    for name, component in components.items():
-        for field, docstring in docstrings.get(name, {}).items():
-            component["properties"][field]["description"] = docstring
-    return components
-
-
-def _read_field_docstrings(node: ast.ClassDef) -> dict[str, str]:
-    return {
-        ast.unparse(field.target): inspect.cleandoc(ast.literal_eval(docstring.value))
-        for field, docstring in pairwise(node.body)
-        if isinstance(field, ast.AnnAssign) and isinstance(docstring, ast.Expr)
     }

@@ -55,10 +55,14 @@ class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
 
 
 class Selection(Request, frozen=True, kw_only=True):
-    clusters: Names = ()
-    """Names or shell patterns. Without `clusters` and `labels`, a query selects every cluster."""
-    labels: Labels = ()
-    """`key=value` pairs, all of which must match."""
+    clusters: Annotated[
+        Names,
+        Meta(
+            description="Names or shell patterns. Without `clusters` and `labels`, a query selects every "
+            "cluster."
+        ),
+    ] = ()
+    labels: Annotated[Labels, Meta(description="`key=value` pairs, all of which must match.")] = ()
 
 
 class WaitRequest(Selection, frozen=True, kw_only=True):
@@ -67,15 +71,22 @@ class WaitRequest(Selection, frozen=True, kw_only=True):
 
 class EventsRequest(Request, frozen=True, kw_only=True):
     cluster: Name | None = None
-    after: Annotated[int, Meta(ge=0, le=2**62)] | None = None
-    """The `cursor` of the previous response. None returns the most recent `limit` events."""
-    before: Annotated[int, Meta(ge=0, le=2**62)] | None = None
-    """Selects the events with a lower `sequence`, for paging backward."""
-    kinds: Annotated[tuple[Name, ...], Meta(max_length=16)] = ()
-    """Selects the events of these kinds."""
+    after: Annotated[
+        Annotated[int, Meta(ge=0, le=2**62)] | None,
+        Meta(
+            description="The `cursor` of the previous response. None returns the most recent `limit` events."
+        ),
+    ] = None
+    before: Annotated[
+        Annotated[int, Meta(ge=0, le=2**62)] | None,
+        Meta(description="Selects the events with a lower `sequence`, for paging backward."),
+    ] = None
+    kinds: Annotated[
+        Annotated[tuple[Name, ...], Meta(max_length=16)],
+        Meta(description="Selects the events of these kinds."),
+    ] = ()
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 1000
-    timeout: PollTimeout = 0.0
-    """How long to wait if no event follows `after`."""
+    timeout: Annotated[PollTimeout, Meta(description="How long to wait if no event follows `after`.")] = 0.0
 
 
 class HistoryRequest(Request, frozen=True, kw_only=True):
@@ -84,24 +95,37 @@ class HistoryRequest(Request, frozen=True, kw_only=True):
 
 
 class RolloutsRequest(Request, frozen=True, kw_only=True):
-    rollout: Name | None = None
-    """None selects the unfinished rollouts and those that finished in the last 24 hours."""
+    rollout: Annotated[
+        Name | None,
+        Meta(
+            description="None selects the unfinished rollouts and those that finished in the last 24 hours."
+        ),
+    ] = None
 
 
 class Change(Request, frozen=True, kw_only=True):
-    idempotency_key: IdempotencyKey | None = None
-    """A repeated request returns its first result and changes nothing."""
+    idempotency_key: Annotated[
+        IdempotencyKey | None,
+        Meta(description="A repeated request returns its first result and changes nothing."),
+    ] = None
 
 
 class ApplyRequest(Change, frozen=True, kw_only=True):
     hosts: Annotated[dict[Name, HostSpec], Meta(max_length=MAX_NAME_COUNT)] = {}
     clusters: Annotated[dict[Name, ClusterSpec], Meta(max_length=MAX_NAME_COUNT)] = {}
     limits: FleetLimits | None = None
-    expected_generations: Annotated[dict[Name, int], Meta(max_length=MAX_NAME_COUNT)] = {}
-    """By cluster. 0 expects that the cluster does not exist."""
+    expected_generations: Annotated[
+        Annotated[dict[Name, int], Meta(max_length=MAX_NAME_COUNT)],
+        Meta(description="By cluster. 0 expects that the cluster does not exist."),
+    ] = {}
     dry_run: bool = False
-    rollout: RolloutOptions | None = None
-    """None changes every cluster at once. Hosts, limits and new clusters are never part of a rollout."""
+    rollout: Annotated[
+        RolloutOptions | None,
+        Meta(
+            description="None changes every cluster at once. Hosts, limits and new clusters are never "
+            "part of a rollout."
+        ),
+    ] = None
 
 
 class HostsRequest(Change, frozen=True, kw_only=True):
@@ -120,8 +144,7 @@ class DrainRequest(HostsRequest, frozen=True, kw_only=True):
     """The hosts are cordoned, and their instances are replaced."""
 
     dry_run: bool = False
-    rollout: RolloutOptions | None = None
-    """None changes every cluster at once."""
+    rollout: Annotated[RolloutOptions | None, Meta(description="None changes every cluster at once.")] = None
 
 
 class RetireRequest(HostsRequest, frozen=True, kw_only=True):
@@ -129,23 +152,33 @@ class RetireRequest(HostsRequest, frozen=True, kw_only=True):
 
 
 class ClusterChange(Change, frozen=True, kw_only=True):
-    clusters: Names = ()
-    """As in `Selection`, but either `clusters` or `labels` is required."""
+    clusters: Annotated[
+        Names, Meta(description="As in `Selection`, but either `clusters` or `labels` is required.")
+    ] = ()
     labels: Labels = ()
     expected_generation: int | None = None
     dry_run: bool = False
 
 
 class ResizeRequest(ClusterChange, frozen=True, kw_only=True):
-    replicas: int | None = None
-    """With `remove`, the default is the declared count minus the number of removed instances."""
-    replica_delta: int | None = None
-    """Added to each cluster's declared count. It needs `idempotency_key` or `expected_generation`."""
+    replicas: Annotated[
+        int | None,
+        Meta(
+            description="With `remove`, the default is the declared count minus the number of removed "
+            "instances."
+        ),
+    ] = None
+    replica_delta: Annotated[
+        int | None,
+        Meta(
+            description="Added to each cluster's declared count. It needs `idempotency_key` or "
+            "`expected_generation`."
+        ),
+    ] = None
     ack_count: int | None = None
     ack_floor: int | None = None
     remove: Names = ()
-    rollout: RolloutOptions | None = None
-    """None changes every cluster at once."""
+    rollout: Annotated[RolloutOptions | None, Meta(description="None changes every cluster at once.")] = None
 
 
 class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
@@ -155,8 +188,9 @@ class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
 
 class SwitchoverRequest(ClusterChange, frozen=True, kw_only=True):
     target: Name | None = None
-    ignore_window: bool = False
-    """Permits a switchover outside the cluster's `switchover_window`."""
+    ignore_window: Annotated[
+        bool, Meta(description="Permits a switchover outside the cluster's `switchover_window`.")
+    ] = False
 
 
 class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
@@ -165,8 +199,9 @@ class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
 
 class HoldRequest(ClusterChange, frozen=True, kw_only=True):
     instance: Name
-    duration: Annotated[float, Meta(ge=0, le=MAX_HOLD_DURATION)]
-    """0 ends the hold."""
+    duration: Annotated[
+        Annotated[float, Meta(ge=0, le=MAX_HOLD_DURATION)], Meta(description="0 ends the hold.")
+    ]
 
 
 class SkipWaitRequest(ClusterChange, frozen=True, kw_only=True):
@@ -178,8 +213,9 @@ class RestartRequest(ClusterChange, frozen=True, kw_only=True):
 
 
 class ConfirmedChange(ClusterChange, frozen=True, kw_only=True):
-    confirm: Name = ""
-    """The name of the only cluster in `clusters`. Only `dry_run` needs none."""
+    confirm: Annotated[
+        Name, Meta(description="The name of the only cluster in `clusters`. Only `dry_run` needs none.")
+    ] = ""
 
 
 class DeleteRequest(ConfirmedChange, frozen=True, kw_only=True):
@@ -205,10 +241,14 @@ class CancelRequest(ClusterChange, frozen=True, kw_only=True):
 class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
     """Recover clusters from the state of their agents, after a loss or restore of the store."""
 
-    lost_hosts: Names = ()
-    """Hosts that the recovery does not wait for. Writes that only they hold are lost."""
-    keep_history: str | None = None
-    """The ID of the history to continue, if the status reports `conflicting_histories`."""
+    lost_hosts: Annotated[
+        Names,
+        Meta(description="Hosts that the recovery does not wait for. Writes that only they hold are lost."),
+    ] = ()
+    keep_history: Annotated[
+        str | None,
+        Meta(description="The ID of the history to continue, if the status reports `conflicting_histories`."),
+    ] = None
 
 
 class DeleteOrphanRequest(ClusterChange, frozen=True, kw_only=True):
@@ -225,23 +265,34 @@ class PauseRolloutRequest(RolloutChange, frozen=True, kw_only=True):
 
 
 class ResumeRolloutRequest(RolloutChange, frozen=True, kw_only=True):
-    ignored_clusters: Names = ()
-    """The rollout no longer waits for these changed clusters, nor halts because of them."""
+    ignored_clusters: Annotated[
+        Names,
+        Meta(
+            description="The rollout no longer waits for these changed clusters, nor halts because of them."
+        ),
+    ] = ()
 
 
 class CancelRolloutRequest(RolloutChange, frozen=True, kw_only=True):
-    revert: bool = False
-    """Declare the previous values of the changed clusters again."""
+    revert: Annotated[
+        bool, Meta(description="Declare the previous values of the changed clusters again.")
+    ] = False
 
 
 class AdoptServersRequest(Request, frozen=True, kw_only=True):
     """Take over a running MySQL cluster. A repeated request resumes the adoption or changes nothing."""
 
     cluster: Name
-    servers: Annotated[dict[str, str], Meta(min_length=1)]
-    """By host: the path, on that host, of a MySQL option file with an administrative login."""
-    admin_accounts: tuple[str, ...] = ()
-    """The `user@host` accounts that may bypass the write gate."""
+    servers: Annotated[
+        Annotated[dict[str, str], Meta(min_length=1)],
+        Meta(
+            description="By host: the path, on that host, of a MySQL option file with an administrative "
+            "login."
+        ),
+    ]
+    admin_accounts: Annotated[
+        tuple[str, ...], Meta(description="The `user@host` accounts that may bypass the write gate.")
+    ] = ()
     dry_run: bool = False
 
 
@@ -249,21 +300,26 @@ class AdoptServersRequest(Request, frozen=True, kw_only=True):
 
 
 class CloneStatus(Struct, frozen=True, kw_only=True):
-    donor: str | None = None
-    """None while the clone is queued."""
-    chain: tuple[str, ...] = ()
-    """The recipients that share the donor's stream, in the order in which it passes them."""
+    donor: Annotated[str | None, Meta(description="None while the clone is queued.")] = None
+    chain: Annotated[
+        tuple[str, ...],
+        Meta(
+            description="The recipients that share the donor's stream, in the order in which it passes them."
+        ),
+    ] = ()
     queue_position: int | None = None
-    queue_budget: str | None = None
-    """The exhausted budget for which a queued clone waits."""
+    queue_budget: Annotated[
+        str | None, Meta(description="The exhausted budget for which a queued clone waits.")
+    ] = None
     attempt: int = 0
     copied_bytes: int = 0
     total_bytes: int = 0
     rate: float = 0.0
     rate_limit: float = 0.0
     remaining_seconds: float | None = None
-    stalled_seconds: float | None = None
-    """Set once the clone has copied nothing for 5 seconds."""
+    stalled_seconds: Annotated[
+        float | None, Meta(description="Set once the clone has copied nothing for 5 seconds.")
+    ] = None
 
 
 class InstanceDiskStatus(Struct, frozen=True, kw_only=True):
@@ -271,11 +327,9 @@ class InstanceDiskStatus(Struct, frozen=True, kw_only=True):
     data_growth_rate: int
     log_size: int
     log_write_rate: int
-    log_seconds: int
-    """How far back the log reaches, at least."""
+    log_seconds: Annotated[int, Meta(description="How far back the log reaches, at least.")]
     relay_log_size: int
-    free_size: int
-    """Of the file system that holds the data."""
+    free_size: Annotated[int, Meta(description="Of the file system that holds the data.")]
     is_low: bool
 
 
@@ -286,22 +340,34 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     acking: bool
     host: str
     zone: str
-    address: str
-    """The client port. Empty while the instance is unreachable."""
-    agent_address: str = ""
-    """Where a load balancer checks the instance."""
-    engine_version: str = ""
-    """The release of the running MySQL server. Empty if it is unknown, and for the simulator."""
-    pending_options: tuple[str, ...] = ()
-    """The declared engine options that take effect when the instance restarts."""
-    differing_settings: tuple[str, ...] = ()
-    """The settings that applications see and that differ from the primary's, each with both values."""
+    address: Annotated[str, Meta(description="The client port. Empty while the instance is unreachable.")]
+    agent_address: Annotated[str, Meta(description="Where a load balancer checks the instance.")] = ""
+    engine_version: Annotated[
+        str,
+        Meta(
+            description="The release of the running MySQL server. Empty if it is unknown, and for the "
+            "simulator."
+        ),
+    ] = ""
+    pending_options: Annotated[
+        tuple[str, ...],
+        Meta(description="The declared engine options that take effect when the instance restarts."),
+    ] = ()
+    differing_settings: Annotated[
+        tuple[str, ...],
+        Meta(
+            description="The settings that applications see and that differ from the primary's, each with"
+            " both values."
+        ),
+    ] = ()
     warnings: tuple[str, ...] = ()
     lag_seconds: float | None = None
-    is_draining: bool = False
-    """The replica refuses readers, because it lags while a fresher one serves."""
-    busy_with: str | None = None
-    """The long statement or the lock that holds the applier."""
+    is_draining: Annotated[
+        bool, Meta(description="The replica refuses readers, because it lags while a fresher one serves.")
+    ] = False
+    busy_with: Annotated[
+        str | None, Meta(description="The long statement or the lock that holds the applier.")
+    ] = None
     apply_rate: float = 0.0
     data_size: int = 0
     disk: InstanceDiskStatus | None = None
@@ -318,14 +384,10 @@ class OrphanStatus(Struct, frozen=True):
 class RetainedCopyStatus(Struct, frozen=True, kw_only=True):
     instance: str
     host: str
-    size: int | None
-    """Bytes on the disk. None while the host is unreachable."""
-    remaining_seconds: int
-    """Until `removal_retention` ends."""
-    holds_log: bool
-    """The members keep its backlog, also beyond `max_log_size`."""
-    is_reusable: bool
-    """The next replica could be this copy instead of a clone."""
+    size: Annotated[int | None, Meta(description="Bytes on the disk. None while the host is unreachable.")]
+    remaining_seconds: Annotated[int, Meta(description="Until `removal_retention` ends.")]
+    holds_log: Annotated[bool, Meta(description="The members keep its backlog, also beyond `max_log_size`.")]
+    is_reusable: Annotated[bool, Meta(description="The next replica could be this copy instead of a clone.")]
     reason: str
     reason_code: str
 
@@ -341,40 +403,70 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     spec: ClusterSpec
     primary: str | None
     ack_count: int
-    connected_acker_count: int = 0
-    """As the primary counts them, suspended replicas included. 0 while it is unobserved."""
-    working_acker_count: int | None = None
-    """The ackers that are known to respond. None while the primary is unobserved or does not respond."""
-    writes: WriteState = "unknown"
-    """`unavailable` if the primary is down or hangs; `inactive` before and after the cluster's service."""
-    is_gate_open: bool | None = None
-    """None while the primary is unobserved."""
-    commit_latency: float | None = None
-    """The recent mean wait for acks. None unless writes are accepted."""
-    commit_p99: float | None = None
-    """Of the commits of the last 10 to 15 seconds, as the engine measures them."""
-    commit_rate: float | UnsetType = UNSET
-    """Omitted while `writes` is `unknown`."""
-    remaining_seconds: float | None = None
-    """The estimated time until every new replica has caught up."""
-    discard_count: int = 0
-    """Failed clones, and copies that became unusable, since the creation or the last restore."""
-    queue_position: int | None = None
-    """The position of the cluster's first clone that waits for a budget, from 1."""
-    controller: str | None = None
-    """The controller that owns the cluster. None if it did not answer."""
+    connected_acker_count: Annotated[
+        int,
+        Meta(
+            description="As the primary counts them, suspended replicas included. 0 while it is unobserved."
+        ),
+    ] = 0
+    working_acker_count: Annotated[
+        int | None,
+        Meta(
+            description="The ackers that are known to respond. None while the primary is unobserved or "
+            "does not respond."
+        ),
+    ] = None
+    writes: Annotated[
+        WriteState,
+        Meta(
+            description="`unavailable` if the primary is down or hangs; `inactive` before and after the "
+            "cluster's service."
+        ),
+    ] = "unknown"
+    is_gate_open: Annotated[bool | None, Meta(description="None while the primary is unobserved.")] = None
+    commit_latency: Annotated[
+        float | None, Meta(description="The recent mean wait for acks. None unless writes are accepted.")
+    ] = None
+    commit_p99: Annotated[
+        float | None,
+        Meta(description="Of the commits of the last 10 to 15 seconds, as the engine measures them."),
+    ] = None
+    commit_rate: Annotated[float | UnsetType, Meta(description="Omitted while `writes` is `unknown`.")] = (
+        UNSET
+    )
+    remaining_seconds: Annotated[
+        float | None, Meta(description="The estimated time until every new replica has caught up.")
+    ] = None
+    discard_count: Annotated[
+        int,
+        Meta(
+            description="Failed clones, and copies that became unusable, since the creation or the last "
+            "restore."
+        ),
+    ] = 0
+    queue_position: Annotated[
+        int | None,
+        Meta(description="The position of the cluster's first clone that waits for a budget, from 1."),
+    ] = None
+    controller: Annotated[
+        str | None, Meta(description="The controller that owns the cluster. None if it did not answer.")
+    ] = None
     instances: tuple[InstanceStatus, ...] = ()
     retained_copies: tuple[RetainedCopyStatus, ...] = ()
-    orphans: tuple[OrphanStatus, ...] = ()
-    """Stopped instances that are no members. Only an operator deletes their data."""
-    rollouts: tuple[str, ...] = ()
-    """The rollouts that have yet to change or revert the cluster."""
+    orphans: Annotated[
+        tuple[OrphanStatus, ...],
+        Meta(description="Stopped instances that are no members. Only an operator deletes their data."),
+    ] = ()
+    rollouts: Annotated[
+        tuple[str, ...], Meta(description="The rollouts that have yet to change or revert the cluster.")
+    ] = ()
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):
     clusters: tuple[ClusterStatus, ...]
-    rollouts: tuple[RolloutStatus, ...] = ()
-    """The unfinished rollouts that include one of `clusters`."""
+    rollouts: Annotated[
+        tuple[RolloutStatus, ...], Meta(description="The unfinished rollouts that include one of `clusters`.")
+    ] = ()
 
 
 class WaitResponse(StatusResponse, frozen=True, kw_only=True):
@@ -388,14 +480,11 @@ class HostDiskStatus(Struct, frozen=True, kw_only=True):
     free_size: int
     data_size: int
     data_growth_rate: int
-    log_size: int
-    """Includes relay logs."""
+    log_size: Annotated[int, Meta(description="Includes relay logs.")]
     log_write_rate: int
-    retained_size: int
-    """Stopped copies."""
+    retained_size: Annotated[int, Meta(description="Stopped copies.")]
     deleting_size: int
-    reserved_size: int
-    """What unfinished clones will still need."""
+    reserved_size: Annotated[int, Meta(description="What unfinished clones will still need.")]
     is_low: bool
 
 
@@ -409,12 +498,13 @@ class HostStatus(Struct, frozen=True, kw_only=True):
     is_cordoned: bool
     is_draining: bool
     is_reachable: bool
-    instances: tuple[str, ...]
-    """The instances that are not removed. A drain is complete when there is none."""
+    instances: Annotated[
+        tuple[str, ...],
+        Meta(description="The instances that are not removed. A drain is complete when there is none."),
+    ]
     clusters: tuple[str, ...]
     retained_copies: tuple[str, ...] = ()
-    disk: HostDiskStatus | None = None
-    """None while the host is unreachable."""
+    disk: Annotated[HostDiskStatus | None, Meta(description="None while the host is unreachable.")] = None
 
 
 class ControllerStatus(Struct, frozen=True, kw_only=True):
@@ -429,19 +519,17 @@ class FleetResponse(Struct, frozen=True, kw_only=True):
     limits: FleetLimits
     clone_count: int
     queued_clone_count: int
-    rollouts: tuple[RolloutStatus, ...] = ()
-    """The unfinished ones."""
-    is_store_available: bool
-    """The store answers reads and accepts writes."""
-    is_store_full: bool = False
-    """If False, the other fields are the last known state."""
+    rollouts: Annotated[tuple[RolloutStatus, ...], Meta(description="The unfinished ones.")] = ()
+    is_store_available: Annotated[bool, Meta(description="The store answers reads and accepts writes.")]
+    is_store_full: Annotated[
+        bool, Meta(description="If False, the other fields are the last known state.")
+    ] = False
 
 
 class Event(Struct, frozen=True, kw_only=True):
     sequence: int
     time: float
-    cluster: str | None
-    """None for an event of a host or of the fleet."""
+    cluster: Annotated[str | None, Meta(description="None for an event of a host or of the fleet.")]
     kind: str
     message: str
     actor: str
@@ -465,8 +553,10 @@ class HistoryPoint(Struct, frozen=True, kw_only=True):
 class HistoryResponse(Struct, frozen=True, kw_only=True):
     time: float
     interval: float
-    points: tuple[HistoryPoint, ...]
-    """An observed cluster has one at least every 10 seconds, or else in every interval."""
+    points: Annotated[
+        tuple[HistoryPoint, ...],
+        Meta(description="An observed cluster has one at least every 10 seconds, or else in every interval."),
+    ]
 
 
 class PlannedStep(Struct, frozen=True, kw_only=True):
@@ -477,26 +567,27 @@ class PlannedStep(Struct, frozen=True, kw_only=True):
 class ClusterPlan(Struct, frozen=True, kw_only=True):
     cluster: str
     steps: tuple[PlannedStep, ...] = ()
-    hosts: tuple[str, ...] = ()
-    """The hosts that receive a new instance."""
+    hosts: Annotated[tuple[str, ...], Meta(description="The hosts that receive a new instance.")] = ()
     donors: tuple[str, ...] = ()
-    retained_copies: tuple[RetainedCopyStatus, ...] = ()
-    """As they are before the first step."""
+    retained_copies: Annotated[
+        tuple[RetainedCopyStatus, ...], Meta(description="As they are before the first step.")
+    ] = ()
     clone_count: int = 0
-    disk_size: int = 0
-    """The space that each new instance reserves."""
+    disk_size: Annotated[int, Meta(description="The space that each new instance reserves.")] = 0
     estimated_seconds: float = 0.0
-    tolerated_failures: int = 0
-    """At the weakest step."""
+    tolerated_failures: Annotated[int, Meta(description="At the weakest step.")] = 0
     warnings: tuple[str, ...] = ()
     blocked_reason: str | None = None
 
 
 class FleetPlan(Struct, frozen=True, kw_only=True):
-    binding_budget: str | None = None
-    """The budget for which clones wait longest."""
-    available_sizes: dict[str, int] = {}
-    """For each host that receives an instance, the room that remains above its reserve."""
+    binding_budget: Annotated[str | None, Meta(description="The budget for which clones wait longest.")] = (
+        None
+    )
+    available_sizes: Annotated[
+        dict[str, int],
+        Meta(description="For each host that receives an instance, the room that remains above its reserve."),
+    ] = {}
     clusters: tuple[ClusterPlan, ...] = ()
     estimated_seconds: float = 0.0
 
@@ -504,24 +595,27 @@ class FleetPlan(Struct, frozen=True, kw_only=True):
 class ChangeResult(Struct, frozen=True, kw_only=True):
     kind: Literal["cluster", "host", "limits", "rollout"]
     name: str
-    outcome: Literal["created", "changed", "unchanged", "scheduled"]
-    """`scheduled` means that the rollout of the response will change the cluster."""
+    outcome: Annotated[
+        Literal["created", "changed", "unchanged", "scheduled"],
+        Meta(description="`scheduled` means that the rollout of the response will change the cluster."),
+    ]
     generation: int | None = None
 
 
 class ChangeResponse(Struct, frozen=True, kw_only=True):
     results: tuple[ChangeResult, ...]
-    plan: FleetPlan | None = None
-    """Set for `dry_run`."""
+    plan: Annotated[FleetPlan | None, Meta(description="Set for `dry_run`.")] = None
     rollout: RolloutStatus | None = None
-    warnings: tuple[str, ...] = ()
-    """The effects on earlier resizes and on unfinished rollouts."""
+    warnings: Annotated[
+        tuple[str, ...], Meta(description="The effects on earlier resizes and on unfinished rollouts.")
+    ] = ()
 
 
 class AdoptServersResponse(Struct, frozen=True, kw_only=True):
     report: ImportReport
-    result: ChangeResult | None = None
-    """None for `dry_run`, and if the report has a blocker."""
+    result: Annotated[
+        ChangeResult | None, Meta(description="None for `dry_run`, and if the report has a blocker.")
+    ] = None
 
 
 # Routes

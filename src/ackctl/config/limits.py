@@ -13,7 +13,10 @@ class FleetLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     clones_per_host: PositiveInt = 2
     clones_per_zone: PositiveInt = 64
     clones_per_fleet: PositiveInt = 128
-    mass_failure_hosts: PositiveInt = 3
-    """The number of unreachable hosts from which an outage is a mass failure."""
-    mass_failure_grace: Annotated[float, Meta(ge=0)] = 1800.0
-    """A mass failure causes no rebuild for this duration."""
+    mass_failure_hosts: Annotated[
+        PositiveInt,
+        Meta(description="The number of unreachable hosts from which an outage is a mass failure."),
+    ] = 3
+    mass_failure_grace: Annotated[
+        Annotated[float, Meta(ge=0)], Meta(description="A mass failure causes no rebuild for this duration.")
+    ] = 1800.0

@@ -113,6 +113,8 @@ class _Converter:
 
     def normalize(self, value: object, expected: inspect.Type, path: str) -> object:
         match expected:
+            case inspect.Metadata(type=annotated_type):
+                return self.normalize(value, annotated_type, path)
             case inspect.StructType() | inspect.DictType() if not isinstance(value, dict):
                 self._reject(path, value, "expected a table")
             case inspect.StructType():
