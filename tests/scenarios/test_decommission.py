@@ -53,6 +53,14 @@ def test_release_fails_no_write(start_scenario, count):
     with start_scenario(replicas=count, ack_count=count, ack_floor=count, host_count=3) as scenario:
         release_cluster(scenario)
         scenario.wait_for_writes(600)
+        fleet, agents = scenario.fleet, scenario.fleet.layout.get_nodes("agent")
+        fleet.kill_nodes(agents)
+        for agent in agents:
+            fleet.run_command(
+                "agent", "--config", str(fleet.launcher.get_config_path(agent)), "--stop-instances"
+            )
+        scenario.wait_for_writes()
+        fleet.start_process(*(agent.name for agent in agents))
         assert not scenario.finish()
 
 
