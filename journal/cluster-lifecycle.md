@@ -43,3 +43,16 @@ create an empty cluster under the same name. The agent therefore keeps a final s
 
 Storing the password only at the next start would avoid the reconnect, but a backup tool's `STOP REPLICA` and `START REPLICA`
 would then lose an acker with nothing to repair it. The reconnect happens while the primary's agent still writes heartbeats.
+
+## The state after a release
+
+| Subject | After the release |
+|---|---|
+| Next start | The event `released` has each server's command; put it in a service of your own. The option file starts the primary writable at K, and a replica read-only and acking. An imported server's own option files get the same options. The simulator always starts fenced. |
+| Options | Edit the option file, because `SET PERSIST` still has no effect at a start. |
+| Passwords | Replicas store theirs, so `START REPLICA` works, also on a copy of the data directory. Only the primary has their accounts. |
+| Logs | MySQL purges them after `binlog_expire_logs_seconds`, by default 30 days. `max_log_size` no longer applies, so **declare an expiry that fits the disk first**. |
+| Events, connections | The scheduler runs on the primary. The connection limits are the declared ones. |
+| Health checks | While an agent runs, it answers `/primary` and `/replica` from a read-only query each second. Replace these checks before you stop it. |
+| systemd | Stopping `ackctl-agent` or `ackctl-instances` leaves the server running, in the agent's cgroup until its next start. Keep the instance's directory, which has its data, options and certificate. |
+| Name | `apply` ignores the cluster. `ackctl delete` drops its record and frees the name, and changes no server. |

@@ -2,7 +2,7 @@
 
 The first large run used 12,000 simulator processes on 16 machines, with 5 more for etcd and the controllers, and
 had no check. It gave 105, 141 to 209, 216 to 234 and 313 to 374 resizes/s with 1, 2, 4 and 8 controllers. The
-benchmark now uses in-memory instances on one machine. Current figures are in docs/fleet.md.
+benchmark now uses in-memory instances on one machine. [Its figures](earlier-measurements.md#the-control-plane-at-4000-clusters) are recorded.
 
 ## Failures that appeared only at scale
 

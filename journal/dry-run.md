@@ -60,6 +60,6 @@ It rests on two restarts: 77 and 81 MiB made InnoDB's start 6.2 to 6.5 s, agains
 | The same at a cap of 12 MiB/s | 137.6 s | 158.1 s |
 
 The first row is a different cluster, with its primary on tmpfs and 18% more load, so the rows do not isolate the
-two inputs. [The MySQL page](../docs/mysql.md#performance) has the later runs. `python -m benchmarks mysql` gave 105%
+two inputs. [The record of measurements](earlier-measurements.md#mysql-on-separate-machines) has the later runs. `python -m benchmarks mysql` gave 105%
 of the actual time in one run, at a load average of 50. A throttle that slows a clone for the first time is still
 not predicted.

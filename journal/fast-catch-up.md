@@ -4,7 +4,7 @@
 
 On separate 8-core machines a growth at 6,000 writes/s had not finished after 15 T, because replicas apply at about half the rate at
 which the primary can commit. The target was 10,000 writes/s. **It is missed.** Catch-up is now 1.5 to 2 times as fast, but a replica that
-serves still follows only 5,000 to 7,000/s there. [performance.md](../docs/performance.md#mysql-catch-up) has the final runs.
+serves still follows only 5,000 to 7,000/s there. [The record of measurements](earlier-measurements.md#mysql-catch-up) has the final runs.
 
 ## Profile
 

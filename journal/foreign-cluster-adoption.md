@@ -46,3 +46,30 @@ average 14 to 50). The figures show the order of magnitude only. No write failed
 In two traced runs, all steps together took 1.4 and 1.8 s. The stall with one replica begins at its move, although the receiver is back
 within 60 ms. It matches the 1 s poll of the source's ack receiver, which does not watch the new socket until then.
 The 0.93 s run was not traced.
+
+## Why each finding blocks or warns
+
+| Finding | Result |
+|---|---|
+| Finite ack timeout, `wait_no_replica=OFF`, `AFTER_COMMIT` | Corrected. |
+| `sync_binlog`, `innodb_flush_log_at_trx_commit`, `binlog_error_action`, `binlog_order_commits` | Corrected. The first two add fsyncs to each commit. |
+| `relay_log_recovery=ON`, a writable replica, duplicate server IDs | Corrected. |
+| An unlisted replica that acks, or that shares a replica's account | Disconnected, and its account is locked. Other readers of the log stay. |
+| An option that ackctl fixes, such as `replica_net_timeout` | Corrected, and listed by name. |
+| An option that cannot be kept: `init_file`, `init_replica`, a secret, a repeated `performance_schema_instrument`, or one that `mysqld` would reject | Blocker. |
+| A replica whose settings differ for applications | Blocker. |
+| Errant GTIDs | Blocker. Reconcile the replica, or omit it. |
+| An account with `SUPER`, `CONNECTION_ADMIN`, `SYSTEM_VARIABLES_ADMIN` or `SESSION_VARIABLES_ADMIN`, also through a role | Blocker, except for `root@localhost` and the login. Revoke it, or pass `--admin-account USER@HOST` if no application uses the account. An open session keeps a revoked privilege, so reconnect its clients. |
+| A replication account that can also write | Blocker, because locking it could fail writes. |
+| K above 2, semi-sync disabled, the `master` and `slave` plugins | Blocker. |
+| No GTIDs or auto-positioning; a filtered, delayed, chained, stopped or multi-source replica; a log format other than `ROW`; encrypted logs | Blocker. |
+| No option file, fencing options on the command line, an error log that is not a file, a plugin that only an option loads | Blocker. |
+| `performance_schema=OFF` | Blocker, because a promotion could hang on a partly received transaction. |
+| A replica with `PRIVILEGE_CHECKS_USER` | Blocker, because its applier could stop at the first marker. |
+| A generated certificate together with `REQUIRE X509`, `ISSUER` or `SUBJECT`, or with an `ssl_cipher` that has no ECDSA cipher; your own certificate under the default name `server-cert.pem` | Blocker, because clients could not connect once the certificate is replaced. |
+| Tables outside InnoDB | Blocker, because a clone copies them without their rows. |
+| X Protocol sessions | Blocker, because the write gate cannot disconnect them. An idle X plugin is a warning: the next start disables it. |
+| A socket or PID file under `/run` | Warning. The server cannot restart if its service or a reboot has removed that directory. |
+| A replica with other options than the primary | Warning. It keeps each until you change that option in the spec. |
+| An option whose value is an absolute path | Warning. It stays with its server; declare it for new replicas. |
+| Another account with `REPLICATION SLAVE` | Warning. |

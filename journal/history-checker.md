@@ -29,3 +29,36 @@ then appears in the history.
 - An instance restored from an old disk counted as destroyed forever, although it catches up again, so a
   later deletion was reported as unsafe. Copies are now counted by run.
 - Writes were compared with the lowest floor ever declared. A raised floor now binds once K has reached it.
+
+## The load and the evidence
+
+| Property | Behavior |
+|---|---|
+| Schedule | Open loop: Poisson arrivals, whatever the replies. One process for each 5,000 writes/s (2,000 on MySQL). |
+| Keys | 10,000, Zipf exponent 0.99. Transfers on MySQL use such a range for each 100 writes/s, so the busiest row has about 10 updates/s. A total rate is split over clusters by the same law. |
+| Connections | One for each 50 writes/s, from 8 to 512 (400 on MySQL), or `connection_count`. Each has one write in flight. |
+| Retries | None. A write fails if it is refused, loses its connection, or waits 10 s in the queue or for its reply. |
+| Finding the primary | After a failure, or 250 ms of silence, the client sends a probe write to each instance, every 10 to 100 ms. Scheduled writes queue until one commits. |
+| Record | Each write's scheduled, sent and finished times, address, outcome, and GTID or error. Probes are checked too. |
+
+| `workload` | MySQL | Simulator |
+|---|---|---|
+| `production` (default) | A transfer: one transaction inserts an entry into `app.ackctl_entry` and updates two balances in `app.ackctl_account`. | Three pipelined `COMMIT` commands, which are not atomic: two accounts, and an entry in a ring of 2,048 keys. |
+| `single_row` | One insert of about 30 bytes into `app.ackctl_load`. | `COMMIT key id`. |
+
+An entry has 100 B to 4 kB, 380 B on average. The production workload also sends one read for each four writes,
+spread over the primary and all replicas, and records each answer. Each load process has one reading connection to
+each instance, so a slow instance gets fewer reads. On MySQL a write's GTID comes from `session_track_gtids`.
+
+Latency runs from the scheduled start, and a failed write counts as infinite. The *longest stall* is the
+longest time during which a write was due and none succeeded.
+
+| Fact | Simulator | MySQL |
+|---|---|---|
+| When an instance received a write | Exact, from the copy of its log in `ACKCTL_SIM_EVIDENCE_DIRECTORY` | Its received and executed GTID sets, sampled every 50 ms |
+| K at commit | The reply, and the primary's record of its settings | The same samples |
+| When data was deleted | The data directory, polled every 20 ms (less often on a large fleet) | The same |
+| Final state | `INFO` on each instance, and `MGET` of every key on the primary | A last sample, and every row on the primary |
+| Checksums, once a copy has applied all that the primary holds | Of the rows in its files | `CHECKSUM TABLE` of every table in the load's database |
+
+The scenario supplies the declared specs and the injected faults.

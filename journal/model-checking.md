@@ -81,3 +81,33 @@ Seed 90401979 broke the invariant at 686085f. Semi-sync is switched off twice. O
 while the record is still exposed, and so records nothing. The other has only the earlier observation, and ends the
 exposure with a barrier from before the second. An exposure at the primary's current version now always issues a new
 version, which voids that barrier. Two million schedules of other seeds had not reached this state.
+
+## Properties and faults
+
+The checks read what the modelled databases hold, not what agents report.
+
+| Property | Check |
+|---|---|
+| Promise 1 | A write that succeeds has reached the primary and K replicas, and the recorded primary has it. A promotion drops it only if an operator accepts data loss, or if faults destroyed more than K copies and none remains. |
+| Promise 2 | K never falls below the floor. |
+| Promise 3 | When an instance is stopped or deleted, K + 1 others have applied every acknowledged write that it held. |
+| Promise 4 | K rises only when the replicas have caught up, in the record and on an engine that starts to commit. Without a fault, a writable primary never loses its quorum. Latency is not modelled. |
+| Promise 5 | After the faults end, the databases match the spec and a write commits, or the run has one of the other endings below. |
+| Promise 6 | No promotion is recorded while the old primary serves under a running agent. The clock assumption is taken as given. |
+| Invariant | Every acknowledged write is in `checkpoint`, or reached `min_ack_count` members of `ack_set`. |
+| Guard | It refuses no step of the planner. |
+
+| Other ending | Accepted when |
+|---|---|
+| Ready after accepted data loss | The failover blocks, data was destroyed or has diverged, and more than K incarnations have failed. One failure suffices while the cluster is exposed, or between a promotion and its first barrier. `failover --accept-data-loss` must then finish the resize. |
+| No usable copy | The same, but no intact instance remains. |
+| Too few zones | `cross_zone_acks` cannot be met, and the status says so. |
+| Recovery refused without a copy | The store was lost or restored, and no intact instance remains. |
+
+| Target | Faults |
+|---|---|
+| Process | Killed, paused, unable to start, stalled applier, failed log, acks that cannot be enabled, semi-sync switched off, commits released, errant transaction |
+| Disk and host | Power loss of one host or all, old disk, empty disk, lost agent state, destroyed host, purged log |
+| Network | Partitions between databases and between controllers and agents; held, late and repeated configurations and observations; late acks |
+| Control plane | Two controllers with their own observations and clocks, restarts, stopped agents, an empty store or any earlier backup, unregistered hosts, another cluster of the same name, no capacity or one spare host |
+| Operator | Resize, replace, drain, switchover, failover, cancel, pause, `apply`, `adopt` and the choice of a history, at any point |

@@ -1,6 +1,6 @@
 # Checking the fleet resize across machines
 
-The figures of run 3 are in docs/multi-zone.md. In runs 1 and 2 every machine had 2 cores, and the hot cluster shared
+The figures of run 3 are in [the record of measurements](earlier-measurements.md#three-zones). In runs 1 and 2 every machine had 2 cores, and the hot cluster shared
 its hosts. All three had the same fault schedule, and no violation, orphan or traceback.
 
 | With zone faults | Run 1 (4bca27e) | Run 2 (8871c38) | Run 3 (bc801e6) |

@@ -1,6 +1,6 @@
 # MySQL on separate machines: the log scan
 
-[The MySQL page](../docs/mysql.md#performance) has the method and all runs of `benchmarks/mysql_hosts.py`.
+[The record of measurements](earlier-measurements.md#mysql-on-separate-machines) has the method and all runs of `benchmarks/mysql_hosts.py`.
 
 ## A switchover stalled for 2 to 5 s
 

@@ -36,7 +36,7 @@ path showed only when a first waiting commit held the second between the hooks. 
 | `terminology_use_previous` | `set_read_only` never returned, because it waited for a thread state by name. |
 | `performance_schema_max_thread_instances = 0` | After a partly received transaction, the promotion or its first write timed out. Now rejected. |
 
-## Confirmed, and listed under the limits in docs/mysql.md
+## Confirmed, and listed in docs/limits.md
 
 - A scheduled event with a root definer committed once on a fenced 8.4.2 server during 150 allow list changes,
   each of which lifts `super_read_only`; on 9.6.0 it did not. Turning the scheduler off by default was rejected:

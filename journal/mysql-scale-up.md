@@ -3,7 +3,7 @@
 ## Problem
 
 Scale-ups had p99 ratios of 0.83 to 2.28 and took 2.0 to 2.6 T, but controls without a resize ranged from 0.49 to
-2.32, so the cost of a resize was unknown. [The MySQL page](../docs/mysql.md#performance) has the method and the
+2.32, so the cost of a resize was unknown. [The record of measurements](earlier-measurements.md#mysql-on-separate-machines) has the method and the
 final five runs. All runs here used the same six machines, and a sampler of CPU and steal time on each.
 
 ## Noise

@@ -25,7 +25,7 @@ acker lacks it, whether a host is gone before `replica_net_timeout`, and whether
 It costs four requests a second for each pair of hosts. I did not measure its CPU time in a large fleet.
 
 A grant runs from the last contact and not from the fence, so the wait overlaps the detection. The failover from a
-paused host became shorter: [performance.md](../docs/performance.md#stalls) has the figures, against 5.9 s on MySQL before.
+paused host became shorter: [the record of measurements](earlier-measurements.md#stalls) has the figures, against 5.9 s on MySQL before.
 
 ## A primary without its agent
 

@@ -51,3 +51,20 @@ Six consecutive millions of pipelined writes to 10,000 keys, with one replica an
 data directory at 17 to 20 MiB.
 
 Without `io_submit`, the event loop sends the replies itself, and the primary saturated at 37,000 to 42,000 writes/s.
+
+## The resulting design
+
+- **Commit.** The writes of one event loop turn form a group: one log record, one fsync, one frame to each
+  replica. After K acks the group is applied and answered.
+- **Storage.** Recovery loads the snapshot and replays the log. Snapshots are written while commits continue,
+  at intervals that grow with the table, so neither memory nor the cost of a write depends on history.
+- **Replication.** A replica logs in with its own account and GTID set. The source reads from disk, one frame
+  at a time, until the replica has caught up, and then forwards each group.
+- **Link.** Clones, replication and acks share one FIFO queue. Each sender can queue 100 ms of the bandwidth
+  (at most 8 MiB), so an unthrottled clone delays its donor's acks by that much. The instance's
+  relay sends through the same queue. Client replies bypass it.
+- **Clone.** The donor sends the preloaded data and then a fresh snapshot, at a rate that can change at any time.
+  The recipient exits when the copy is complete, and its next run installs it. A clone has no log history.
+- **Processes.** Each agent has one fork server, which exits with the agent. Instances are forked from it and
+  outlive both. They keep its command line, so find one by `sim.pid` in its runtime directory, which also holds
+  the option file `sim.json` and the error log `sim.log`. `python -m ackctl.sim --help` runs one by hand.

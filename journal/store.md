@@ -45,3 +45,20 @@ bytes. Compacting by etcd's own size was rejected, because other programs' data 
 
 In 21 minutes with 883 resizes and about 750 instances, the agents reported 53 or 54 instances from the third minute on.
 The controllers grew from 64 MiB to 94 and 128 MiB. That run was too short to show where their memory levels off.
+
+## What a controller reads and writes
+
+| Data | When it is read |
+|---|---|
+| Clusters, hosts, limits, rollouts and leases | From one snapshot, before the controller serves; then from the watch. |
+| Events | In the background after each snapshot. Only a request for events waits for that, for up to 10 s. |
+| Idempotency keys | By the request that carries the key. One controller scans for keys older than 24 hours and deletes them. |
+| Claims | Never: each cluster's record lists its own, and transactions compare them. |
+
+The commits that a controller makes in one iteration of its event loop share transactions of up to 128 keys and
+512 KiB of values. If such a transaction conflicts, each of its commits is tried alone. A single commit waits
+for no other.
+
+Each controller starts one child process that makes its writes with group commit and exits with it.
+Only those children take the file's write lock, so a stopped controller blocks no other. Commits wake the
+other controllers through FIFOs in `<path>-watchers/`. Stop all controllers before you replace the file.

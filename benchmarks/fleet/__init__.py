@@ -1,1 +1,1 @@
-"""Benchmarks of whole fleets. docs/fleet.md describes them."""
+"""Benchmarks of whole fleets. docs/performance.md describes them."""

@@ -1,4 +1,4 @@
-"""The fleet resize on a deployed fleet whose hosts are registered. docs/multi-zone.md has the procedure."""
+"""The fleet resize on a deployed fleet. docs/development/multi-zone.md has the procedure."""
 
 import argparse
 import contextlib

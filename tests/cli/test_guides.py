@@ -138,8 +138,8 @@ def connect_to_primary(status):
 
 
 def test_deployment_guide(run_script, installation, tmp_path):
-    def run_block(keyword):
-        (block,) = (block for block in read_blocks("deployment.md") if keyword in block)
+    def run_block(keyword, page="deployment.md"):
+        (block,) = (block for block in read_blocks(page) if keyword in block)
         return run_script(deployment.translate_text(f"export ACKCTL_CONFIG=/etc/ackctl/client.toml\n{block}"))
 
     def get_status():
@@ -164,7 +164,7 @@ def test_deployment_guide(run_script, installation, tmp_path):
 
         host, connection = connect_to_primary(get_status())
         cleanup.enter_context(connection)
-        run_block("store backup")
+        run_block("store backup", "store.md")
         for machine in (host, "ctl-01"):
             deployment.stop_daemon(machine)
             assert connection.set(machine, "written while it is stopped")
@@ -172,10 +172,11 @@ def test_deployment_guide(run_script, installation, tmp_path):
             run_script("ackctl wait --config pki/client.toml --timeout 120")
 
         deployment.stop_daemon("ctl-01")
-        run_block("store restore")
+        run_block("store restore", "recovery.md")
         deployment.start_daemon("ctl-01")
         wait_until(lambda: get_status().reason_code == "adoption_required", "the need for adoption")
-        assert "payments is ready" in run_block("ackctl adopt")
+        run_block("ackctl apply", "recovery.md")
+        assert "payments is ready" in run_block("ackctl adopt", "recovery.md")
         assert connection.set("last", "written on the first connection")
 
         deployment.stop_machine(host)
@@ -198,7 +199,9 @@ def read_as_prometheus(directory, address, path):
 
 
 def test_reference_names_every_command_and_fleet_key():
-    text = (CHECKOUT / "docs/reference.md").read_text()
+    text = "".join(
+        (CHECKOUT / "docs" / page).read_text() for page in ("reference.md", "development/simulator.md")
+    )
     keys = [
         key
         for struct in (ClusterSpec, HostSpec, FleetLimits, SimSettings)

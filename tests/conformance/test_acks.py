@@ -1,4 +1,4 @@
-"""When a commit reports success. A number in a name is a row of the table in docs/mysql.md."""
+"""When a commit reports success. Numbers are rows of docs/development/mysql-driver.md."""
 
 import asyncio
 

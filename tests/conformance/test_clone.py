@@ -1,4 +1,4 @@
-"""Clones. A number in a name is a row of the table in docs/mysql.md."""
+"""Clones. Numbers are rows of docs/development/mysql-driver.md."""
 
 import asyncio
 

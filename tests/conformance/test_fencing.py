@@ -1,4 +1,4 @@
-"""The gate, the allow list and restarts. A number in a name is a row of the table in docs/mysql.md."""
+"""The gate, the allow list and restarts. Numbers are rows of docs/development/mysql-driver.md."""
 
 import signal
 

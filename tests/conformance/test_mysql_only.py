@@ -1,4 +1,4 @@
-"""Behavior that the simulator lacks. A number in a name is a row of the table in docs/mysql.md."""
+"""Behavior that the simulator lacks. Numbers are rows of docs/development/mysql-driver.md."""
 
 import asyncio
 import contextlib

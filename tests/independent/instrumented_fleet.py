@@ -22,7 +22,7 @@ class InstrumentedFleet(Fleet):
         self.injector = FaultInjector(LocalFleet.start(self.directory, self.fleet_file.read_text(), options))
 
     def inject(self, kind: FaultKind, *names: str, **options: object) -> ActiveFault:
-        """`kind` and `options` are those of docs/lab.md. The fault lasts until `heal`."""
+        """`kind` and `options` are those of docs/development/lab.md. The fault lasts until `heal`."""
         document = {"kind": kind, "target": names, **options}
         return self.injector.inject(msgspec.convert(document, AnyFault))
 

@@ -198,7 +198,7 @@ def test_random_faults_during_operations(tmp_path, engine, seed):
             entries = experiment.fleet.list_processes()
             print(f"{time.time():.3f} {operation}")
             start_operation(experiment, generator, operation)
-            # A new primary that loses its disk before its first barrier blocks the cluster (safety.md).
+            # A new primary that loses its disk before its first barrier blocks the cluster (limits.md).
             inject_faults(experiment, generator, entries, operation not in ("replace", "switchover"))
             time.sleep(generator.choice([0.2, 1, 4]))
             experiment.heal()

@@ -1,4 +1,4 @@
-"""Fault scenarios 6 to 9 and 16, and other losses of the quorum. docs/safety.md lists the scenarios."""
+"""Fault scenarios 6 to 9 and 16, and other losses of the quorum. README.md lists the scenarios."""
 
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until

@@ -1,4 +1,4 @@
-"""Fault scenarios 4 and 13: crashed, stale and duplicate controllers. docs/safety.md lists the scenarios."""
+"""Fault scenarios 4 and 13: crashed, stale and duplicate controllers. README.md lists the scenarios."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Fault scenarios 3, 10 to 12 and 18, and other losses of the primary. docs/safety.md lists the scenarios."""
+"""Fault scenarios 3, 10 to 12 and 18, and other losses of the primary. README.md lists the scenarios."""
 
 from base64 import b64encode
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Fault scenarios 1, 2, 5, 14 and 17, and the controls of a resize. docs/safety.md lists the scenarios."""
+"""Fault scenarios 1, 2, 5, 14 and 17, and the controls of a resize. README.md lists the scenarios."""
 
 import os
 

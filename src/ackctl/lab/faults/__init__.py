@@ -1,4 +1,4 @@
-"""Faults on the real processes, disks and connections of a local fleet. docs/lab.md lists the targets."""
+"""Faults on the processes, disks and connections of a fleet. docs/development/lab.md lists the targets."""
 
 from ackctl.lab.faults.base import ActiveFault, Fault, FaultInjector
 from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, SnapshotDisk, StallDisk, Wipe
