@@ -1,8 +1,7 @@
-"""`Engine` for MySQL. docs/mysql.md maps each operation to its statements."""
+"""`Engine` for MySQL. docs/development/mysql-driver.md maps each operation to its statements."""
 
 import asyncio
 import shlex
-import shutil
 import signal
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -33,6 +32,8 @@ from ackctl.engines.mysql import (
     donor,
     export,
     files,
+    gate,
+    initialization,
     locks,
     log_tail,
     logs,
@@ -42,6 +43,7 @@ from ackctl.engines.mysql import (
     relaxed,
     remote_gate,
     replication,
+    semi_sync,
     standalone,
 )
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
@@ -50,30 +52,15 @@ from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replic
 from ackctl.engines.mysql.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.maintenance import Maintenance
 from ackctl.engines.mysql.markers import MarkerWriter, are_markers
-from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICATION_OPTIONS
+from ackctl.engines.mysql.options import REPLICATION_OPTIONS
 from ackctl.engines.mysql.process import ServerProcess
 from ackctl.engines.mysql.readers import ReaderDrain
-from ackctl.engines.mysql.sessions import Connector, SerialSession, Session
+from ackctl.engines.mysql.sessions import Connector, SerialSession
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_tail import CutTail
-
-INCOMPLETE_MARKER_NAME = ".initializing"
-"""`mysqld --initialize` accepts a data directory that contains only dot files."""
-
-_COMMIT_STATES = (
-    "Waiting for semi-sync ACK from replica",
-    "Waiting for semi-sync ACK from slave",
-    "waiting for handler commit",
-)
-_INTERNAL_USERS = ("system user", "unauthenticated user", "event_scheduler", "mysql.session")
-_PRIVILEGED_USERS_QUERY = (
-    "SELECT user FROM mysql.user GROUP BY user HAVING MIN(account_locked = 'N' AND (super_priv = 'Y' "
-    "OR (user, host) IN (SELECT user, host FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN')))"
-)
-"""The user names of which every account may pass the gate without a role."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -91,19 +78,6 @@ class _Connection:
     reader_drain: ReaderDrain
     clone_recipient: clone.CloneRecipient
     donor_monitor: donor.DonorMonitor
-
-
-async def _require_no_x_protocol_commit(session: Session) -> None:
-    """Neither offline_mode nor KILL closes an X Protocol socket. Only an imported server can have one."""
-    # information_schema.processlist omits an X Protocol session that has been killed.
-    if session_count := await session.read_value(
-        "SELECT COUNT(*) FROM performance_schema.threads "
-        "WHERE name = 'thread/mysqlx/worker' AND processlist_info IS NOT NULL"
-    ):
-        raise EngineError(
-            f"cannot disable semi-sync: {session_count} X Protocol sessions could get a success without "
-            "acks; end mysqld with SIGKILL, and it restarts without the X plugin"
-        )
 
 
 class MysqlEngine(Engine):
@@ -130,34 +104,14 @@ class MysqlEngine(Engine):
         return self._current_connection
 
     def has_data_files(self) -> bool:
-        directory = self.context.data_directory
-        # While a clone replaces the files, mysql.ibd can exist only under a name with a suffix.
-        return any(directory.glob("mysql.ibd*")) and not (directory / INCOMPLETE_MARKER_NAME).exists()
+        return initialization.has_data_files(self.context.data_directory)
 
     async def initialize(self, *, is_first_copy: bool) -> None:
-        if self.has_data_files():
-            return
-        directory = self.context.data_directory
-        marker_path = directory / INCOMPLETE_MARKER_NAME
-        await self._process.kill()
-        try:
-            if marker_path.exists():
-                await asyncio.to_thread(_remove_entries, directory, marker_path)
-            elif entry := next((path for path in directory.iterdir() if path.name != "lost+found"), None):
-                raise EngineError(f"cannot initialize data_directory={directory}: it contains {entry.name}")
-            marker_path.touch()
-            files.write_initialization_files(self.context, is_first_copy=is_first_copy)
-            child = self._process.spawn("--initialize-insecure")
-            try:
-                await self._process.wait_for_exit()
-            finally:
-                await self._process.kill()
-            if child.wait() != 0:
-                raise EngineError(f"mysqld --initialize-insecure failed: {self._process.read_errors()}")
-            marker_path.unlink()
+        if not self.has_data_files():
+            await initialization.initialize_directory(
+                self.context, self._process, is_first_copy=is_first_copy
+            )
             self._is_empty_recipient = not is_first_copy
-        except OSError as error:
-            raise EngineError(f"cannot initialize data_directory={directory}: {error}") from error
 
     async def start(self) -> None:
         if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
@@ -335,23 +289,13 @@ class MysqlEngine(Engine):
 
     async def set_gate(self, *, is_open: bool) -> None:
         async with self._connection.gate.acquire() as session:
-            # Each assignment of ON kills the logins in progress, those of replicas too.
-            if bool(await session.read_value("SELECT @@global.offline_mode")) == is_open:
-                await session.execute("SET GLOBAL offline_mode = %s", int(not is_open))
+            await gate.set_offline_mode(session, is_enabled=not is_open)
             if self._keeps_readers:
                 await session.execute("SET GLOBAL read_only = OFF")
                 self._keeps_readers = False
             self._connection.maintenance.handle_gate_change(is_open=is_open)
             if not is_open:
-                # offline_mode spares a session that had CONNECTION_ADMIN at its login, also after a REVOKE.
-                await session.kill_threads(
-                    await session.list_threads(
-                        "command != 'Killed' AND user NOT IN %s "
-                        f"AND (state IN %s OR user NOT IN ({_PRIVILEGED_USERS_QUERY}))",
-                        (ADMIN_USER, MARKER_USER, *_INTERNAL_USERS),
-                        _COMMIT_STATES,
-                    )
-                )
+                await gate.end_spared_sessions(session)
 
     async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
         await remote_gate.close_remote_gate(self.context, address, incarnation)
@@ -421,20 +365,7 @@ class MysqlEngine(Engine):
 
     async def set_ack_count(self, ack_count: int | None) -> None:
         async with self._connection.control.acquire() as session:
-            status = await session.execute("SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_status'")
-            if ack_count is None and status[0]["Value"] == "ON":
-                await _require_no_x_protocol_commit(session)
-            # After a fallback nothing waits, and only enabling the plugin again ends the fallback at once.
-            if ack_count is None or status[0]["Value"] != "ON":
-                await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
-            if ack_count is not None:
-                await session.execute(
-                    "SET GLOBAL rpl_semi_sync_source_timeout = %s; "
-                    "SET GLOBAL rpl_semi_sync_source_wait_for_replica_count = %s; "
-                    "SET GLOBAL rpl_semi_sync_source_enabled = ON",
-                    int(DURABILITY_OPTIONS["rpl_semi_sync_source_timeout"]),
-                    ack_count,
-                )
+            await semi_sync.set_ack_count(session, ack_count)
 
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         users = {get_replica_user(self.context, instance) for instance in instances}
@@ -546,11 +477,3 @@ class MysqlEngine(Engine):
             )
         except OSError as error:
             raise EngineError(f"cannot export {gtid_set} to output_path={output_path}: {error}") from error
-
-
-def _remove_entries(directory: Path, retained_path: Path) -> None:
-    for path in set(directory.iterdir()) - {retained_path}:
-        if path.is_dir():
-            shutil.rmtree(path)
-        else:
-            path.unlink()
