@@ -18,6 +18,7 @@ from ackctl.protocol.messages import PROTOCOL_VERSION, Configure, Report, Subscr
 from ackctl.protocol.observation import InstanceState
 from ackctl.transport.settings import SettingsError, load_settings
 from tests.support.agent_harness import CLUSTER, PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT
+from tests.support.engine_cluster import wait_until
 
 
 async def get_status_code(agent, path, headers=None):
@@ -56,6 +57,24 @@ async def test_health_checks_follow_the_gate_and_the_role(agent):
 
     assert await get_status_code(agent, f"/primary?instance={PRIMARY}") == 503
     assert await get_status_code(agent, f"/replica?instance={REPLICA}") == 503
+
+
+async def test_waiting_health_check_is_no_controller(agent, monkeypatch):
+    monkeypatch.setattr("ackctl.agent.health.LONG_POLL_TIMEOUT", WAIT_TIMEOUT)
+    await agent.bootstrap_primary()
+    services = agent.host.instances[PRIMARY].host
+    assert services.is_controller_connected()
+
+    async def count_listeners():
+        return len(agent.host.listeners)
+
+    await agent.disconnect_controller()
+    await wait_until(count_listeners, lambda count: count == 0)
+    headers = {HAPROXY_STATE_HEADER: "DOWN"}
+    check = asyncio.create_task(get_status_code(agent, "/primary?cluster=other&wait=1", headers))
+    await wait_until(count_listeners)
+    assert not services.is_controller_connected()
+    check.cancel()
 
 
 @pytest.mark.parametrize("path", ["/v1/stream", "/v1/instances", f"/v1/instances/{PRIMARY}/ack-waits"])

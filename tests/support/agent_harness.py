@@ -84,6 +84,9 @@ class AgentHarness:
     async def stop_agent(self) -> None:
         await self._stack.aclose()
 
+    async def disconnect_controller(self) -> None:
+        await self._socket.close()
+
     async def restart_agent(self) -> None:
         await self.stop_agent()
         await self.start_agent()

@@ -55,6 +55,7 @@ class Host:
     ) -> None:
         self.settings = settings
         self.listeners: set[Callable[[Observation], None]] = set()
+        self.controller_count = 0
         self._directory = Path(settings.state_directory).absolute() / "instances"
         self._directory.mkdir(exist_ok=True)
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
@@ -70,7 +71,7 @@ class Host:
             list_instances=lambda: self.instances.values(),
             deletion_pacer=deletion_pacer,
             push_observation=self._push_observation,
-            is_controller_connected=lambda: bool(self.listeners),
+            is_controller_connected=lambda: self.controller_count > 0,
         )
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()

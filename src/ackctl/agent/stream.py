@@ -48,6 +48,7 @@ class ControllerStream:
         except ConnectionError:
             # The controller timed out while a partition or a pause delayed its request.
             return web.Response(status=web.HTTPRequestTimeout.status_code)
+        self._host.controller_count += 1
         self._host.listeners.add(self._queue_observation)
         self._host.disk.listeners.add(self._has_pending_report.set)
         sender = asyncio.create_task(self._send_reports())
@@ -61,6 +62,7 @@ class ControllerStream:
             reason = str(error).encode("ascii", "replace")[:MAX_CLOSE_REASON_LENGTH]
             await self._socket.close(code=WSCloseCode.UNSUPPORTED_DATA, message=reason)
         finally:
+            self._host.controller_count -= 1
             self._host.listeners.discard(self._queue_observation)
             self._host.disk.listeners.discard(self._has_pending_report.set)
             sender.cancel()
