@@ -57,9 +57,13 @@ def test_suspended_processes_are_not_shown_as_healthy(start_scenario):
         assert [point for point in points if point.time <= failover_time][-1].has_outage
 
 
-def test_suspended_primary_is_killed_once_it_has_a_successor(start_scenario):
+@pytest.mark.parametrize("accepts_data_loss", [False, True])
+def test_suspended_primary_is_killed_once_it_has_a_successor(start_scenario, accepts_data_loss):
     with start_scenario() as scenario:
         with scenario.inject(faults.Pause(scenario.primary)):
+            if accepts_data_loss:
+                request = api.FailoverRequest(clusters=(CLUSTER,), accept_data_loss=True)
+                scenario.fleet.client.call(api.FAILOVER, request)
             scenario.wait_for_events("deposed_primary_stopped")
             scenario.wait_for_events("restart")
         assert scenario.wait_until_ready().primary != scenario.primary

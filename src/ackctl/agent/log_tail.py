@@ -59,7 +59,7 @@ async def needs_stop_for_demotion(instance: Instance, order: TailOrder | None) -
 
 async def stop_when_deposed(instance: Instance) -> None:
     """Run while a primary does not answer. If it resumed after a promotion, it would serve stale reads."""
-    while not isinstance(instance.configuration.tail_order, CutTail):
+    while not instance.configuration.is_deposed:
         await asyncio.sleep(ORDER_POLL_INTERVAL)
     instance.add_notice("deposed_primary_stopped", "it has a successor and does not answer")
     try:

@@ -265,6 +265,12 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     def is_final(self) -> bool:
         return self.lifecycle in (Lifecycle.DELETED, Lifecycle.RELEASED)
 
+    @property
+    def is_deposed(self) -> bool:
+        """For the last primary: a failover has promoted another instance."""
+        primary = self.manifest.primary if self.manifest else None
+        return self.role == FENCED_ROLE and primary is not None and primary[0] != self.instance
+
     def defers_recovery(self, incarnation: str) -> bool:
         """Return whether the crashed `incarnation` awaits a `tail_order`. Release 0.2 sends no manifest."""
         is_primary = self.manifest is not None and self.manifest.primary == (self.instance, incarnation)
