@@ -41,6 +41,22 @@ async def test_replica_without_its_source_drains_its_readers(agent):
     await wait_until(read_draining, lambda is_draining: not is_draining)
 
 
+async def test_drained_replica_serves_while_it_is_within_its_lag_limit(agent):
+    await agent.create_cluster(REPLICA)
+    await agent.change_role(REPLICA, serving=True, draining=True, max_lag=1.0)
+    await agent.disconnect_controller()
+
+    async def read_service_state():
+        is_draining = agent.call_admin(REPLICA, "read_status")["is_draining"]
+        return agent.host.instances[REPLICA].is_serving_reads, is_draining
+
+    agent.set_faults(REPLICA, hold_read_lock=True)
+    assert await agent.write_key() == "OK"
+    await wait_until(read_service_state, lambda state: state == (False, True))
+    agent.set_faults(REPLICA, hold_read_lock=False)
+    await wait_until(read_service_state, lambda state: state == (True, False))
+
+
 @pytest.mark.parametrize(("limited_rate", "unlimited_rate"), [(9000, 7000), (1000, 6000)])
 def test_tuner_spends_nearly_all_time_at_the_faster_worker_count(limited_rate, unlimited_rate):
     tuner, applied_count, duration = WorkerTuner(0, 0.0), 0, 3600

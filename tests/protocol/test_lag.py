@@ -36,7 +36,9 @@ class ClusterWithBacklogs(PlannedCluster):
 
     def list_draining(self):
         roles = {name: instance.configuration.role for name, instance in self.record.instances.items()}
-        return [name for name, role in roles.items() if getattr(role, "draining", False)]
+        names = [name for name, role in roles.items() if getattr(role, "draining", False)]
+        assert all(roles[name].max_lag == self.record.spec.max_replica_lag for name in names)
+        return names
 
 
 @pytest.mark.parametrize(

@@ -380,7 +380,7 @@ class IncarnationMonitor:
         instance.is_serving_reads = (
             isinstance(self._role, ReplicaRole)
             and self._role.serving
-            and not self._role.draining
+            and not self._replica_monitor.is_drained_for_lag(self._role)
             and self._is_source_leased()
         )
         instance.publish_observation(

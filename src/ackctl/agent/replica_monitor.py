@@ -11,6 +11,7 @@ from ackctl.agent.worker_tuning import WorkerTuner
 from ackctl.engines.interface import REPLICATION_TIMEOUT, ApplierMode, EngineStatus, get_wall_time
 from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import Peer, ReplicaRole
+from ackctl.protocol.lag_limit import exceeds_lag_limit
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
@@ -31,9 +32,13 @@ class ReplicaMonitor:
         self._clock_requested_at = -math.inf
         self._worker_tuner: WorkerTuner | None = None
         self._connected_at = self._unblocked_at = time.monotonic()
+        self._is_readmitted = False
 
     def get_lag(self, status: EngineStatus) -> float | None:
         return status.lag_seconds and round(max(0.0, status.lag_seconds - self._clock_offset), 3)
+
+    def is_drained_for_lag(self, role: ReplicaRole) -> bool:
+        return role.draining and not self._is_readmitted
 
     async def enforce_policy(
         self, role: ReplicaRole, status: EngineStatus, *, is_source_leased: bool
@@ -41,8 +46,10 @@ class ReplicaMonitor:
         engine, now = self._instance.engine, time.monotonic()
         if status.is_source_connected or not role.serving:
             self._connected_at = now
+        self._update_readmission(role, self.get_lag(status))
         # Without a leased source a replica cannot bound its lag, and a controller may not reach it either.
-        is_draining = role.draining or not is_source_leased or now - self._connected_at > REPLICATION_TIMEOUT
+        is_lag_unbounded = not is_source_leased or now - self._connected_at > REPLICATION_TIMEOUT
+        is_draining = is_lag_unbounded or self.is_drained_for_lag(role)
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)
         await self._preempt_locks(role, status, now)
@@ -55,6 +62,15 @@ class ReplicaMonitor:
         ):
             self._clock_requested_at = now
             await self._measure_clock_offset(role.source)
+
+    def _update_readmission(self, role: ReplicaRole, lag: float | None) -> None:
+        """A drain must end although no controller runs, or the store is down."""
+        if role.max_lag is None:
+            self._is_readmitted = False
+        elif lag is not None:
+            self._is_readmitted = not exceeds_lag_limit(
+                lag, role.max_lag, is_draining=not self._is_readmitted
+            )
 
     async def _tune_workers(self, status: EngineStatus, now: float) -> None:
         sample = status.activities.get(ActivityKind.APPLY)

@@ -130,6 +130,8 @@ class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Readers are refused although the replica is `serving`. Running statements and backups continue."""
     relaxed: bool = False
     """The applier omits fsyncs. Every other role is confirmed only after a flush."""
+    max_lag: float | None = None
+    """With `draining`: the agent readmits readers by itself while the replica is within this limit."""
 
 
 FENCED_ROLE = ReplicaRole()

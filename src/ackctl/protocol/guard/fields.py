@@ -140,6 +140,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "acking": STEP,  # Rule 4
         "serving": STEP,  # Rule 3
         "draining": STEP,  # Policy
+        "max_lag": STEP,  # Policy
         "relaxed": STEP,  # Rule 14
     },
 }

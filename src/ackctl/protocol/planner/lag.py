@@ -3,14 +3,12 @@
 from collections.abc import Sequence
 
 from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.lag_limit import HYSTERESIS_FACTOR, exceeds_lag_limit
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, check_lag
 from ackctl.protocol.reasons import CatchUpDiverging, ReplicaLagging, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.view import ClusterView
-
-HYSTERESIS_FACTOR = 2.0
-"""A drain starts if another replica lags less by this factor, and ends this far below `max_replica_lag`."""
 
 
 def is_draining(replica: InstanceRecord) -> bool:
@@ -23,7 +21,7 @@ def needs_drain(view: ClusterView, replica: InstanceRecord) -> bool:
     if observation is None or observation.lag_seconds is None:
         return is_draining(replica)
     lag, max_lag = observation.lag_seconds, view.record.spec.max_replica_lag
-    if lag <= (max_lag / HYSTERESIS_FACTOR if is_draining(replica) else max_lag):
+    if not exceeds_lag_limit(lag, max_lag, is_draining=is_draining(replica)):
         return False
     others = [other for other in _observe_serving_replicas(view) if other is not observation]
     if is_draining(replica):

@@ -47,8 +47,9 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
             is_attached = isinstance(role, ReplicaRole) and role.source == source
             is_serving = replica.is_caught_up and may_serve_clients(view, replica)
             draining = is_serving and needs_drain(view, replica)
+            max_lag = view.record.spec.max_replica_lag if draining else None
             desired_role = ReplicaRole(
-                source, view.is_acker(replica), is_serving, draining, replica.is_relaxed
+                source, view.is_acker(replica), is_serving, draining, replica.is_relaxed, max_lag
             )
             if is_serving and draining != is_draining(replica):
                 yield (DrainReaders if draining else ReadmitReaders)(replica.name, desired_role)
