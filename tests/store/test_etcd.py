@@ -91,11 +91,17 @@ async def test_plaintext_beyond_loopback_is_refused_when_opening():
         await open_store(StoreSettings(kind="etcd", endpoints=("etcd.invalid:2379",)))
 
 
-async def test_history_is_compacted_by_its_size(tmp_path, exit_stack, connect, create_mirror, monkeypatch):
+@pytest.mark.parametrize(("other_namespace", "compacted_count"), [(None, 5), ("/aa/", 0), ("/ackctl0", 0)])
+async def test_history_is_compacted_by_its_size_unless_etcd_is_shared(
+    tmp_path, exit_stack, connect, create_mirror, monkeypatch, other_namespace, compacted_count
+):
     monkeypatch.setattr(client, "MIN_RETAINED_BYTES", 1000)
     monkeypatch.setattr(client, "MIN_RETAINED_SECONDS", 0)
     cluster = exit_stack.enter_context(EtcdCluster(tmp_path))
     store = await connect(cluster.settings)
+    if other_namespace:
+        other_store = await connect(replace(cluster.settings, namespace=other_namespace))
+        await other_store.compare_and_swap({}, [Put("key", b"")])
     mirror = await create_mirror(store, "", {})
     revisions = []
     for index in range(10):
@@ -108,4 +114,4 @@ async def test_history_is_compacted_by_its_size(tmp_path, exit_stack, connect, c
         is_retained = [
             (await session.post(url, json={"key": "AA==", "revision": revision})).ok for revision in revisions
         ]
-    assert is_retained == [False] * 5 + [True] * 5
+    assert is_retained == [False] * compacted_count + [True] * (10 - compacted_count)

@@ -121,11 +121,19 @@ class EtcdStore(Store):
             return
         revision, self._marked_revision = self._marked_revision, self._watched_revision
         self._marked_at, self._bytes_since_mark = now, 0
-        if revision:
+        if revision and not await self._has_foreign_keys():
             await self._gateway.send_request("kv/compaction", {"revision": revision}, CompactionResponse)
 
     async def close(self) -> None:
         await self._gateway.close()
+
+    async def _has_foreign_keys(self) -> bool:
+        """A compaction drops the history of every key. etcd refuses this read to a restricted account."""
+        for start, end in get_key_ranges(b"", [self._namespace]) if self._namespace else ():
+            body = {"key": start or b"\0", "range_end": end, "limit": 1, "keys_only": True}
+            if (await self._gateway.send_request("kv/range", body, RangeResponse)).kvs:
+                return True
+        return False
 
     async def _read_snapshot(self, prefix: str, omitted_prefixes: Sequence[str]) -> Snapshot:
         entries: list[Entry] = []
