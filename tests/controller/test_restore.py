@@ -164,6 +164,32 @@ def test_incomplete_fleet_file_and_retired_hosts_create_no_second_cluster(start_
     fleet.run_command("retire", *member_hosts)
 
 
+def test_fleet_file_without_the_hosts_of_a_cluster_creates_no_second_one(start_fleet):
+    fleet = start_fleet(format_fleet_file("pay", replicas=1), host_count=4)
+    spec, host_specs = fleet.get_status("pay").spec, fleet.layout.get_host_specs()
+    omitted_hosts = {instance.host for instance in fleet.get_status("pay").instances}
+    fleet.run_command("cordon", *omitted_hosts)
+    fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"other": spec}))
+    fleet.wait_until_ready()
+    names = get_names(fleet.get_status("pay"))
+    kill_controllers(fleet)
+    shutil.rmtree(fleet.launcher.sqlite_path.parent)
+    fleet.start_process("controller-1")
+
+    hosts = {name: host for name, host in host_specs.items() if name not in omitted_hosts}
+    clusters = dict.fromkeys(("pay", "other", "new"), spec)
+    fleet.client.call(api.APPLY, api.ApplyRequest(hosts=hosts, clusters=clusters))
+    fleet.run_command("adopt", "other", "--wait")
+    assert "adopt pay --create" in fleet.run_command("adopt", "*", check=False).stderr
+    fleet.run_command("adopt", "new", "--create", "--wait")
+    status = fleet.get_status("pay")
+    assert (status.reason_code, status.instances) == ("creation_unconfirmed", ())
+
+    fleet.client.call(api.APPLY, api.ApplyRequest(hosts=host_specs))
+    fleet.run_command("adopt", "pay", "--wait")
+    assert get_names(fleet.get_status("pay")) == names
+
+
 def test_restore_is_refused_while_a_controller_runs(start_fleet, tmp_path):
     fleet = start_fleet(FLEET_FILE, host_count=3)
     back_up_store(get_config_path(fleet), tmp_path / "backup")

@@ -249,6 +249,9 @@ class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
         str | None,
         Meta(description="The ID of the history to continue, if the status reports `conflicting_histories`."),
     ] = None
+    create: Annotated[
+        bool, Meta(description="Create an empty cluster if the status reports `creation_unconfirmed`.")
+    ] = False
 
 
 class DeleteOrphanRequest(ClusterChange, frozen=True, kw_only=True):

@@ -48,22 +48,28 @@ _SEVERITY_TITLES = {
 @click.option(
     "--keep-history", metavar="ID", help="Continue this one of the histories that the status lists."
 )
+@click.option("--create", is_flag=True, help="Create an empty cluster if no host has one of that name.")
 @change_options
 def adopt_clusters(
     servers: tuple[str, ...],
     admin_accounts: tuple[str, ...],
     lost_hosts: tuple[str, ...],
     keep_history: str | None,
+    create: bool,
     **arguments: Any,
 ) -> None:
     """Take over a running MySQL cluster, or take control again after a restore of the store."""
     if not servers:
         if admin_accounts:
             raise ValidationError("--admin-account needs --server")
-        submit_change(types.ADOPT, lost_hosts=lost_hosts, keep_history=keep_history, **arguments)
+        submit_change(
+            types.ADOPT, lost_hosts=lost_hosts, keep_history=keep_history, create=create, **arguments
+        )
         return
-    if keep_history is not None:
-        raise ValidationError("--keep-history cannot be combined with --server")
+    if keep_history is not None or create:
+        raise ValidationError(
+            f"{'--create' if create else '--keep-history'} cannot be combined with --server"
+        )
     if lost_hosts:
         raise ValidationError(
             "--lost-host cannot be combined with --server; omit that host's --server instead"

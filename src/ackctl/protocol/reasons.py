@@ -145,6 +145,14 @@ class AwaitingHosts(Reason, frozen=True):
     hosts: tuple[str, ...]
 
 
+class CreationUnconfirmed(Reason, frozen=True):
+    message_template = "the store has lost clusters, and no registered host has this one"
+    action_template = (
+        "apply a fleet file with all its hosts, or create it empty with `ackctl adopt {cluster} --create`"
+    )
+    cluster: str
+
+
 class ConflictingHistories(Reason, frozen=True):
     message_template = "separate histories have this name, and none is changed: {histories}"
     action_template = "choose one with `ackctl adopt {cluster} --keep-history ID`"

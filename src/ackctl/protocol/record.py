@@ -266,6 +266,8 @@ class CreationDeferred(Struct, frozen=True, tag=True, forbid_unknown_fields=True
     """The cluster is new to the store, but one of `unreachable_hosts` may have a cluster of that name."""
 
     unreachable_hosts: tuple[str, ...]
+    needs_confirmation: bool = False
+    """The store had lost other clusters, so this one may run on hosts that are not registered."""
 
 
 class Recovering(Struct, frozen=True, tag=True, forbid_unknown_fields=True):

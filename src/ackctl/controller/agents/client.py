@@ -11,8 +11,8 @@ import msgspec
 
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.settings import ControllerSettings
-from ackctl.controller.state.schema import StoredHost
-from ackctl.protocol.record import Placement
+from ackctl.controller.state.schema import StoredCluster, StoredHost
+from ackctl.protocol.record import Importing, Managed, Placement, Recovering
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.transport.client import get_base_url
 from ackctl.transport.headers import AGENT_ID_HEADER
@@ -55,11 +55,23 @@ class FleetInventory:
             for entry in answers[host].entries:
                 self._entries[entry.configuration.cluster].setdefault(host, []).append(entry)
         self.cluster_names = set(self._entries)
+        self._is_store_incomplete = False
+
+    def compare_with_store(self, clusters: Mapping[str, StoredCluster]) -> None:
+        """Look for signs of a lost or outdated store. `clusters` must be read after this inventory."""
+        modes = {name: cluster.record.mode for name, cluster in clusters.items()}
+        self._is_store_incomplete = any(isinstance(mode, Recovering) for mode in modes.values()) or any(
+            not entry.configuration.is_final
+            for name, entries_by_host in self._entries.items()
+            if not isinstance(modes.get(name), Managed | Importing)
+            for entries in entries_by_host.values()
+            for entry in entries
+        )
 
     def get_inventory(self, cluster: str, lost_hosts: Collection[str] = ()) -> Inventory:
         entries = self._entries.get(cluster, {})
         answers = {host: entries.get(host, []) for host in self.answering_hosts}
-        return Inventory(self._placements, answers, lost_hosts)
+        return Inventory(self._placements, answers, lost_hosts, self._is_store_incomplete)
 
     def has_starting_instance(self, clusters: Collection[str], lost_hosts: Collection[str]) -> bool:
         return any(

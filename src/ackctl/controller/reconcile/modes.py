@@ -45,6 +45,7 @@ async def _update_modes(context: ReconcilerContext, agents: AgentClient, names: 
     await cache.catch_up(INVENTORY_TIMEOUT)
     if hosts != cache.hosts.values:
         return False
+    inventory.compare_with_store(cache.clusters.values)
     is_complete = all(
         host in inventory.answering_hosts for host, stream in context.streams.items() if stream.is_reachable
     )

@@ -34,7 +34,10 @@ class ModeUpdate(Struct, frozen=True):
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_changed_fields(before, after, SUSPENSION)
         is_name_free = not (
-            self.inventory.unreachable_hosts or self.inventory.is_name_in_use(before.abandoned_cluster_ids)
+            self.inventory.unreachable_hosts
+            or self.inventory.is_store_incomplete
+            or self.inventory.lacks_confirmation(before.mode)
+            or self.inventory.is_name_in_use(before.abandoned_cluster_ids)
         )
         require(
             isinstance(after.mode, Recovering)
@@ -75,6 +78,10 @@ class Rebuild(Struct, frozen=True):
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_struct_fields(before.name, before, after, REBUILD)
         check_record(after)
+        require(
+            not self.inventory.lacks_confirmation(before.mode),
+            f"rule R2: no operator has confirmed that {after.name} is new",
+        )
         found = self.inventory.list_instances()
         self._check_decommission(before, after)
         if after.is_ended:

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from ackctl.protocol.configuration import Configuration, Disposition, Manifest, ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import Placement
+from ackctl.protocol.record import CreationDeferred, Mode, Placement
 
 
 class InventoryEntry(Struct, frozen=True):
@@ -54,10 +54,20 @@ class Inventory(Struct, frozen=True):
     """The cluster's instances on each host that answered."""
     lost_hosts: Collection[str] = ()
     """The hosts that an operator has given up, together with the writes that only they hold."""
+    is_store_incomplete: bool = False
+    """Some cluster awaits its recovery, or has instances and no record."""
+    is_creation_ordered: bool = False
+    """An operator states that no host has the cluster."""
 
     @property
     def unreachable_hosts(self) -> set[str]:
         return self.placements.keys() - self.entries.keys()
+
+    def lacks_confirmation(self, mode: Mode) -> bool:
+        """Return whether a recovery would create an empty cluster that no operator has asked for."""
+        is_confirmed = self.is_creation_ordered or not self.unreachable_hosts.isdisjoint(self.lost_hosts)
+        is_needed = isinstance(mode, CreationDeferred) and mode.needs_confirmation
+        return is_needed and not is_confirmed and not self.list_instances()
 
     def list_manifests(self) -> list[Manifest]:
         manifests = (entry.configuration.manifest for entries in self.entries.values() for entry in entries)

@@ -11,6 +11,7 @@ from ackctl.protocol.observation import Observation
 from ackctl.protocol.reasons import (
     AwaitingHosts,
     ConflictingHistories,
+    CreationUnconfirmed,
     ImportIncomplete,
     NoCapacity,
     Reason,
@@ -63,8 +64,11 @@ def choose_initial_mode(record: ClusterRecord, inventory: Inventory) -> Mode:
     has_unknown_predecessor = inventory.find_deleted_clusters().keys() - record.abandoned_cluster_ids
     if has_unknown_predecessor or inventory.is_name_in_use(record.abandoned_cluster_ids):
         return Recovering()
-    if inventory.unreachable_hosts or not inventory.placements:
-        return CreationDeferred(tuple(sorted(inventory.unreachable_hosts)))
+    needs_confirmation = inventory.is_store_incomplete or (
+        isinstance(record.mode, CreationDeferred) and record.mode.needs_confirmation
+    )
+    if needs_confirmation or inventory.unreachable_hosts or not inventory.placements:
+        return CreationDeferred(tuple(sorted(inventory.unreachable_hosts)), needs_confirmation)
     return Managed()
 
 
@@ -93,6 +97,8 @@ def find_awaited_hosts(record: ClusterRecord, unchecked_hosts: Set[str]) -> tupl
 def find_unmanaged_reason(record: ClusterRecord, observations: Iterable[Observation]) -> Reason | None:
     """Return why the planner must take no step, or None."""
     match record.mode:
+        case CreationDeferred(unreachable_hosts=(), needs_confirmation=True):
+            return CreationUnconfirmed(record.name)
         case CreationDeferred(unreachable_hosts=hosts):
             return AwaitingHosts(record.name, hosts) if hosts else NoCapacity(record.spec.replicas + 1)
         case Importing(hosts=hosts):

@@ -24,7 +24,7 @@ from ackctl.protocol.configuration import (
     Version,
     WriteMode,
 )
-from ackctl.protocol.reasons import ConflictingHistories, ImportIncomplete, Reason
+from ackctl.protocol.reasons import ConflictingHistories, CreationUnconfirmed, ImportIncomplete, Reason
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
     UNREPORTED_INCARNATION,
@@ -87,6 +87,8 @@ def recover_cluster(
     if not manifest.is_ended:
         recovery.require_highest_term()
     recovery.require_declared_engine()
+    if inventory.lacks_confirmation(record.mode):
+        raise _create_error(record, CreationUnconfirmed(record.name))
     cluster_ids = {
         *manifest.abandoned_cluster_ids,
         *deleted_clusters,

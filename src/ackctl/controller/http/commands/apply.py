@@ -38,6 +38,10 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
     needs_inventory = new_hosts or not all(cache.get_existing_cluster(name) for name in request.clusters)
     hosts = cache.hosts.values | new_hosts if needs_inventory else {}
     inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
+    if inventory.cluster_names - cache.clusters.values.keys():
+        # Another controller may have created them during the request.
+        await cache.catch_up(INVENTORY_TIMEOUT)
+    inventory.compare_with_store(cache.clusters.values)
     _reject_host_aliases(
         {name: inventory.agent_ids.get(name, host.agent_id) for name, host in hosts.items()}, new_hosts
     )

@@ -4,6 +4,8 @@ import dataclasses
 import time
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from ackctl.api import types as api
 from ackctl.controller.agents.client import FleetInventory
 from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits
@@ -14,6 +16,7 @@ from ackctl.protocol.guard.recovery import Rebuild
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.derived_manifest import UNKNOWN_HOST_PREFIX
 from ackctl.protocol.recovery.identity import create_manifest
+from ackctl.protocol.recovery.inventory import Inventory
 from ackctl.protocol.recovery.orphans import request_orphan_deletion
 from ackctl.protocol.recovery.rebuild import is_recovery_required, recover_cluster
 
@@ -25,18 +28,18 @@ async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> li
     inventory = await context.agents.wait_for_inventory(dict(cache.hosts.values), names, request.lost_hosts)
     _require_known_lost_hosts(cache, inventory, request.lost_hosts)
 
+    def get_inventory(name: str) -> Inventory:
+        return replace(inventory.get_inventory(name, request.lost_hosts), is_creation_ordered=request.create)
+
     def recover_if_required(record: ClusterRecord) -> ClusterRecord:
-        cluster_inventory = inventory.get_inventory(record.name, request.lost_hosts)
+        cluster_inventory = get_inventory(record.name)
         if not is_recovery_required(record, cluster_inventory):
             return record
         return recover_cluster(record, cluster_inventory, time.time(), request.keep_history)
 
     return [
         dataclasses.replace(
-            edit,
-            transition=Rebuild(
-                inventory.get_inventory(edit.name, request.lost_hosts), request.keep_history is not None
-            ),
+            edit, transition=Rebuild(get_inventory(edit.name), request.keep_history is not None)
         )
         for edit in create_cluster_edits(cache, "adopt", request, recover_if_required)
     ]
