@@ -165,7 +165,7 @@ def test_incomplete_fleet_file_and_retired_hosts_create_no_second_cluster(start_
 
 
 def test_fleet_file_without_the_hosts_of_a_cluster_creates_no_second_one(start_fleet):
-    fleet = start_fleet(format_fleet_file("pay", replicas=1), host_count=4)
+    fleet = start_fleet(FLEET_FILE.replace("replicas = 2", "replicas = 1"), host_count=4)
     spec, host_specs = fleet.get_status("pay").spec, fleet.layout.get_host_specs()
     omitted_hosts = {instance.host for instance in fleet.get_status("pay").instances}
     fleet.run_command("cordon", *omitted_hosts)

@@ -31,6 +31,7 @@ ENTRIES = {
     for name, instance in RECORD.instances.items()
 }
 INVENTORY = Inventory(PLACEMENTS | {"other": replace(get_placement("a1"), host="other")}, ENTRIES)
+EMPTY_INVENTORY = Inventory(PLACEMENTS, dict.fromkeys(PLACEMENTS, ()))
 FOREIGN_ENTRY = InventoryEntry(
     attach_manifest(replace(RECORD, cluster_secret="other"), "db-1"), OBSERVATIONS["db-1"]
 )
@@ -59,6 +60,18 @@ REFUSALS = [
         recovery.ModeUpdate(Inventory(PLACEMENTS, {})),
         [set_record(mode=Managed())],
         [set_record(mode=CreationDeferred(()))],
+    ),
+    create_refusal(
+        "a host may have a cluster of that name",
+        recovery.ModeUpdate(EMPTY_INVENTORY),
+        [set_record(mode=Managed())],
+        [set_record(mode=CreationDeferred((), needs_confirmation=True))],
+    ),
+    create_refusal(
+        "no operator has confirmed",
+        recovery.Rebuild(EMPTY_INVENTORY),
+        [set_record(mode=Managed())],
+        [set_record(mode=CreationDeferred((), needs_confirmation=True))],
     ),
     create_refusal(
         "an import replaces",
