@@ -17,7 +17,7 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import Managed, Member, Recovering
+from ackctl.protocol.record import Managed, Member, Orphan, Recovering
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster
 from ackctl.protocol.recovery.orphans import review_host
@@ -150,6 +150,23 @@ def test_names_on_unregistered_hosts_are_not_reused():
         replace(RECORD, mode=Recovering(needs_fleet_file=True)), Inventory(PLACEMENTS, entries), now=100.0
     )
     assert record.last_instance_number >= SKIPPED_NAME_COUNT
+
+
+def test_new_record_takes_the_secret_of_the_agents():
+    entries = create_primary(1, [2]) | create_acker(2, source=1) | {"a3": [], "a4": []}
+    inventory = Inventory(PLACEMENTS, entries)
+    record = recover_cluster(declare_new_cluster("pay", RECORD.spec, "new", inventory), inventory, now=100.0)
+    secrets = {instance.configuration.cluster_secret for instance in record.instances.values()}
+    assert secrets == {record.cluster_secret} == {RECORD.cluster_secret}
+
+
+@pytest.mark.parametrize(("host", "expected_orphans"), [("a2", ()), ("a4", (Orphan("pay-2", "a4"),))])
+def test_second_instance_with_a_listed_name_is_an_orphan(host, expected_orphans):
+    record = recover_entries(create_primary(1, [2]) | create_acker(2, source=1) | {"a3": [], "a4": []})
+    (entry,) = create_acker(2, source=1)["a2"]
+    entry = replace(entry, observation=replace(entry.observation, incarnation="restarted"))
+    instances = Inventory(PLACEMENTS, {host: [entry]}).list_instances()
+    assert review_host(record, host, instances) == replace(record, orphans=expected_orphans)
 
 
 def test_name_of_a_deleted_instance_is_not_reused():

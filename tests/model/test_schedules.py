@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from collections import Counter
 
 import pytest
 
@@ -10,6 +11,8 @@ from ackctl.lab.model import campaign
 from ackctl.lab.model.exhaustive_search import OPERATIONS, Bounds
 from ackctl.lab.model.random_search import FIRST_FULL_SIZE_SEED, RandomSchedule
 from ackctl.lab.model.state import ViolationError
+from ackctl.protocol.commands import CommandError
+from ackctl.protocol.recovery import rebuild
 from ackctl.protocol.view import ClusterView
 
 
@@ -33,10 +36,23 @@ def test_every_fault_at_every_step(operation_name):
     assert_no_failure(campaign.check_partition(Bounds(1, 0, 0), (operation_name, None)))
 
 
-def test_random_schedules_with_restores():
+def test_random_schedules_with_restores(monkeypatch):
+    outcomes, recover_cluster = Counter(), rebuild.recover_cluster
+
+    def count_recovery(*arguments):
+        try:
+            record = recover_cluster(*arguments)
+        except CommandError as error:
+            outcomes["refused for a missing host"] += "--lost-host" in str(error)
+            raise
+        outcomes["without a primary" if record.failover else "with a primary"] += 1
+        return record
+
+    monkeypatch.setattr(rebuild, "recover_cluster", count_recovery)
     result = campaign.run_random_campaign(range(500), job_count=1, favors_restores=True)
     assert not result.failures, "\n".join([*result.failures[0].trace, result.failures[0].replay_command])
     assert result.endings["ready after accepted data loss"] > 0
+    assert set(+outcomes) == {"refused for a missing host", "without a primary", "with a primary"}
 
 
 def test_seed_replays_identically_in_other_processes():

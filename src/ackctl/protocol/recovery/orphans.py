@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Lifecycle, Version
-from ackctl.protocol.record import ClusterRecord, Orphan, Recovering
+from ackctl.protocol.record import UNREPORTED_INCARNATION, ClusterRecord, InstanceRecord, Orphan, Recovering
 from ackctl.protocol.recovery.histories import get_instance_history, get_record_history
 from ackctl.protocol.recovery.identity import is_same_instance
 from ackctl.protocol.recovery.inventory import FoundInstance
@@ -18,12 +18,20 @@ def contradicts_record(record: ClusterRecord, instance: FoundInstance) -> bool:
     return history.version > recorded.version or not recorded.is_successor_of(history)
 
 
+def _is_duplicate(member: InstanceRecord, instance: FoundInstance) -> bool:
+    """A member that a recovery did not find may be on a host that has another name now."""
+    own_incarnations = (None, UNREPORTED_INCARNATION, instance.observation.incarnation)
+    is_elsewhere = instance.placement.host != member.placement.host
+    return is_elsewhere and member.configuration.incarnation not in own_incarnations
+
+
 def _is_orphan(record: ClusterRecord, instance: FoundInstance) -> bool:
     configuration, member = instance.configuration, record.instances.get(instance.name)
     is_member = (
         member is not None
         and configuration.cluster_id == record.cluster_id
         and is_same_instance(configuration.instance_id, member.configuration.instance_id)
+        and not _is_duplicate(member, instance)
     )
     return not is_member and not configuration.is_final
 
