@@ -1,4 +1,4 @@
-"""A short slice of both campaigns in docs/model-checking.md."""
+"""A short slice of both campaigns in docs/development/model-checking.md."""
 
 import os
 import subprocess

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
-from ackctl.protocol.configuration import Predecessor, PrimaryRole, ReplicaRole, WriteMode
+from ackctl.protocol.configuration import FENCED_ROLE, Predecessor, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log_tail import CutTail, HoldTail, KeepTail
 from ackctl.protocol.record import ClusterRecord, Durability, Failover, Member, Switchover
@@ -122,7 +122,8 @@ class Promote(Step, frozen=True):
         predecessor = _find_unfenced_predecessor(record)
         record = _order_tail_cut(record, self.held_set)
         if record.primary and record.failover:
-            record = record_updates.fence_instance(record, record.primary.instance)
+            # Also for a fenced primary: only a new version brings its agent the manifest with the successor.
+            record = record_updates.configure_instance(record, record.primary.instance, role=FENCED_ROLE)
         elif record.primary:
             # After a switchover every instance holds a prefix of the history, so readers stay.
             name = record.primary.instance
