@@ -3,10 +3,11 @@ from msgspec.structs import replace
 
 from ackctl.config.limits import FleetLimits
 from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, count_required_claims
+from ackctl.controller.capacity.resources import FleetResources
 from ackctl.protocol.record import Member, ReplacementCause, RequestedReplacement
 from ackctl.protocol.record_updates import configure_instance, update_instance
 from tests.support.controller_records import SPEC, create_placed_record, create_resources, start_clone
-from tests.support.planned_cluster import PlannedCluster
+from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 
 def get_position(resources, record):
@@ -17,6 +18,10 @@ def get_position(resources, record):
 def enqueue_clone(resources, record, now):
     donor, *_, recipient = record.instances.values()
     resources.set_queued_clones(record.name, (resources.create_queue_entry(record, recipient, donor, now),))
+
+
+def get_holds(resources, hosts, replace_after=0):
+    return [resources.get_rebuild_hold(host, replace_after) for host in hosts.split()]
 
 
 def test_placement_prefers_the_emptiest_zone_and_then_the_emptiest_host():
@@ -106,19 +111,36 @@ def test_repair_that_waits_for_its_host_leaves_the_fleet_budget_to_others():
 def test_only_hosts_that_fail_together_hold_rebuilds():
     resources = create_resources("a1 a2 a3 b1", mass_failure_hosts=3, mass_failure_grace=500)
     resources.unreachable_since = {"b1": 0.0, "a1": 1000.0, "a2": 1001.0}
-    assert resources.get_rebuild_hold("a1") is None
+    assert get_holds(resources, "a1") == [0]
     resources.unreachable_since["a3"] = 1002.0
-    assert [resources.get_rebuild_hold(host) for host in ("a1", "a2", "b1")] == [1500.0, 1501.0, None]
+    assert get_holds(resources, "a1 a2 b1") == [1500.0, 1501.0, 0]
     resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
-    assert [resources.get_rebuild_hold(host) for host in ("a1", "a2")] == [None, None]
+    assert get_holds(resources, "a1 a2") == [0, 0]
 
 
 def test_hosts_that_return_from_a_mass_failure_get_time_to_attach():
-    resources = create_resources("a1 a2 a3 b1", mass_failure_hosts=3, mass_failure_grace=500)
+    resources = create_resources("a1 a2 a3 b1 b2 b3", mass_failure_hosts=3, mass_failure_grace=500)
     resources.unreachable_since = {"a1": 1000.0, "a2": 1000.0, "a3": 1000.0}
     resources.mark_host_reachable("a1", 1100.0)
-    holds = [resources.get_rebuild_hold(host) for host in ("a1", "a2", "a3", "b1")]
-    assert holds == [1220.0, 1220.0, 1220.0, None]
+    assert get_holds(resources, "a1 a2 a3 b1") == [1220.0, 1220.0, 1220.0, 0]
+
+
+def test_controller_that_was_isolated_holds_rebuilds_in_its_own_zone():
+    resources = create_resources("a1 a2 b1 b2 c1 c2")
+    resources.unreachable_since = dict.fromkeys(("a1", "a2", "b1", "b2"), 1000.0)
+    resources.mark_host_reachable("a1", 1100.0)
+    assert get_holds(resources, "c1 c2") == [1220.0, 1220.0]
+
+
+@pytest.mark.parametrize(("replace_after", "expected_delay"), [(30, 30), (600, 120)])
+def test_new_controller_observes_an_unhealthy_replica_before_it_replaces_it(replace_after, expected_delay):
+    cluster = PlannedCluster(replace_after=replace_after)
+    cluster.unreachable.add("db-3")
+    cluster.run_for(replace_after - 1, interval=1)
+    hosts, cluster.resources = cluster.resources.hosts, FleetResources(started_at=cluster.now)
+    cluster.resources.hosts = hosts
+    assert "schedule_replacement" not in get_kinds(cluster.run_for(expected_delay - 1, interval=1))
+    assert "schedule_replacement" in get_kinds(cluster.run_for(3, interval=1))
 
 
 @pytest.mark.parametrize(

@@ -88,7 +88,7 @@ async def serve_controller(
         tasks.create_task(cache.load_event_history())
         tasks.create_task(cache.write_probe.probe_periodically())
         await check_upgrade_order(cache, supervisor.streams, membership.address)
-        tasks.create_task(membership.keep_lease(supervisor.reaches_most_hosts))
+        tasks.create_task(membership.keep_lease(supervisor.resources.reaches_most_hosts))
         tasks.create_task(prune_periodically(cache, membership, settings))
         tasks.create_task(OrphanScanner(supervisor.context, membership, agents).check_hosts_periodically())
         tasks.create_task(update_modes_periodically(supervisor.context, membership, agents))

@@ -45,8 +45,8 @@ class Resources(Protocol):
 
     def is_host_registered(self, host: str) -> bool: ...
 
-    def get_rebuild_hold(self, host: str) -> float | None:
-        """Return the time before which a mass failure that includes `host` must cause no rebuild."""
+    def get_rebuild_hold(self, host: str, replace_after: float) -> float:
+        """Return the time before which `host` may be part of a mass failure, which causes no rebuild."""
 
     def get_clone_queue_position(
         self,

@@ -35,7 +35,8 @@ RECOVERY_GRACE_PERIOD = 120.0
 class FleetResources:
     """Implements `protocol.resources.Resources`."""
 
-    def __init__(self) -> None:
+    def __init__(self, started_at: float = 0.0) -> None:
+        self._started_at = started_at
         self.hosts: dict[str, StoredHost] = {}
         self.unchecked_hosts: set[str] = set()
         self.limits = FleetLimits()
@@ -261,14 +262,25 @@ class FleetResources:
     def is_host_registered(self, host: str) -> bool:
         return host in self.hosts
 
+    def reaches_most_hosts(self) -> bool:
+        hosts = {name for name, host in self.hosts.items() if not host.is_draining}
+        return 2 * len(hosts & self.unreachable_since.keys()) <= len(hosts)
+
     def mark_host_reachable(self, host: str, now: float) -> None:
         if (self._get_outage_hold(host) or now) > now:
-            self._recovery_deadlines |= dict.fromkeys(self.unreachable_since, now + RECOVERY_GRACE_PERIOD)
+            # For the other controllers, the hosts that failed are those that an isolated one still reached.
+            held_hosts = self.unreachable_since if self.reaches_most_hosts() else self.hosts
+            self._recovery_deadlines |= dict.fromkeys(held_hosts, now + RECOVERY_GRACE_PERIOD)
         self.unreachable_since.pop(host, None)
 
-    def get_rebuild_hold(self, host: str) -> float | None:
-        recovery_deadline = None if self.is_draining(host) else self._recovery_deadlines.get(host)
-        return max(filter(None, (self._get_outage_hold(host), recovery_deadline)), default=None)
+    def get_rebuild_hold(self, host: str, replace_after: float) -> float:
+        if self.is_draining(host):
+            return 0.0
+        # A controller that has just started may have been part of the outage.
+        start_deadline = self._started_at + min(replace_after, RECOVERY_GRACE_PERIOD)
+        return max(
+            start_deadline, self._get_outage_hold(host) or 0.0, self._recovery_deadlines.get(host, 0.0)
+        )
 
     def _get_outage_hold(self, host: str) -> float | None:
         failed_at = self.unreachable_since.get(host)

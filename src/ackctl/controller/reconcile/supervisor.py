@@ -31,7 +31,7 @@ class Supervisor:
         agents: AgentClient,
         task_group: asyncio.TaskGroup,
     ) -> None:
-        self.resources = FleetResources()
+        self.resources = FleetResources(started_at=time.time())
         self.streams: dict[str, HostStream] = {}
         self.reconcilers: dict[str, Reconciler] = {}
         self.context = ReconcilerContext(
@@ -53,10 +53,6 @@ class Supervisor:
         cache.controllers.listeners.append(self._handle_controller_change)
         task_group.create_task(self.context.clock.run_ticks(self._check_timeouts))
         task_group.create_task(self._wake_waiting_clusters())
-
-    def reaches_most_hosts(self) -> bool:
-        hosts = {name for name, host in self.resources.hosts.items() if not host.is_draining}
-        return 2 * len(hosts & self.resources.unreachable_since.keys()) <= len(hosts)
 
     def handle_observation(self, previous: Observation | None, observation: Observation) -> None:
         if reconciler := self.reconcilers.get(observation.cluster):

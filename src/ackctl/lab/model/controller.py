@@ -73,8 +73,8 @@ class ModelResources:
     def is_host_registered(self, host: str) -> bool:
         return True
 
-    def get_rebuild_hold(self, host: str) -> float | None:
-        return None
+    def get_rebuild_hold(self, host: str, replace_after: float) -> float:
+        return 0.0
 
     def get_clone_queue_position(
         self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False

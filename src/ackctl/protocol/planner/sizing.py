@@ -91,7 +91,8 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
         timeout = max(
             record.spec.replace_after, _estimate_clone_loss(view, instance, instance.unhealthy_since)
         )
-        deadline = max(instance.unhealthy_since + timeout, resources.get_rebuild_hold(host) or 0.0)
+        hold_deadline = resources.get_rebuild_hold(host, record.spec.replace_after)
+        deadline = max(instance.unhealthy_since + timeout, hold_deadline)
     if view.now < deadline:
         yield Timer(deadline)
     else:
