@@ -11,7 +11,8 @@ from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.engines.mysql.locks import list_applier_blockers
 from ackctl.engines.mysql.no_ops import is_no_op_statement
 from ackctl.protocol.activity import ActivityKind, ActivitySample
-from tests.support.engine_cluster import wait_until
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -153,6 +154,8 @@ async def test_channel_that_requires_row_events_is_converted_without_a_loss(mysq
         ("use `; FLUSH `; DROP TABLE report", False),
         ("/*!80000 DROP TABLE */ flush", False),
         ("/* a */ DROP TABLE /* b */ flush", False),
+        ("--\nCREATE TABLE jobs (\n  repair DATE)", False),
+        ("--\nFLUSH STATUS", True),
         ("BEGIN", False),
     ],
 )
@@ -199,3 +202,62 @@ async def test_new_agent_does_not_search_the_log_for_proved_no_ops(mysql_cluster
     await replica.engine.connect()
     with mock.patch("ackctl.engines.mysql.no_ops.read_events_after_gtid", side_effect=AssertionError):
         assert len(no_op_set) == 2 and (await replica.engine.read_status()).no_op_set == no_op_set
+
+
+async def test_backup_lock_blocks_no_receiver_and_can_be_preempted(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    replicas = frozenset({replica.name})
+    await primary.engine.set_allowed_replicas(replicas)
+    await replica.detach()
+    await replica.execute_as_root(f"STOP REPLICA; {REQUIRE_ROW_FORMAT}")
+    await primary.execute_as_root("SET sql_log_bin = 0; DROP USER ackctl_fence")
+    async with primary.open_root_session() as primary_backup, replica.open_root_session() as replica_backup:
+        session_id = await primary_backup.read_value("LOCK INSTANCE FOR BACKUP; SELECT CONNECTION_ID()")
+        await replica_backup.execute("LOCK INSTANCE FOR BACKUP")
+        await get_result(primary.engine.connect())
+        with pytest.raises(EngineError, match="backup lock"):
+            await get_result(primary.engine.commit_empty_transactions(EMPTY_GTID_SET))
+        list_blockers, is_stored = primary.engine.list_allow_list_blockers, primary.context.stores_password
+        assert await list_blockers(replicas, stores_password=is_stored) == set()
+        assert await list_blockers(replicas, stores_password=not is_stored) == {session_id}
+        assert await list_blockers(frozenset(), stores_password=is_stored) == {session_id}
+
+        await get_result(replica.attach_to(primary))
+        assert await get_result(primary.write_row("key"))
+        assert await primary_backup.read_value("SELECT 1") and await replica_backup.read_value("SELECT 1")
+
+        await replica.detach()
+        assert await replica.engine.end_blocking_sessions() == 1
+        await get_result(replica.promote(1))
+
+
+async def test_relay_log_that_a_backup_has_kept_is_purged_without_a_receiver(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary)
+    async with replica.open_root_session() as backup:
+        await backup.execute("LOCK INSTANCE FOR BACKUP")
+        for _ in range(3):
+            await primary.execute_as_root("INSERT INTO app.items VALUES (UUID(), ''); FLUSH BINARY LOGS")
+        await replica.wait_until_applied(primary)
+        await replica.detach()
+        await backup.execute("UNLOCK INSTANCE")
+    assert (await replica.engine.read_log_inventory()).backlog_size > 0
+    await replica.engine.purge_relay_log()
+    await wait_until(replica.engine.read_log_inventory, lambda inventory: inventory.backlog_size == 0)
+
+
+async def test_preparation_for_a_promotion_causes_no_deadlock_of_the_applier(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary)
+    assert await primary.write_row("first")
+    await replica.wait_until_applied(primary)
+    async with replica.open_root_session() as reader:
+        await reader.execute("BEGIN; SELECT 1 FROM app.items WHERE name = 'first' FOR SHARE")
+        assert await primary.write_row("first", "changed") and await primary.write_row("second")
+        await wait_until(lambda: reader.list_threads("state LIKE %s", "Waiting for preceding%"))
+        preparation = replica.start_task(replica.engine.prepare_promotion(frozenset({primary.name})))
+        await wait_until(lambda: reader.list_threads("info REGEXP '^STOP|super_read_only = ON$'"))
+    await get_result(preparation)
+    await replica.wait_until_applied(primary)
+    query = "SELECT count_transactions_retries FROM performance_schema.replication_applier_status"
+    assert await replica.execute_as_root(query) == 0

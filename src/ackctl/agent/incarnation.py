@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ackctl.agent.activities import ActivityTracker, select_reported_activities
+from ackctl.agent.backup_wait import BackupWait
 from ackctl.agent.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
 from ackctl.agent.commit_meter import CommitMeter
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
@@ -61,6 +62,7 @@ class IncarnationMonitor:
         self._grantor = LeaseGrantor(instance.name, instance.wake_up)
         self._predecessor_fence = PredecessorFence(instance)
         self._catch_up_pacer = CatchUpPacer(instance)
+        self._backup_wait = BackupWait(instance)
         self._status: EngineStatus | None = None
         self._applied_configuration: Configuration | None = None
         """The last one whose effective role was read back, unless a setting has drifted since."""
@@ -216,6 +218,8 @@ class IncarnationMonitor:
         if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
             self._withdraw_confirmation()
+        if await self._backup_wait.has_ended(status):
+            self._withdraw_confirmation()
         if self._refused_demotion and (
             self._refused_demotion[0] is not configuration or not status.is_gate_open
         ):
@@ -269,7 +273,10 @@ class IncarnationMonitor:
         if await needs_stop_for_demotion(self._instance, configuration.tail_order):
             await self._instance.engine.stop()
             raise EngineError("the process was stopped, so that its waiting commits stay uncommitted")
-        if role != FENCED_ROLE and await self._instance.engine.switch_password(
+        await self._backup_wait.resolve_conflict(role, status)
+        if self._backup_wait.is_active:
+            role = replace(role, allowed_replicas=status.allowed_replicas)
+        elif role != FENCED_ROLE and await self._instance.engine.switch_password(
             stores_password=configuration.stores_password
         ):
             status = await self._read_status()
@@ -334,7 +341,7 @@ class IncarnationMonitor:
         self._gate.invalidate_barrier()
 
     def _get_confirmed_version(self, status: EngineStatus) -> Version | None:
-        configuration = self._applied_configuration
+        configuration = None if self._backup_wait.is_active else self._applied_configuration
         if configuration and configuration.incarnation in (None, status.incarnation):
             return configuration.version
         return None
@@ -357,6 +364,7 @@ class IncarnationMonitor:
                 "connected_replicas": status.connected_replicas,
                 "connected_acker_count": status.connected_acker_count,
                 "late_replicas": self._gate.late_replicas,
+                "is_allow_list_deferred": self._backup_wait.is_active,
                 "is_gate_open": status.is_gate_open and not status.is_read_only,
                 "commit_latency": instance.ack_waits.get_recent_latency(),
                 "commit_statistics": self._commit_meter.add_status(status, now),
@@ -396,7 +404,7 @@ class IncarnationMonitor:
             if self._refused_demotion
             else self._clients.blocker,
             settings=status.settings,
-            warnings=tuple(warning.message for warning in status.warnings),
+            warnings=(*(item.message for item in status.warnings), *self._backup_wait.get_warnings()),
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,

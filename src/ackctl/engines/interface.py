@@ -389,8 +389,16 @@ class Engine(ABC):
         raise EngineError(f"{type(self).__name__} cannot keep its readers")
 
     async def end_blocking_sessions(self) -> int:
-        """End the sessions whose locks block the applier or would block writes, and return their number."""
+        """End the sessions whose locks block the applier, writes or the allow list. Return their number."""
         return 0
+
+    async def purge_relay_log(self) -> None:
+        """Delete the received transactions that are applied, if the engine has kept any."""
+        return
+
+    async def list_allow_list_blockers(self, instances: frozenset[str], *, stores_password: bool) -> set[int]:
+        """Return the sessions for whose backups `switch_password` or `set_allowed_replicas` would wait."""
+        return set()
 
     @abstractmethod
     async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:

@@ -161,6 +161,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     late_replicas: frozenset[str] = frozenset()
     """Commits were waiting for these when the gate closed, or their round trip would close it."""
     is_gate_open: bool = False
+    is_allow_list_deferred: bool = False
+    """A backup keeps the agent from admitting or denying a replica, so it confirms no version."""
     released_at: Version | None = None
     """The confirmed version at which the agent last released waiting commits locally."""
     is_recovery_deferred: bool = False

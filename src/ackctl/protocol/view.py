@@ -80,9 +80,14 @@ class ClusterView(ClusterEvidence):
             return f"it has failed as an acker {instance.ack_failure_count} times; restart it to retry"
         if observation.is_applier_failed:
             return f"its applier makes no progress{detail}"
-        if self.is_detached_for_restart(instance):
+        if self.is_detached_for_restart(instance) or self._awaits_admission(instance):
             return None
         return None if observation.is_source_connected else f"it is not connected to the primary{detail}"
+
+    def _awaits_admission(self, replica: InstanceRecord) -> bool:
+        """A replacement would wait for the same backup."""
+        primary = self.primary_observation
+        return primary is not None and primary.is_allow_list_deferred and not self.is_acker(replica)
 
     def get_lag(self, replica: InstanceRecord) -> float:
         """Return 0 if the lag is unknown, which `get_problem` reports."""

@@ -107,6 +107,8 @@ class InstanceDiskMonitor:
                 self.usage = replace(usage, total_size=size, is_stopped=is_stopped, awaits_log_release=False)
             return IDLE_SCAN_INTERVAL
         async with asyncio.timeout(OPERATION_TIMEOUT):
+            if instance.is_receiver_paused and observation.held_set == observation.applied_set:
+                await instance.engine.purge_relay_log()
             inventory = await instance.engine.read_log_inventory()
         self._record_sizes(observation, inventory)
         file_system = await self._disk.read_file_system(self)

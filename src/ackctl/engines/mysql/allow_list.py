@@ -6,6 +6,7 @@ from collections.abc import Collection, Set
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.credentials import derive_replica_password
 from ackctl.engines.mysql.dump_threads import read_replica_threads
+from ackctl.engines.mysql.locks import list_backup_lock_holders
 from ackctl.engines.mysql.options import IS_OWN_USER, REPLICA_USER_PREFIX, UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.read_only import suspend_super_read_only
 from ackctl.engines.mysql.sessions import POLL_INTERVAL, Session
@@ -27,6 +28,20 @@ _ACCOUNT_QUERY = f"""
 
 async def list_unlocked_users(session: Session) -> set[str]:
     return {row["user"] for row in await session.execute(UNLOCKED_USERS_QUERY)}
+
+
+async def are_accounts_current(session: Session, users: Set[str], *, stores_password: bool) -> bool:
+    rows = await session.execute(_ACCOUNT_QUERY)
+    accounts = {(row["user"], row["is_stored"]) for row in rows if not row["is_locked"]}
+    return accounts == {(user, stores_password) for user in users}
+
+
+async def list_blocking_backups(session: Session, users: Set[str], *, stores_password: bool) -> set[int]:
+    """Return the holders of the backup lock, unless allowing only `users` needs no account statement."""
+    if not (session_ids := await list_backup_lock_holders(session)):
+        return set()
+    is_current = await are_accounts_current(session, users, stores_password=stores_password)
+    return set() if is_current and not (await read_replica_threads(session)).foreign_ackers else session_ids
 
 
 async def update_accounts(

@@ -90,10 +90,10 @@ class CloneRecipient:
             raise EngineError(f"cannot clone over a copy that holds the transactions {executed_set}")
         host, port = parse_address(donor_address)
         await set_clone_rate(session, rate_limit)
-        # A relay carries one uncompressed stream.
+        # A relay carries one uncompressed stream. With clone_block_ddl the donor would hold the backup lock.
         await session.execute(
             "SET GLOBAL clone_valid_donor_list = %s, GLOBAL clone_max_concurrency = 1, "
-            "GLOBAL clone_enable_compression = OFF",
+            "GLOBAL clone_enable_compression = OFF, GLOBAL clone_block_ddl = OFF",
             donor_address,
         )
         self._statement = asyncio.create_task(

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
+from ackctl.engines.mysql.locks import require_no_backup_lock
 from ackctl.engines.mysql.options import IS_OWN_USER, MAX_CONNECTION_COUNT, UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.read_only import suspend_super_read_only
 from ackctl.engines.mysql.sessions import SerialSession, Session
@@ -59,6 +60,8 @@ async def _exempt_own_accounts(reader: SerialSession, control: SerialSession) ->
             f"SELECT user AS user, host AS host FROM mysql.user WHERE {IS_OWN_USER} "
             "AND max_user_connections = 0 AND account_locked = 'N'"
         )
+        if rows:
+            await require_no_backup_lock(session)
     for row in rows:
         async with control.acquire() as session, suspend_super_read_only(session):
             await session.execute(

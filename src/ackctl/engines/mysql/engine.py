@@ -330,9 +330,10 @@ class MysqlEngine(Engine):
         users = {get_replica_user(self.context, instance) for instance in replicas}
         async with self._connection.control.acquire() as session:
             await replication.rotate_log_for_promotion(session)
-            await allow_list.create_locked_accounts(
-                session, self.context, users, stores_password=self._stores_password
-            )
+            async with replication.pause_applier(session):
+                await allow_list.create_locked_accounts(
+                    session, self.context, users, stores_password=self._stores_password
+                )
         self._prepared_users = users
 
     async def admit_markers(self) -> None:
@@ -366,6 +367,11 @@ class MysqlEngine(Engine):
     async def set_ack_count(self, ack_count: int | None) -> None:
         async with self._connection.control.acquire() as session:
             await semi_sync.set_ack_count(session, ack_count)
+
+    async def list_allow_list_blockers(self, instances: frozenset[str], *, stores_password: bool) -> set[int]:
+        users = {get_replica_user(self.context, instance) for instance in instances}
+        async with self._connection.status.acquire() as session:
+            return await allow_list.list_blocking_backups(session, users, stores_password=stores_password)
 
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         users = {get_replica_user(self.context, instance) for instance in instances}
@@ -409,6 +415,10 @@ class MysqlEngine(Engine):
         async with self._connection.logs.acquire() as session:
             await logs.purge_log(session, first_retained_file)
 
+    async def purge_relay_log(self) -> None:
+        async with self._connection.logs.acquire() as session:
+            await logs.purge_relay_log(session)
+
     async def restore_safe_settings(self) -> None:
         status = await self.read_status()
         async with self._connection.control.acquire() as session:
@@ -431,7 +441,7 @@ class MysqlEngine(Engine):
     async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
         connection = self._connection
         async with connection.control.acquire() as session:
-            await session.execute(no_ops.GRANT_STATEMENT)
+            await no_ops.ensure_privilege(session)
         await no_ops.commit_empty_transactions(connection.connector, gtid_set)
 
     async def start_clone(self, donor_address: str, rate_limit: int) -> None:

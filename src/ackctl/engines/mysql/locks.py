@@ -1,7 +1,8 @@
-"""The client sessions that hold locks on a replica."""
+"""The client sessions that hold locks against the applier or the agent."""
 
 from typing import NamedTuple
 
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.credentials import ADMIN_USER
 from ackctl.engines.mysql.sessions import Session
 
@@ -24,6 +25,11 @@ _EXPLICIT_LOCK_QUERIES = f"""
         OR (lock_type = 'SHARED_READ' AND object_schema NOT IN ('performance_schema', 'information_schema'))
         OR (object_type = 'GLOBAL' AND lock_type = 'SHARED')
     GROUP BY thread_id, processlist_id
+"""
+_BACKUP_LOCK_QUERY = f"""
+    SELECT processlist_id AS id FROM performance_schema.metadata_locks
+    STRAIGHT_JOIN {_CLIENT_THREADS} ON thread_id = owner_thread_id
+    WHERE object_type = 'BACKUP LOCK' AND lock_type = 'SHARED'
 """
 _APPLIER_BLOCKERS_QUERY = f"""
     SELECT processlist_id AS id, processlist_user AS user, object, is_conflict
@@ -70,6 +76,16 @@ async def list_explicit_lock_holders(session: Session) -> set[int]:
     }
 
 
+async def list_backup_lock_holders(session: Session) -> set[int]:
+    """LOCK INSTANCE FOR BACKUP blocks every account statement, also while it is only requested."""
+    return {row["id"] for row in await session.execute(_BACKUP_LOCK_QUERY)}
+
+
+async def require_no_backup_lock(session: Session) -> None:
+    if session_ids := await list_backup_lock_holders(session):
+        raise EngineError(f"sessions {sorted(session_ids)} hold the backup lock")
+
+
 async def list_applier_blockers(session: Session) -> list[LockHolder]:
     rows = await session.execute(_APPLIER_BLOCKERS_QUERY)
     explicit_holders = await list_explicit_lock_holders(session) if rows else set()
@@ -82,6 +98,6 @@ async def list_applier_blockers(session: Session) -> list[LockHolder]:
 
 async def end_blocking_sessions(session: Session) -> int:
     session_ids = {holder.session_id for holder in await list_applier_blockers(session)}
-    session_ids |= await list_explicit_lock_holders(session)
+    session_ids |= await list_explicit_lock_holders(session) | await list_backup_lock_holders(session)
     await session.kill_threads(session_ids)
     return len(session_ids)

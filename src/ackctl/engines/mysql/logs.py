@@ -6,6 +6,7 @@ import os
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError, LogFile, LogInventory
+from ackctl.engines.mysql.locks import list_backup_lock_holders
 from ackctl.engines.mysql.sessions import Session
 from ackctl.protocol.gtid import GtidSet
 
@@ -42,6 +43,12 @@ async def read_previous_set(session: Session, file: LogFile) -> GtidSet:
         if event["Event_type"] == "Previous_gtids":
             return GtidSet.parse(event["Info"])
     raise EngineError(f"{file.path} has no Previous_gtids event")
+
+
+async def purge_relay_log(session: Session) -> None:
+    """The applier purges only as it changes files, and skips that while a backup lock is held."""
+    if not await list_backup_lock_holders(session):
+        await session.execute("FLUSH LOCAL RELAY LOGS")
 
 
 async def purge_log(session: Session, first_retained_file: LogFile) -> None:

@@ -9,17 +9,17 @@ import uuid
 from pathlib import Path
 
 from ackctl.engines.mysql.credentials import MARKER_USER
+from ackctl.engines.mysql.locks import require_no_backup_lock
 from ackctl.engines.mysql.sessions import Connector, Row, Session
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.transport.files import write_private_file
 
-GRANT_STATEMENT = f"GRANT SESSION_VARIABLES_ADMIN ON *.* TO {MARKER_USER}@localhost"
 SEARCH_CHUNK_SIZE = 1024**2
 CACHE_FILE_NAME = "no-ops"
 """Each proof searches a log file, so repeating all of them would exceed the timeouts of a status read."""
 
 _NO_OP_PATTERN = re.compile(
-    r"(?:use `(?:[^`]|``)*+`; )?(?>\s|/\*![0-9]*|/\*.*?\*/|(?:--\s|#)[^\n]*)*+"
+    r"(?:use `(?:[^`]|``)*+`; )?(?>\s|/\*![0-9]*|/\*.*?\*/|(?:--(?=\s)|#)[^\n]*)*+"
     r"(?:FLUSH|ANALYZE|OPTIMIZE|REPAIR)\b",
     re.IGNORECASE | re.DOTALL,
 )
@@ -99,6 +99,12 @@ def _find_transaction(log_path: Path, gtid: tuple[str, int]) -> int | None:
                 if event_type == _GTID_EVENT_TYPE and end_position == position % 2**32:
                     return position
     return None
+
+
+async def ensure_privilege(session: Session) -> None:
+    """Let the marker account set gtid_next. A blocked GRANT would occupy `session` for the whole backup."""
+    await require_no_backup_lock(session)
+    await session.execute(f"GRANT SESSION_VARIABLES_ADMIN ON *.* TO {MARKER_USER}@localhost")
 
 
 async def commit_empty_transactions(connector: Connector, gtid_set: GtidSet) -> None:

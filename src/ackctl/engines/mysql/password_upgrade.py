@@ -9,7 +9,7 @@ from ackctl.transport.addresses import format_address
 async def switch_accounts(session: Session, context: InstanceContext, *, stores_password: bool) -> None:
     users = await allow_list.list_unlocked_users(session)
     if (
-        users
+        not await allow_list.are_accounts_current(session, users, stores_password=stores_password)
         and await allow_list.update_accounts(session, context, users, stores_password=stores_password)
         and not await session.read_value("SELECT @@global.offline_mode")
     ):

@@ -9,6 +9,7 @@ from asyncmy.errors import MySQLError
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.credentials import derive_password
 from ackctl.engines.mysql.files import get_authority_path
+from ackctl.engines.mysql.locks import list_backup_lock_holders
 from ackctl.engines.mysql.options import UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.sessions import Session, StatementError, log_in
 from ackctl.transport.addresses import parse_address
@@ -17,11 +18,9 @@ FENCE_USER = "ackctl_fence"
 
 
 async def ensure_fence_account(session: Session, context: InstanceContext) -> None:
-    """Create the account on a writable server. `session` does not log its statements."""
-    if await session.read_value(
-        "SELECT @@global.super_read_only OR EXISTS (SELECT 1 FROM mysql.global_grants WHERE user = %s)",
-        FENCE_USER,
-    ):
+    """Do nothing on a read-only server or during a backup. `session` must not log its statements."""
+    query = "SELECT @@global.super_read_only OR EXISTS (SELECT 1 FROM mysql.global_grants WHERE user = %s)"
+    if await session.read_value(query, FENCE_USER) or await list_backup_lock_holders(session):
         return
     await session.execute(
         f"CREATE USER IF NOT EXISTS {FENCE_USER} IDENTIFIED BY %s REQUIRE SSL {UNLIMITED_CONNECTIONS} "

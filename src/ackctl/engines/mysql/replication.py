@@ -1,12 +1,15 @@
 """The receiver and the applier of the default replication channel."""
 
 import asyncio
+import contextlib
 import re
 import time
+from collections.abc import AsyncIterator
 
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
 from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
 from ackctl.engines.mysql.files import get_authority_path
+from ackctl.engines.mysql.locks import list_backup_lock_holders
 from ackctl.engines.mysql.options import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.sessions import POLL_INTERVAL, Row, Session
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -130,6 +133,21 @@ async def is_receiver_without_password(session: Session) -> bool:
     )
 
 
+@contextlib.asynccontextmanager
+async def pause_applier(session: Session) -> AsyncIterator[None]:
+    """Enabling super_read_only deadlocks with workers that commit in order, which then sleep for 1 s."""
+    channel = await read_channel(session)
+    if channel is None or channel["Replica_SQL_Running"] != "Yes":
+        yield
+        return
+    await session.execute("STOP REPLICA SQL_THREAD")
+    try:
+        yield
+    finally:
+        if session.is_open:
+            await session.execute("START REPLICA SQL_THREAD")
+
+
 async def prepare_channel(session: Session, context: InstanceContext) -> None:
     """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
     if await read_channel(session) is None:
@@ -227,6 +245,9 @@ async def _permit_statement_events(session: Session, context: InstanceContext, c
         "SELECT gtid_only AND privilege_checks_username IS NULL "
         "FROM mysql.slave_master_info JOIN mysql.slave_relay_log_info"
     ):
+        return False
+    # The server refuses to stop the applier during a backup, and the receiver must not wait for its end.
+    if channel["Auto_Position"] and await list_backup_lock_holders(session):
         return False
     if channel["Auto_Position"] and not await _has_refused_statement(session, channel):
         deadline = time.monotonic() + _CONVERSION_TIMEOUT
