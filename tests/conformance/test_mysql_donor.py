@@ -157,6 +157,25 @@ async def test_server_started_without_the_donor_defaults_gets_them_while_it_runs
     await wait_until(lambda: donor.execute_as_root(query))
 
 
+@pytest.mark.parametrize("has_release_0_2_accounts", [False, True])
+async def test_relay_logs_in_at_a_donor_that_resolves_host_names(mysql_cluster, has_release_0_2_accounts):
+    (donor,) = await mysql_cluster.start_copies(1)
+    if has_release_0_2_accounts:
+        await donor.execute_as_root(
+            "SET sql_log_bin = OFF; SET GLOBAL super_read_only = OFF; "
+            "REVOKE BACKUP_ADMIN ON *.* FROM ackctl_clone@localhost"
+        )
+    await donor.engine.stop()
+    settings = MysqlSettings(donor.context.settings.options | {"skip_name_resolve": "OFF"})
+    donor.engine = donor.engine_class(dataclasses.replace(donor.context, settings=settings))
+    await donor.start_process()
+
+    connection = await donor.engine.get_clone_endpoint().connect_to_donor(donor.address)
+    await wait_for_thread(donor, "user = 'ackctl_clone' AND host LIKE 'localhost:%%'")
+    await connection.close()
+    assert await donor.execute_as_root("SELECT @@super_read_only")
+
+
 async def test_clone_outlasts_the_idle_timeout_of_its_donor(mysql_cluster):
     (donor,), recipient = await asyncio.gather(mysql_cluster.start_copies(1), mysql_cluster.start_recipient())
     await donor.execute_as_root("SET GLOBAL wait_timeout = 1")

@@ -8,6 +8,8 @@ from pathlib import Path
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.credentials import CLONE_USER
+from ackctl.engines.mysql.locks import list_backup_lock_holders
+from ackctl.engines.mysql.read_only import suspend_super_read_only
 from ackctl.engines.mysql.sessions import SerialSession, Session
 
 POLL_INTERVAL = 2.0
@@ -56,6 +58,17 @@ def has_global_keyring_manifest(program: str) -> bool:
     """A manifest that only refers to the one in the data directory gives a new instance no keyring."""
     path = Path(program).with_name("mysqld.my")
     return path.exists() and b"component_keyring" in path.read_bytes()
+
+
+async def ensure_relay_privilege(session: Session) -> None:
+    """Grant BACKUP_ADMIN to the local clone account of release 0.2, unless a backup would block that."""
+    query = (
+        "SELECT @@global.skip_name_resolve OR EXISTS (SELECT 1 FROM mysql.global_grants "
+        "WHERE user = %s AND host = 'localhost' AND priv = 'BACKUP_ADMIN')"
+    )
+    if not await session.read_value(query, CLONE_USER) and not await list_backup_lock_holders(session):
+        async with suspend_super_read_only(session):
+            await session.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
 
 
 async def abort_clones(session: Session) -> None:

@@ -280,9 +280,10 @@ def list_account_statements(context: InstanceContext) -> list[str]:
         f"CREATE USER IF NOT EXISTS {MARKER_USER}@localhost {identify(MARKER_USER)}",
         f"GRANT CONNECTION_ADMIN ON *.* TO {MARKER_USER}@localhost",
         f"GRANT SELECT, INSERT, DELETE ON ackctl.* TO {MARKER_USER}@localhost",
-        # The recipient runs CLONE as the local account, and logs in at the donor with the remote one.
+        # The recipient runs CLONE as the local account. The donor's relay logs in with the remote one, or
+        # with the local one if it connects over loopback and the server resolves host names.
         f"CREATE USER IF NOT EXISTS {CLONE_USER}@localhost {identify(CLONE_USER)}",
-        f"GRANT CLONE_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
+        f"GRANT CLONE_ADMIN, BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
         f"CREATE USER IF NOT EXISTS {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
         f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
         f"ALTER USER {ADMIN_USER}@localhost, {MARKER_USER}@localhost, {CLONE_USER}@localhost, {CLONE_USER} "

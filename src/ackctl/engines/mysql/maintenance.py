@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import EngineWarning, InstanceContext
-from ackctl.engines.mysql import allow_list, files, replication
+from ackctl.engines.mysql import allow_list, donor, files, replication
 from ackctl.engines.mysql.buffer_pool import BufferPool
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
@@ -51,6 +51,7 @@ class Maintenance:
                 files.LOG_OPTIONS["log_error_suppression_list"],
                 int(files.LOG_OPTIONS["log_error_verbosity"]),
             )
+            await donor.ensure_relay_privilege(session)
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
