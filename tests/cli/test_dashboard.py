@@ -102,7 +102,10 @@ async def test_outages_come_first_and_the_selection_stays(page, fleet):
 
 
 async def test_filter_selects_what_the_cli_selects(page, fleet):
-    stored = {cluster.name: SimpleNamespace(record=cluster) for cluster in fleet.clusters}
+    stored = {
+        cluster.name: SimpleNamespace(record=SimpleNamespace(spec=cluster.spec, is_tombstone=False))
+        for cluster in fleet.clusters
+    }
     selections = [
         ([], ["shard=1"]),
         (["orders-1"], []),

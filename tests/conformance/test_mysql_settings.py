@@ -194,11 +194,18 @@ async def test_persisted_startup_options_are_ignored(mysql_cluster):
     assert await instance.execute_as_root(query) == "0 1 OFF"
 
 
-@pytest.mark.parametrize(("ack_count", "expected_rotation_count"), [(None, 1), (1, 0)])
-async def test_first_allowed_replica_rotates_the_log_only_before_semi_sync_is_enabled(
-    mysql_cluster, ack_count, expected_rotation_count
+@pytest.mark.parametrize(
+    ("ack_count", "row_size", "expected_rotation_count"), [(None, 2**20, 1), (1, 2**20, 0), (None, 1, 0)]
+)
+async def test_first_allowed_replica_rotates_a_long_log_only_before_semi_sync_is_enabled(
+    mysql_cluster, ack_count, row_size, expected_rotation_count
 ):
     candidate, replica = await mysql_cluster.start_copies(2)
+    await candidate.execute_as_root(
+        "SET GLOBAL super_read_only = OFF; SET sql_log_bin = 1; "
+        f"CREATE TABLE app.filler AS SELECT REPEAT('x', {row_size}) AS content; "
+        "SET GLOBAL super_read_only = ON"
+    )
     await candidate.engine.set_ack_count(ack_count)
     async with candidate.open_root_session() as session:
         file_count = len(await session.execute("SHOW BINARY LOGS"))

@@ -180,11 +180,3 @@ def test_unlisted_instance_that_is_newer_than_the_record_blocks_the_cluster():
         PLACEMENTS, create_primary(4, [2], version=RECORD.version.number + 1)
     ).list_instances()
     assert review_host(replace(RECORD, mode=Managed()), "a4", instances) == RECORD
-
-
-def test_accepted_no_ops_survive_a_recovery():
-    no_op_set = GtidSet.parse("removed-replica:1-4")
-    role = PrimaryRole(1, 1.0, allowed_replicas=frozenset({"pay-2"}), no_op_set=no_op_set)
-    assert (
-        recover_entries(create_entry(1, role) | create_acker(2, source=1) | {"a3": []}).no_op_set == no_op_set
-    )

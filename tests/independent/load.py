@@ -26,7 +26,7 @@ class Load:
         self.create_session = create_session
         self.random = random.Random(seed)
         self.acknowledged_writes: list[Write] = []
-        self.login_errors: set[str] = set()
+        self.login_errors: list[tuple[str, str]] = []  # The instance and the message.
         self.addresses: dict[str, str] = {}
         self.requested_writers: list[str] = []  # Instances that get one more writer.
         self.is_stopping = False
@@ -42,6 +42,10 @@ class Load:
             self.thread.join()
         if self.failure:
             raise self.failure
+
+    def count_gate_refusals(self, instance: str) -> int:
+        """MySQL's closed gate refuses the login, so the client cannot send a write."""
+        return sum(name == instance and "3032" in message for name, message in self.login_errors)
 
     def run_thread(self) -> None:
         try:
@@ -75,7 +79,7 @@ class Load:
                     try:
                         await session.connect()
                     except SESSION_ERRORS as error:
-                        self.login_errors.add(str(error))
+                        self.login_errors.append((instance, str(error)))
                         raise
                     while not self.is_stopping:
                         await operation(instance, session)

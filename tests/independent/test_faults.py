@@ -51,7 +51,7 @@ def test_no_write_succeeds_below_the_floor(tmp_path, engine):
             if engine == "sim":
                 wait_until(lambda: any("NOREPLICAS" in item.error for item in history.writes), "NOREPLICAS")
             else:
-                wait_until(lambda: "3032" in str(experiment.load.login_errors.copy()), "error 3032")
+                wait_until(lambda: experiment.load.count_gate_refusals(primary), "error 3032")
         experiment.heal()
         experiment.wait_until_ready()
 

@@ -30,12 +30,18 @@ def inject_power_loss(experiment: Experiment, *node_names: str) -> None:
     ]
 
 
-def send_additional_write(experiment: Experiment, name: str) -> None:
+def send_additional_write(experiment: Experiment, name: str, *, accepts_refusal: bool = False) -> None:
     """Use a new connection, because the existing writers may all be waiting for acks."""
-    writes = experiment.history.writes
-    write_count = len(writes)
-    experiment.load.requested_writers.append(name)
-    wait_until(lambda: any(write.instance == name for write in writes[write_count:]), f"a write to {name}")
+    load, writes = experiment.load, experiment.history.writes
+    write_count, refusal_count = len(writes), load.count_gate_refusals(name)
+    load.requested_writers.append(name)
+    wait_until(
+        lambda: (
+            any(write.instance == name for write in writes[write_count:])
+            or (accepts_refusal and load.count_gate_refusals(name) > refusal_count)
+        ),
+        f"a write to {name}",
+    )
 
 
 @pytest.mark.parametrize("engine", ENGINES)
@@ -52,7 +58,8 @@ def test_primary_in_a_minority_commits_nothing(tmp_path, engine):
             experiment.wait_for_commits(300)
             # The held transactions of the deposed primary now reach its former replicas.
             partition.heal()
-            send_additional_write(experiment, primary)
+            # The successor's agent can now close the deposed primary's gate before the client logs in.
+            send_additional_write(experiment, primary, accepts_refusal=True)
             experiment.wait_for_commits(300)
 
 

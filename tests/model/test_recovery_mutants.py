@@ -34,8 +34,8 @@ def register_mutant(owner, attribute, first_seed=0):
 
 
 @register_mutant(modes, "choose_initial_mode")
-def rule_r2_create_while_a_host_is_unreachable(original, inventory):
-    return original(inventory) if inventory.list_instances() else Managed()
+def rule_r2_create_while_a_host_is_unreachable(original, record, inventory):
+    return original(record, inventory) if inventory.list_instances() else Managed()
 
 
 @register_mutant(rebuild, "choose_history")

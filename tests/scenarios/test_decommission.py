@@ -54,7 +54,7 @@ def test_release_fails_no_write(start_scenario, count):
         release_cluster(scenario)
         scenario.wait_for_writes(600)
         fleet, agents = scenario.fleet, scenario.fleet.layout.get_nodes("agent")
-        fleet.kill_nodes(agents)
+        kill_processes([fleet.launcher.find_process(agent) for agent in agents])
         for agent in agents:
             fleet.run_command(
                 "agent", "--config", str(fleet.launcher.get_config_path(agent)), "--stop-instances"

@@ -144,6 +144,9 @@ def test_scarce_disk_space_costs_retained_copies_logs_and_placements_but_no_writ
             assert status.reason_code == "no_disk_space" and removed.host in status.reason
         scenario.wait_until_ready()
 
+        if engine == "mysql":
+            # InnoDB extends a table of 1 MiB by 8 MiB, which is all the free space of this small disk.
+            scenario.run_as_root(scenario.primary, "ALTER TABLE app.ackctl_entry AUTOEXTEND_SIZE 16M, FORCE")
         host = scenario.fleet.get_instance(scenario.primary).host
         log_size = max(4 * MIB, measure_host(scenario, host) // 10)
         write_log(scenario, log_size)
