@@ -63,11 +63,21 @@ class Resize:
     copied_after: float = 0.0
     completed_after: float = math.inf
     ready_after: float = math.inf
+    progress: dict[str, dict[int, float]] = field(default_factory=dict)
+    """When each recipient first reported each count of copied bytes."""
+
+    def get_copy_rate(self) -> float:
+        """Return the mean bytes per second of the first recipient."""
+        times = next(iter(self.progress.values()), {})
+        if len(times) < 2:
+            return math.nan
+        return (max(times) - min(times)) / (times[max(times)] - times[min(times)])
 
     def describe(self, max_clone_rate: int) -> str:
         return (
             f"T {self.clone_size / max_clone_rate:.1f} s for {self.clone_size / MIB:,.0f} MiB, "
-            f"{len(self.attempts)} clones; copied after {self.copied_after:.1f} s, complete after "
+            f"{len(self.attempts)} clones at {self.get_copy_rate() / 1e6:.1f} MB/s; "
+            f"copied after {self.copied_after:.1f} s, complete after "
             f"{self.completed_after:.1f} s, ready {self.ready_after - self.copied_after:.1f} s after the copy"
         )
 
@@ -221,6 +231,8 @@ class Benchmark:
                     resize.clone_size = max(resize.clone_size, instance.clone.total_bytes)
                     resize.attempts.add((instance.name, instance.clone.attempt))
                     resize.copied_after = elapsed
+                    if copied_bytes := instance.clone.copied_bytes:
+                        resize.progress.setdefault(instance.name, {}).setdefault(copied_bytes, elapsed)
             previous_states, states = states, [instance.state for instance in status.instances]
             if states != previous_states or elapsed - reported_at >= REPORT_INTERVAL:
                 reported_at = elapsed
