@@ -4,6 +4,7 @@ On MySQL the links are kernel queues, so prefix the command with `unshare -rn`.
 """
 
 import argparse
+import asyncio
 import itertools
 import os
 import sys
@@ -21,6 +22,9 @@ from benchmarks.deployment import Parameters
 from benchmarks.relay.laws import LAWS, get_command
 from benchmarks.relay.links import prepare_loopback
 from benchmarks.relay.measurement import COLUMNS, SCENARIOS, measure_growth
+from benchmarks.relay.runbook import measure_manual_growth
+
+RUNBOOK = "runbook"
 
 
 def omit_new_request_fields() -> None:
@@ -37,7 +41,7 @@ def omit_new_request_fields() -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.relay", description=__doc__)
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
-    parser.add_argument("--laws", nargs="+", choices=LAWS, default=LAWS[:1])
+    parser.add_argument("--laws", nargs="+", choices=(*LAWS, RUNBOOK), default=LAWS[:1])
     parser.add_argument("--release", type=Path, help="run the src directory of release 0.2")
     parser.add_argument("--to", type=int, help="the final replica count, instead of the scenario's")
     parser.add_argument("--congestion-control", choices=("cubic", "bbr"), default="cubic")
@@ -60,8 +64,11 @@ def main() -> int:
     failure_count = 0
     for name, law in itertools.product(arguments.scenarios, commands):
         scenario = SCENARIOS[name]._replace(final_replicas=arguments.to or SCENARIOS[name].final_replicas)
-        with mock.patch.object(nodes, "ACKCTL_COMMAND", commands[law]):
-            figures, is_correct = measure_growth(scenario, parameters, arguments.timeline)
+        if law == RUNBOOK:
+            figures, is_correct = asyncio.run(measure_manual_growth(scenario, parameters))
+        else:
+            with mock.patch.object(nodes, "ACKCTL_COMMAND", commands[law]):
+                figures, is_correct = measure_growth(scenario, parameters, arguments.timeline)
         print(name, law, figures, flush=True)
         failure_count += not is_correct
     return 1 if failure_count else 0

@@ -2,6 +2,10 @@
 
 import socket
 import subprocess
+from collections.abc import Callable
+from typing import Any
+
+import psutil
 
 from ackctl.lab.fleet import LocalFleet
 from ackctl.protocol.configuration import PrimaryRole
@@ -11,6 +15,7 @@ from ackctl.transport.addresses import parse_address
 
 PACKET_SIZE = 9000
 BURST_DURATION = 0.001
+INGRESS_FILTER = "tc filter add dev lo ingress protocol ip"
 
 
 def run_command(command: str) -> None:
@@ -38,27 +43,29 @@ def limit_link(fleet: LocalFleet, name: str, bandwidth: int) -> None:
         call_admin(instance.runtime_directory, "set_link_bandwidth", bandwidth=bandwidth)
         return
     host = fleet.layout.get_node(instance.host).host
-    class_id = f"1:{host.rpartition('.')[2]}"
+    if not isinstance(instance.configuration.role, PrimaryRole):
+        # A donor's connection to its own relay stays on its host.
+        port = parse_address(instance.address)[1]
+        run_command(f"{INGRESS_FILTER} prio 1 u32 match ip src {host} match ip sport {port} 0xffff flowid :1")
+    matches = list_outbound_matches(fleet.find_process(name), lambda address: address.ip != host)
+    add_queue(f"1:{host.rpartition('.')[2]}", bandwidth, [f"match ip src {host}", *matches])
+
+
+def add_queue(class_id: str, bandwidth: int, matches: list[str]) -> None:
     burst_size = int(bandwidth * BURST_DURATION) + PACKET_SIZE
     rate = f"rate {bandwidth}bps burst {burst_size} cburst {burst_size} quantum {PACKET_SIZE}"
     run_command(f"tc class replace dev switch parent 1: classid {class_id} htb {rate}")
     run_command(
         f"tc qdisc replace dev switch parent {class_id} bfifo limit {int(bandwidth * QUEUE_DURATION)}"
     )
-    prefix = "tc filter add dev lo ingress protocol ip"
-    if not isinstance(instance.configuration.role, PrimaryRole):
-        # A donor's connection to its own relay stays on its host.
-        port = parse_address(instance.address)[1]
-        run_command(f"{prefix} prio 1 u32 match ip src {host} match ip sport {port} 0xffff flowid :1")
-    for match in (f"match ip src {host}", *list_replication_matches(fleet, name, host)):
+    for match in matches:
         run_command(f"tc filter add dev switch parent 1: protocol ip prio 2 u32 {match} flowid {class_id}")
-        run_command(f"{prefix} prio 2 u32 {match} action mirred egress redirect dev switch")
+        run_command(f"{INGRESS_FILTER} prio 2 u32 {match} action mirred egress redirect dev switch")
 
 
-def list_replication_matches(fleet: LocalFleet, name: str, host: str) -> list[str]:
-    """A replica's acks leave from an outbound connection, which does not have the address of its host."""
-    connections = fleet.find_process(name).net_connections()
-    addresses = (item.laddr for item in connections if item.type == socket.SOCK_STREAM)
+def list_outbound_matches(process: psutil.Process, is_outbound: Callable[[Any], bool]) -> list[str]:
+    """A replica's acks leave from an outbound connection, which does not have the address of its server."""
+    addresses = (item.laddr for item in process.net_connections() if item.type == socket.SOCK_STREAM)
     return [
-        f"match ip src {item.ip} match ip sport {item.port} 0xffff" for item in addresses if item.ip != host
+        f"match ip src {item.ip} match ip sport {item.port} 0xffff" for item in addresses if is_outbound(item)
     ]

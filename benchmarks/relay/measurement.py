@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from ackctl.agent.transfer.relay.messages import RelayUpdate
 from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays
 from ackctl.api.types import CloneStatus
-from ackctl.lab.load import summarize_latency
+from ackctl.lab import faults
+from ackctl.lab.load import History, summarize_latency
 from benchmarks.deployment import CLUSTER, Parameters
 from benchmarks.product import TIMEOUT_CLONE_COUNT, Product, start_product
 from benchmarks.relay.links import limit_link
@@ -28,6 +29,8 @@ SAMPLE_INTERVAL = 0.1
 SETTLE_DURATION = 3.0
 BURST_DURATION = 6.0
 BURST_FACTOR = 4
+RELAY_PAUSE_DURATION = 2.0
+"""The stream bypasses the relay meanwhile, and it resumes at its offset."""
 
 
 def reduce_donor_link(product: Product, clone: CloneStatus) -> None:
@@ -43,6 +46,18 @@ def kill_recipient(product: Product, clone: CloneStatus) -> None:
     product.fleet.kill_nodes([product.fleet.layout.get_node(product.fleet.get_instance(clone.chain[1]).host)])
 
 
+def inject_chain_faults(product: Product, clone: CloneStatus) -> None:
+    """Only the second recipient, whose relay dies, may lose its copy."""
+    agents = tuple(f"agent:{name}" for name in (clone.donor, *clone.chain))
+    product.experiment.inject(faults.Kill(("controllers", *agents))).heal()
+    relays = [product.fleet.get_instance(name).find_relay_processes()[0] for name in clone.chain]
+    relays[1].kill()
+    for relay in (relays[0], relays[3]):
+        relay.suspend()
+        time.sleep(RELAY_PAUSE_DURATION)
+        relay.resume()
+
+
 def start_burst(product: Product, clone: CloneStatus | None = None) -> None:
     product.load.start_burst(CLUSTER, BURST_DURATION, BURST_FACTOR)
 
@@ -55,6 +70,18 @@ class Scenario(NamedTuple):
     """The cap as a multiple of the link. T is the duration of a copy at the lower of the two."""
     disturb: Callable[[Product, CloneStatus], None] | None = None
     """Called a quarter into the copy."""
+
+    def adapt_parameters(self, parameters: Parameters) -> Parameters:
+        peak_factor = BURST_FACTOR if self.disturb is start_burst else 1
+        return replace(
+            parameters,
+            replicas=self.replicas,
+            ack_count=self.ack_count,
+            clone_rate=int(parameters.link_bandwidth * self.cap_factor),
+            clone_duration=parameters.clone_duration / max(1, self.cap_factor),
+            write_rate=parameters.write_rate / peak_factor,
+            peak_factor=peak_factor,
+        )
 
 
 SCENARIOS = {
@@ -69,6 +96,7 @@ SCENARIOS = {
     "six-catch-ups": Scenario(2, 2, 8, 1),
     "slow-recipient": Scenario(2, 1, 8, 0.5, slow_recipient),
     "dead-recipient": Scenario(2, 1, 8, 0.5, kill_recipient),
+    "chain-faults": Scenario(2, 1, 8, 0.5, inject_chain_faults),
 }
 
 
@@ -126,23 +154,45 @@ class CopyTrace:
         return max(rates, default=math.nan)
 
 
+class Growth(NamedTuple):
+    baseline: tuple[float, float]
+    start: float
+    copied_at: float
+    """When the first copy was complete."""
+    end: float
+    mean_rate: float
+    peak_rate: float
+    failed_clone_count: int
+    is_correct: bool
+
+
+def get_clone_duration(parameters: Parameters) -> float:
+    return parameters.data_size / min(parameters.clone_rate, parameters.link_bandwidth)
+
+
+def format_growth(growth: Growth, history: History, parameters: Parameters) -> str:
+    """Return the values of `COLUMNS`."""
+    baseline = summarize_latency(history, *growth.baseline).p99
+    summary, duration = summarize_latency(history, growth.start, growth.end), get_clone_duration(parameters)
+    ratios = (
+        (growth.end - growth.start) / duration,
+        (growth.copied_at - growth.start) / duration,
+        growth.mean_rate / parameters.link_bandwidth,
+        growth.peak_rate / parameters.clone_rate,
+        baseline * 1000,
+        summary.p99 / baseline,
+        summary.worst_window_p99 / baseline,
+    )
+    counts = f"{summary.longest_stall * 1000:.0f} {summary.failed_count} {growth.failed_clone_count}"
+    figures = " ".join(f"{ratio:.2f}" for ratio in ratios)
+    return f"{figures} {counts} {'ok' if growth.is_correct else 'VIOLATION'}"
+
+
 def measure_growth(
     scenario: Scenario, parameters: Parameters, prints_timeline: bool = False
 ) -> tuple[str, bool]:
-    link, duration, is_burst = (
-        parameters.link_bandwidth,
-        parameters.clone_duration,
-        scenario.disturb is start_burst,
-    )
-    parameters = replace(
-        parameters,
-        replicas=scenario.replicas,
-        ack_count=scenario.ack_count,
-        clone_rate=int(link * scenario.cap_factor),
-        clone_duration=duration / max(1, scenario.cap_factor),
-        write_rate=parameters.write_rate / (BURST_FACTOR if is_burst else 1),
-        peak_factor=BURST_FACTOR if is_burst else 1,
-    )
+    parameters, is_burst = scenario.adapt_parameters(parameters), scenario.disturb is start_burst
+    link, duration = parameters.link_bandwidth, get_clone_duration(parameters)
     trace = CopyTrace()
     with tempfile.TemporaryDirectory() as directory, start_product(Path(directory), parameters) as product:
         fleet = product.fleet
@@ -171,25 +221,18 @@ def measure_growth(
         end = time.monotonic()
         failed_clone_count = sum(event.kind == "fail_clone" for event in fleet.get_events(CLUSTER))
         history, report, problems = product.check_history()
-    baseline_end = baseline_start + BURST_DURATION if is_burst else start
-    baseline, growth = (
-        summarize_latency(history, baseline_start, baseline_end).p99,
-        summarize_latency(history, start, end),
-    )
     if prints_timeline:
         times = (start + second for second in range(-5, math.ceil(end - start)))
         latencies = (summarize_latency(history, time, time + 1).p99 for time in times)
         print("p99 by second, ms:", *(f"{latency * 1000:.0f}" for latency in latencies))
-    ratios = (
-        (end - start) / duration,
-        (copied_at - start) / duration,
-        trace.get_mean_rate() / link,
-        trace.get_peak_rate() / parameters.clone_rate,
-        baseline * 1000,
-        growth.p99 / baseline,
-        growth.worst_window_p99 / baseline,
+    growth = Growth(
+        baseline=(baseline_start, baseline_start + BURST_DURATION if is_burst else start),
+        start=start,
+        copied_at=copied_at,
+        end=end,
+        mean_rate=trace.get_mean_rate(),
+        peak_rate=trace.get_peak_rate(),
+        failed_clone_count=failed_clone_count,
+        is_correct=report.is_ok and not problems,
     )
-    is_correct = report.is_ok and not problems
-    counts = f"{growth.longest_stall * 1000:.0f} {growth.failed_count} {failed_clone_count}"
-    figures = " ".join(f"{ratio:.2f}" for ratio in ratios)
-    return f"{figures} {counts} {'ok' if is_correct else 'VIOLATION'}", is_correct
+    return format_growth(growth, history, parameters), growth.is_correct
