@@ -53,7 +53,8 @@ def main() -> int:
     parameters = msgspec.convert(dict(item.split("=") for item in arguments.set), Parameters, strict=False)
     if parameters.engine == "mysql":
         prepare_loopback(arguments.congestion_control)
-    os.environ["PYTHONPATH"] = str(Path(__file__).parents[2])
+    checkout = Path(__file__).parents[2]
+    os.environ["PYTHONPATH"] = f"{checkout / 'src'}:{checkout}"
     commands = {law: get_command(law, "ackctl") for law in arguments.laws}
     if arguments.release:
         omit_new_request_fields()
