@@ -3,6 +3,7 @@
 import asyncio
 import filecmp
 import signal
+import socket
 import ssl
 
 import pytest
@@ -13,7 +14,7 @@ from ackctl.agent.transfer.relay_process import list_relays
 from ackctl.protocol.configuration import ChainMember, CloneChain
 from ackctl.protocol.observation import InstanceState
 from ackctl.sim.files import BULK_FILE
-from ackctl.transport.addresses import parse_address
+from ackctl.transport.addresses import format_address, parse_address
 from ackctl.transport.certificates import create_pinned_certificate
 from tests.support.agent_harness import PRIMARY, WAIT_TIMEOUT
 
@@ -77,6 +78,19 @@ async def test_chain_starts_without_a_member_that_never_arrives(agent):
 
     late = await agent.wait_until(NAMES[0], lambda seen: seen.clone and seen.clone.error)
     assert "the donor's relay has ended" in late.clone.error
+
+
+async def test_recipient_reports_why_the_source_cannot_reach_its_donor(agent, monkeypatch):
+    await agent.bootstrap_primary()
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        address = format_address(*unused_socket.getsockname())
+        monkeypatch.setattr("ackctl.agent.transfer.donor.format_address", lambda *_: address)
+        await agent.send_configuration(NAMES[0], provisioning=agent.create_clone_order())
+
+        failed = await agent.wait_until(NAMES[0], lambda seen: seen.clone and seen.clone.error)
+
+    assert "the connection to the donor failed" in failed.clone.error
 
 
 @pytest.mark.parametrize("credentials", ["own", "other_cluster", "none"])

@@ -156,6 +156,9 @@ class CloneAttempt:
                 self._publish_progress(self._create_unanswered_sample(error))
                 timeout = min(CLONE_POLL_INTERVAL, get_wait_poll_interval(time.monotonic() - started_at))
             else:
+                if status.error:
+                    # The engine reports only a closed connection, and its relay knows the cause.
+                    await self._chain.update_relay(self._throttle.get_share())
                 if not status.is_complete:
                     self._raise_for_failure(self._chain.get_error(), status.error)
                 self._publish_progress(status.activity or ActivitySample(position=(status.copied_bytes,)))

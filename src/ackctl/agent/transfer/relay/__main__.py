@@ -56,12 +56,13 @@ async def run_relay(agent_listener: socket.socket, *listeners: socket.socket) ->
         error = str(group.exceptions[0]) or type(group.exceptions[0]).__name__
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(relay.close(), CLOSE_TIMEOUT)
-    status = replace(relay.apply_update(RelayUpdate()), error=error)
+    status = relay.apply_update(RelayUpdate())
+    status = replace(status, error=status.error or error)
     with contextlib.suppress(OSError):
         write_private_file(Path(RESULT_FILE), msgspec.json.encode(status))
     server.close()
     # A graceful end of each TLS connection would wait for its peer.
-    os._exit(1 if error else 0)
+    os._exit(1 if status.error else 0)
 
 
 if __name__ == "__main__":

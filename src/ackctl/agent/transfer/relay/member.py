@@ -63,7 +63,10 @@ class MemberRelay:
         self._share = update.share or self._share
         self._max_rate = update.limits.max_rate if update.limits else self._max_rate
         return RelayStatus(
-            offset=self._consumed_offset, max_rate=self._max_rate, rate_limit=self._route.rate_limit
+            offset=self._consumed_offset,
+            max_rate=self._max_rate,
+            rate_limit=self._route.rate_limit,
+            error=self._route.end_cause if self._route.end_offset == 0 else None,
         )
 
     async def run(self) -> None:
@@ -77,8 +80,6 @@ class MemberRelay:
             )
         if self._report_task.done():
             raise CloneStreamError(f"it was removed from the chain: {self._report_task.result()}")
-        if self._route.end_offset == 0:
-            raise CloneStreamError(self._route.end_cause)
 
     async def close(self) -> None:
         """The next member needs nothing more from this one: it resumes from the one before."""
