@@ -1,0 +1,269 @@
+"""The requests of the controller's HTTP API."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from ackctl.api.rollouts import RolloutOptions
+from ackctl.config.limits import FleetLimits
+from ackctl.config.spec import ClusterSpec, HostSpec
+
+MAX_REQUEST_SIZE = 8 * 1024**2
+MAX_POLL_TIMEOUT = 60.0
+MAX_HOLD_DURATION = 7 * 86400.0
+MAX_NAME_COUNT = 20_000
+
+IdempotencyKey = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,128}\Z")]
+Name = Annotated[str, Meta(max_length=253)]
+Names = Annotated[tuple[Name, ...], Meta(max_length=MAX_NAME_COUNT)]
+Labels = Annotated[tuple[Name, ...], Meta(max_length=64)]
+PollTimeout = Annotated[float, Meta(ge=0, le=MAX_POLL_TIMEOUT)]
+
+
+class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A request without fields, and the base of all others."""
+
+
+class Selection(Request, frozen=True, kw_only=True):
+    clusters: Annotated[
+        Names,
+        Meta(
+            description="Names or shell patterns. Without `clusters` and `labels`, a query selects every "
+            "cluster."
+        ),
+    ] = ()
+    labels: Annotated[Labels, Meta(description="`key=value` pairs, all of which must match.")] = ()
+
+
+class WaitRequest(Selection, frozen=True, kw_only=True):
+    timeout: PollTimeout = 10.0
+
+
+class EventsRequest(Request, frozen=True, kw_only=True):
+    cluster: Name | None = None
+    after: Annotated[
+        Annotated[int, Meta(ge=0, le=2**62)] | None,
+        Meta(
+            description="The `cursor` of the previous response. None returns the most recent `limit` events."
+        ),
+    ] = None
+    before: Annotated[
+        Annotated[int, Meta(ge=0, le=2**62)] | None,
+        Meta(description="Selects the events with a lower `sequence`, for paging backward."),
+    ] = None
+    kinds: Annotated[
+        Annotated[tuple[Name, ...], Meta(max_length=16)],
+        Meta(description="Selects the events of these kinds."),
+    ] = ()
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 1000
+    timeout: Annotated[PollTimeout, Meta(description="How long to wait if no event follows `after`.")] = 0.0
+
+
+class HistoryRequest(Request, frozen=True, kw_only=True):
+    cluster: Name
+    duration: Annotated[float, Meta(gt=0, le=12 * 3600)] = 900.0
+
+
+class RolloutsRequest(Request, frozen=True, kw_only=True):
+    rollout: Annotated[
+        Name | None,
+        Meta(
+            description="None selects the unfinished rollouts and those that finished in the last 24 hours."
+        ),
+    ] = None
+
+
+class Change(Request, frozen=True, kw_only=True):
+    idempotency_key: Annotated[
+        IdempotencyKey | None,
+        Meta(description="A repeated request returns its first result and changes nothing."),
+    ] = None
+
+
+class ApplyRequest(Change, frozen=True, kw_only=True):
+    hosts: Annotated[dict[Name, HostSpec], Meta(max_length=MAX_NAME_COUNT)] = {}
+    clusters: Annotated[dict[Name, ClusterSpec], Meta(max_length=MAX_NAME_COUNT)] = {}
+    limits: FleetLimits | None = None
+    expected_generations: Annotated[
+        Annotated[dict[Name, int], Meta(max_length=MAX_NAME_COUNT)],
+        Meta(description="By cluster. 0 expects that the cluster does not exist."),
+    ] = {}
+    dry_run: bool = False
+    rollout: Annotated[
+        RolloutOptions | None,
+        Meta(
+            description="None changes every cluster at once. Hosts, limits and new clusters are never "
+            "part of a rollout."
+        ),
+    ] = None
+
+
+class HostsRequest(Change, frozen=True, kw_only=True):
+    hosts: Names
+
+
+class CordonRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts keep their instances and get no new one."""
+
+
+class UncordonRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts accept instances again."""
+
+
+class DrainRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts are cordoned, and their instances are replaced."""
+
+    dry_run: bool = False
+    rollout: Annotated[RolloutOptions | None, Meta(description="None changes every cluster at once.")] = None
+
+
+class RetireRequest(HostsRequest, frozen=True, kw_only=True):
+    """The hosts must be cordoned and have no running instance."""
+
+
+class ClusterChange(Change, frozen=True, kw_only=True):
+    clusters: Annotated[
+        Names, Meta(description="As in `Selection`, but either `clusters` or `labels` is required.")
+    ] = ()
+    labels: Labels = ()
+    expected_generation: int | None = None
+    dry_run: bool = False
+
+
+class ResizeRequest(ClusterChange, frozen=True, kw_only=True):
+    replicas: Annotated[
+        int | None,
+        Meta(
+            description="With `remove`, the default is the declared count minus the number of removed "
+            "instances."
+        ),
+    ] = None
+    replica_delta: Annotated[
+        int | None,
+        Meta(
+            description="Added to each cluster's declared count. It needs `idempotency_key` or "
+            "`expected_generation`."
+        ),
+    ] = None
+    ack_count: int | None = None
+    ack_floor: int | None = None
+    remove: Names = ()
+    rollout: Annotated[RolloutOptions | None, Meta(description="None changes every cluster at once.")] = None
+
+
+class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
+    instance: Name
+    to_host: Name | None = None
+
+
+class SwitchoverRequest(ClusterChange, frozen=True, kw_only=True):
+    target: Name | None = None
+    ignore_window: Annotated[
+        bool, Meta(description="Permits a switchover outside the cluster's `switchover_window`.")
+    ] = False
+
+
+class FailoverRequest(ClusterChange, frozen=True, kw_only=True):
+    accept_data_loss: bool = False
+
+
+class HoldRequest(ClusterChange, frozen=True, kw_only=True):
+    instance: Name
+    duration: Annotated[
+        Annotated[float, Meta(ge=0, le=MAX_HOLD_DURATION)], Meta(description="0 ends the hold.")
+    ]
+
+
+class SkipWaitRequest(ClusterChange, frozen=True, kw_only=True):
+    """The current waits for clients and cache loads end. Later ones are not affected."""
+
+
+class RestartRequest(ClusterChange, frozen=True, kw_only=True):
+    """Every instance restarts once. A halted restart continues instead."""
+
+
+class ConfirmedChange(ClusterChange, frozen=True, kw_only=True):
+    confirm: Annotated[
+        Name, Meta(description="The name of the only cluster in `clusters`. Only `dry_run` needs none.")
+    ] = ""
+
+
+class DeleteRequest(ConfirmedChange, frozen=True, kw_only=True):
+    """The instances stop now, and their data is deleted after `removal_retention`."""
+
+
+class ReleaseRequest(ConfirmedChange, frozen=True, kw_only=True):
+    """The servers keep running semi-synchronously, without failover."""
+
+
+class PauseRequest(ClusterChange, frozen=True, kw_only=True):
+    """Failover, readmission and the K policy continue."""
+
+
+class ResumeRequest(ClusterChange, frozen=True, kw_only=True):
+    """The held resize steps, clones and deletions continue."""
+
+
+class CancelRequest(ClusterChange, frozen=True, kw_only=True):
+    """Unfinished replacements, removals, restarts, deletions and releases are withdrawn too."""
+
+
+class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
+    """Recover clusters from the state of their agents, after a loss or restore of the store."""
+
+    lost_hosts: Annotated[
+        Names,
+        Meta(description="Hosts that the recovery does not wait for. Writes that only they hold are lost."),
+    ] = ()
+    keep_history: Annotated[
+        str | None,
+        Meta(description="The ID of the history to continue, if the status reports `conflicting_histories`."),
+    ] = None
+    create: Annotated[
+        bool, Meta(description="Create an empty cluster if the status reports `creation_unconfirmed`.")
+    ] = False
+
+
+class DeleteOrphanRequest(ClusterChange, frozen=True, kw_only=True):
+    instance: str
+    host: str
+
+
+class RolloutChange(Change, frozen=True, kw_only=True):
+    rollout: Name
+
+
+class PauseRolloutRequest(RolloutChange, frozen=True, kw_only=True):
+    """Clusters that have started continue."""
+
+
+class ResumeRolloutRequest(RolloutChange, frozen=True, kw_only=True):
+    ignored_clusters: Annotated[
+        Names,
+        Meta(
+            description="The rollout no longer waits for these changed clusters, nor halts because of them."
+        ),
+    ] = ()
+
+
+class CancelRolloutRequest(RolloutChange, frozen=True, kw_only=True):
+    revert: Annotated[
+        bool, Meta(description="Declare the previous values of the changed clusters again.")
+    ] = False
+
+
+class AdoptServersRequest(Request, frozen=True, kw_only=True):
+    """Take over a running MySQL cluster. A repeated request resumes the adoption or changes nothing."""
+
+    cluster: Name
+    servers: Annotated[
+        Annotated[dict[str, str], Meta(min_length=1)],
+        Meta(
+            description="By host: the path, on that host, of a MySQL option file with an administrative "
+            "login."
+        ),
+    ]
+    admin_accounts: Annotated[
+        tuple[str, ...], Meta(description="The `user@host` accounts that may bypass the write gate.")
+    ] = ()
+    dry_run: bool = False
