@@ -2,11 +2,11 @@ import asyncio
 import math
 import time
 
-from ackctl.controller.reconcile.scheduler import FIFO_TURN_INTERVAL, PassScheduler
+from ackctl.controller.reconcile.scheduler import FIFO_PERMIT_INTERVAL, PassScheduler
 
 
-async def get_turn_order(commit_ages, prepare=lambda scheduler, tasks: None):
-    """Queue one pass for each cluster behind a running one, call `prepare`, and return the order of turns."""
+async def get_permit_order(commit_ages, prepare=lambda scheduler, tasks: None):
+    """Queue one pass for each cluster behind a running one, call `prepare`, and return their order."""
     scheduler, order, now = PassScheduler(1), [], time.monotonic()
 
     async def run_pass(cluster, age):
@@ -24,15 +24,15 @@ async def get_turn_order(commit_ages, prepare=lambda scheduler, tasks: None):
 
 async def test_failover_precedes_the_newest_step_which_precedes_new_work():
     ages = {"new": math.inf, "older": 0.02, "newest": 0.01, "failover": math.inf}
-    order = await get_turn_order(ages, lambda scheduler, _: scheduler.expedite_turn("failover"))
+    order = await get_permit_order(ages, lambda scheduler, _: scheduler.prioritize_cluster("failover"))
     assert order == ["failover", "newest", "older", "new"]
 
 
 async def test_new_work_does_not_starve():
-    order = await get_turn_order({"new": math.inf} | {f"c{index}": 0.0 for index in range(100)})
-    assert order.index("new") < FIFO_TURN_INTERVAL
+    order = await get_permit_order({"new": math.inf} | {f"c{index}": 0.0 for index in range(100)})
+    assert order.index("new") < FIFO_PERMIT_INTERVAL
 
 
-async def test_cancelled_waiter_keeps_no_turn():
-    order = await get_turn_order({"moved": 0.0, "next": math.inf}, lambda _, tasks: tasks["moved"].cancel())
+async def test_cancelled_waiter_keeps_no_permit():
+    order = await get_permit_order({"moved": 0.0, "next": math.inf}, lambda _, tasks: tasks["moved"].cancel())
     assert order == ["next"]

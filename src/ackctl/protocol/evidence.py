@@ -96,7 +96,7 @@ class ClusterEvidence:
         All must be fenced, so that a wrong claim of continuity loses no write that any acker still holds.
         """
         durability = self.record.durability
-        names = {member.instance for member in durability.ack_set}
+        names = durability.instance_names
         ackers = [
             replica
             for replica in self.replicas
@@ -170,7 +170,7 @@ class ClusterEvidence:
         return (
             instance is self.primary
             or instance.is_caught_up
-            or any(member.instance == instance.name for member in self.record.durability.ack_set)
+            or instance.name in self.record.durability.instance_names
             or any(
                 item.clone_order and item.clone_order.donor.instance == instance.name
                 for item in self.instances
@@ -209,7 +209,7 @@ class ClusterEvidence:
 
     def get_possible_holders(self) -> list[InstanceRecord]:
         """Return the replicas that may hold an acknowledged write. An errant acker keeps what it acked."""
-        acker_names = {member.instance for member in self.record.durability.ack_set}
+        acker_names = self.record.durability.instance_names
 
         def is_wiped(replica: InstanceRecord) -> bool:
             observation = self.get_current_observation(replica)

@@ -193,6 +193,11 @@ class Durability(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def active_members(self) -> frozenset[Member]:
         return self.ack_set - self.retiring
 
+    @property
+    def instance_names(self) -> set[str]:
+        """The instances that have any incarnation in `ack_set`."""
+        return {member.instance for member in self.ack_set}
+
 
 class Failover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     started_at: float

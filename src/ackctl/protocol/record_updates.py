@@ -40,6 +40,12 @@ def configure_primary(record: ClusterRecord, now: float, **role_changes: Any) ->
     return replace(record, barrier_requested_at=now, barrier_generation=record.generation)
 
 
+def configure_member(record: ClusterRecord, name: str, now: float, **changes: Any) -> ClusterRecord:
+    """`configure_instance` for an instance that may be the primary, whose barrier is then requested anew."""
+    record = configure_instance(record, name, **changes)
+    return configure_primary(record, now) if record.primary and record.primary.instance == name else record
+
+
 def fence_instance(record: ClusterRecord, name: str) -> ClusterRecord:
     if record.instances[name].configuration.role == FENCED_ROLE:
         return record

@@ -90,7 +90,7 @@ class Reconciler:
             self._assessment = None
             if self._is_woken.is_set() and not self._is_expedited and self._is_urgent():
                 self._is_expedited = True
-                self._context.scheduler.expedite_turn(self.name)
+                self._context.scheduler.prioritize_cluster(self.name)
             self._is_woken.set()
             return
         deadline = time.monotonic() + delay

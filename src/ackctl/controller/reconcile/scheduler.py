@@ -14,8 +14,8 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator
 
-FIFO_TURN_INTERVAL = 16
-"""One turn in this many goes to the longest waiter, so that no cluster starves."""
+FIFO_PERMIT_INTERVAL = 16
+"""One permit in this many goes to the longest waiter, so that no cluster starves."""
 CONTINUATION_WINDOW = 2.0
 
 
@@ -24,7 +24,7 @@ class PassScheduler:
 
     def __init__(self, max_pass_count: int) -> None:
         self._free_count = max_pass_count
-        self._turn_numbers = itertools.count(1)
+        self._permit_numbers = itertools.count(1)
         self._sequence_numbers = itertools.count()
         self._by_arrival: deque[asyncio.Future[None]] = deque()
         self._by_priority: list[tuple[float, int, asyncio.Future[None]]] = []
@@ -35,29 +35,29 @@ class PassScheduler:
         self, cluster: str, committed_at: float, *, is_urgent: bool
     ) -> AsyncIterator[None]:
         """`committed_at` is the monotonic time of the cluster's last transaction."""
-        turn = self._waiters[cluster] = asyncio.get_running_loop().create_future()
-        self._by_arrival.append(turn)
+        permit = self._waiters[cluster] = asyncio.get_running_loop().create_future()
+        self._by_arrival.append(permit)
         if is_urgent:
-            self.expedite_turn(cluster)
+            self.prioritize_cluster(cluster)
         elif time.monotonic() - committed_at < CONTINUATION_WINDOW:
-            heapq.heappush(self._by_priority, (-committed_at, next(self._sequence_numbers), turn))
-        asyncio.get_running_loop().call_soon(self._grant_turns)
+            heapq.heappush(self._by_priority, (-committed_at, next(self._sequence_numbers), permit))
+        asyncio.get_running_loop().call_soon(self._grant_permits)
         try:
-            await turn
+            await permit
             yield
         finally:
-            if self._waiters.get(cluster) is turn:
+            if self._waiters.get(cluster) is permit:
                 del self._waiters[cluster]
-            if turn.done() and not turn.cancelled():
+            if permit.done() and not permit.cancelled():
                 self._free_count += 1
-                self._grant_turns()
+                self._grant_permits()
 
-    def expedite_turn(self, cluster: str) -> None:
+    def prioritize_cluster(self, cluster: str) -> None:
         """Move a waiting cluster ahead of all that are not urgent."""
-        if (turn := self._waiters.get(cluster)) and not turn.done():
-            heapq.heappush(self._by_priority, (-math.inf, next(self._sequence_numbers), turn))
+        if (permit := self._waiters.get(cluster)) and not permit.done():
+            heapq.heappush(self._by_priority, (-math.inf, next(self._sequence_numbers), permit))
 
-    def _grant_turns(self) -> None:
+    def _grant_permits(self) -> None:
         while self._free_count:
             while self._by_arrival and self._by_arrival[0].done():
                 self._by_arrival.popleft()
@@ -65,7 +65,7 @@ class PassScheduler:
                 heapq.heappop(self._by_priority)
             if not self._by_arrival:
                 return
-            is_fifo_turn = next(self._turn_numbers) % FIFO_TURN_INTERVAL == 0 or not self._by_priority
-            turn = self._by_arrival[0] if is_fifo_turn else self._by_priority[0][2]
+            is_fifo_permit = next(self._permit_numbers) % FIFO_PERMIT_INTERVAL == 0 or not self._by_priority
+            permit = self._by_arrival[0] if is_fifo_permit else self._by_priority[0][2]
             self._free_count -= 1
-            turn.set_result(None)
+            permit.set_result(None)

@@ -21,7 +21,7 @@ def check_shutdown_orders(view: ClusterEvidence, after: ClusterRecord) -> None:
                 f"rule 16: {name} is not confirmed as a fenced replica outside a failover",
             )
             require(
-                all(member.instance != name for member in before.durability.ack_set),
+                name not in before.durability.instance_names,
                 f"rule 16: {name} restarts while it is in ack_set",
             )
         if new.disposition is Disposition.DELETION:

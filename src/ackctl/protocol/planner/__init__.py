@@ -198,7 +198,7 @@ def _plan_with_primary(
     yield from switchover.defer_spare_admissions(view, replication.plan_attachment(view, primary, role))
     yield from preparation.plan_holds(view)
     yield from preparation.plan_preparation_ends(
-        view, removal.get_unwanted_names(view) | restart.get_draining_names(view)
+        view, removal.get_removal_candidates(view) | restart.get_draining_names(view)
     )
     yield from sizing.plan_replacements(view, resources)
     if not record.is_paused:

@@ -70,7 +70,7 @@ def _get_retained_set(view: ClusterView, replica: InstanceRecord) -> GtidSet | N
     return None if observation.is_applier_failed or observation.is_log_failed else observation.applied_set
 
 
-def get_unwanted_names(view: ClusterView) -> set[str]:
+def get_removal_candidates(view: ClusterView) -> set[str]:
     """Return the replicas that `plan_removals` removes once it is safe."""
     if view.record.is_paused:
         return set()
@@ -143,7 +143,7 @@ def _plan_with_proof(
     create_step: Callable[[str, RemovalProof], Step],
 ) -> Step | Wait:
     record = view.record
-    if any(member.instance == instance.name for member in record.durability.ack_set):
+    if instance.name in record.durability.instance_names:
         return Wait(AwaitingBarrier(record.ack_count))
     if instance.required_barrier is None:
         return RequestBarrier(instance.name)

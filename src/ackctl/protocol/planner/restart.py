@@ -60,7 +60,7 @@ def _plan_shutdown(view: ClusterView, instance: InstanceRecord) -> Decision:
         return PostponeRestart(name, "the cluster needs it")
     if instance.is_defective or view.get_live_observation(instance) is None:
         return PostponeRestart(name, "it has failed")
-    is_in_ack_set = any(member.instance == name for member in view.record.durability.ack_set)
+    is_in_ack_set = name in view.record.durability.instance_names
     if is_in_ack_set or evidence is None or not instance.is_durable:
         return Wait(Restarting(name, "a barrier must pass without its acks"))
     if not (evidence.held_set <= evidence.applied_set or evidence.is_applier_failed):

@@ -126,9 +126,7 @@ def _release_donor(record: ClusterRecord, recipient: str, now: float) -> Cluster
         or donor.name in {item.donor.instance for item in other_orders if item}
     ):
         return record
-    record = record_updates.configure_instance(record, donor.name, clones_abandoned_at=record.version)
-    is_primary = record.primary is not None and record.primary.instance == donor.name
-    return record_updates.configure_primary(record, now) if is_primary else record
+    return record_updates.configure_member(record, donor.name, now, clones_abandoned_at=record.version)
 
 
 class FailClone(Step, frozen=True):

@@ -15,9 +15,7 @@ class SetPreparation(Step, frozen=True):
     preparation: Preparation | None
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = record_updates.configure_instance(record, self.instance, preparation=self.preparation)
-        is_primary = record.primary is not None and record.primary.instance == self.instance
-        return record_updates.configure_primary(record, now) if is_primary else record
+        return record_updates.configure_member(record, self.instance, now, preparation=self.preparation)
 
     def describe(self) -> str:
         if self.preparation is None:
