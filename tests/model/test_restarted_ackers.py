@@ -48,6 +48,17 @@ def test_wrong_claim_of_continuity_loses_no_write_that_an_acker_holds():
     assert liveness.check_completion(Execution(world)) == "ready"
 
 
+def test_primary_that_returns_in_time_restores_a_write_that_its_only_acker_lost_unnoticed():
+    world = liveness.create_ready_world(1, 1, 1)
+    for _ in range(2):
+        commit_write(world, "db-2")
+    writes = world.acknowledged_writes
+    assert faults.roll_back_log(world, "db-2")
+    faults.kill_process(world, "db-1")
+    liveness.run_until_idle(Execution(world))
+    assert world.record.primary.instance == "db-1" and world.acknowledged_writes == writes
+
+
 def test_mutant_that_trusts_continuity_while_an_acker_is_unreachable_loses_a_write():
     def find_any_quorum(view):
         is_quorum = len(view.get_unaccounted_members()) < view.record.durability.min_ack_count

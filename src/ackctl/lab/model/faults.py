@@ -101,10 +101,11 @@ def restore_old_disk(world: World, name: str, lost_count: int) -> bool:
 def roll_back_log(world: World, name: str) -> bool:
     """A replica loses its last transactions in a way that its agent does not notice."""
     node = world.nodes[name]
-    incarnations = node.log_incarnations
+    incarnations, held = node.log_incarnations, node.held
     if isinstance(node.role, PrimaryRole) or not restore_old_disk(world, name, 2):
         return False
     node.log_incarnations = incarnations
+    node.undetected_loss |= held & ~node.held
     return True
 
 

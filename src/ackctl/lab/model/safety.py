@@ -144,6 +144,10 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     for transaction, ack_count in world.acknowledged_writes:
         if transaction & held or is_forced:
             continue
+        # K ackers and the primary have failed, and no observation differs from that of K plain restarts.
+        undetected_count = sum(bool(node.undetected_loss & transaction) for node in world.nodes.values())
+        if 0 < ack_count <= undetected_count and not is_handover:
+            continue
         lost_count = sum(bool(node.lost & transaction) for node in world.nodes.values())
         holders = [node.name for node in _get_remaining_nodes(world) if node.held & transaction]
         # A write that succeeded without acks has no guaranteed copy but the primary's.

@@ -136,6 +136,8 @@ class Node(Struct):
     """What it has had applied and on disk."""
     lost: int = 0
     """The transactions that a fault has removed from this disk."""
+    undetected_loss: int = 0
+    """The part of `lost` after which the agent still claimed a continuous log."""
     exposed_writes: tuple[Write, ...] = ()
     """Successes without acks that no controller has heard of."""
     attached_at: int = 0
