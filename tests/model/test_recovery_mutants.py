@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from ackctl.lab.model import campaign, faults, liveness, restore, state
+from ackctl.lab.model import campaign, database, faults, liveness, restore, state
 from ackctl.lab.model.random_search import RandomSchedule
 from ackctl.lab.model.state import ViolationError
 from ackctl.protocol.configuration import Lifecycle
@@ -67,11 +67,6 @@ def rule_r3_omit_unverified_ackers(original, *arguments):
     return replace(record, durability=durability)
 
 
-@register_mutant(rebuild, "recover_cluster", first_seed=1434)
-def rule_r3_trust_the_hosts_of_a_backup(original, record, *arguments):
-    return original(replace(record, mode=Recovering()), *arguments)
-
-
 @register_mutant(orphans, "contradicts_record")
 def rule_r4_stop_another_cluster_as_an_orphan(original, record, instance):
     return False
@@ -122,3 +117,21 @@ def test_recovered_record_that_is_not_exposed_breaks_a_promise():
     world.record = replace(world.record, durability=replace(world.record.durability, is_exposed=False))
     with pytest.raises(ViolationError, match="promise 1"):
         run_until_idle(world)
+
+
+def test_recovery_that_trusts_the_hosts_of_a_backup_breaks_a_promise():
+    """The backup lists only a host that never received its instance."""
+    world = liveness.create_world(1, 1, 1)
+    run_until(world, lambda: "db-1" in world.nodes)
+    backup = world.record
+    faults.partition_host(world, "db-1")
+    run_until_idle(world)
+    database.submit_write(world, "db-2")
+    run_until_idle(world)
+    assert world.acknowledged_writes
+    restore.restore_store(world, backup, has_stale_sender=False)
+    heal_nodes(world)
+    assert not restore.recover_cluster(world)
+    world.store = world.store._replace(record=replace(world.store.record, mode=Recovering()))
+    with mock.patch.object(restore, "check_transition"), pytest.raises(ViolationError, match="promise 1"):
+        restore.recover_cluster(world)

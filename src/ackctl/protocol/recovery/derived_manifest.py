@@ -10,7 +10,6 @@ from ackctl.protocol.configuration import (
     PrimaryRole,
     ReplicaRole,
 )
-from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.record import UNKNOWN_INCARNATION, ClusterRecord, InstanceRecord
 from ackctl.protocol.recovery.histories import History
 from ackctl.protocol.recovery.identity import create_manifest_member
@@ -57,7 +56,6 @@ def derive_manifest(record: ClusterRecord, history: History, inventory: Inventor
         version=history.version,
         primary=(name, incarnation) if name else None,
         checkpoint=checkpoint,
-        no_op_set=role.no_op_set if isinstance(role, PrimaryRole) else EMPTY_GTID_SET,
         ack_count=role.ack_count if isinstance(role, PrimaryRole) else record.spec.ack_count,
         replica_count=min(member_count - 1, MAX_REPLICA_COUNT),
         last_instance_number=record.last_instance_number,
