@@ -134,3 +134,18 @@ def test_hold_delays_a_switchover_until_it_expires():
     assert get_kinds(cluster.run_for(34, 0.5)) == "set_hold"
     assert (cluster.get_state("db-2"), cluster.outcome.reason.code) == ("held", "instance_held")
     assert get_kinds(cluster.run_for(2)).startswith("set_hold gate_writes promote")
+
+
+def test_drain_moves_to_another_replica_when_ack_count_needs_the_drained_one():
+    cluster = ClusterWithClients(PreparationKind.STOP, hosts="a1 b1 c1 b2", replicas=3, cross_zone_acks=True)
+    ackers = cluster.record.durability.instance_names
+    (local_name,) = cluster.record.instances.keys() - ackers - {"db-1"}
+    cluster.record = commands.hold_instance(cluster.record, local_name, 5, cluster.now)
+    cluster.declare(replicas=2)
+    cluster.run_for(10)
+    assert any(cluster.record.instances[name].get_preparation(PreparationKind.STOP) for name in ackers)
+    cluster.declare(ack_count=2)
+    cluster.blocked_kinds = ()
+    cluster.run_for(10)
+    assert cluster.record.instances.keys() == {"db-1", *ackers}
+    assert cluster.record.completed_generation == cluster.record.generation

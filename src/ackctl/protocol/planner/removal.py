@@ -91,6 +91,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
     if len(retained) <= get_desired_size(view):
         return None
     zone_sizes = Counter(instance.placement.zone for instance in retained)
+    eligible_count = sum(item is not view.primary and view.is_ack_eligible(item) for item in retained)
     switchover_target = view.record.switchover.target if view.record.switchover else None
 
     def get_retention_priority(replica: InstanceRecord) -> tuple[int | bool, ...]:
@@ -105,6 +106,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             else 0,
             replica.is_caught_up and view.get_problem(replica) is None,
             not is_withheld_from_clients(view, replica),
+            view.is_ack_eligible(replica) and eligible_count <= view.record.spec.ack_count,
             replica.name == switchover_target,
             not is_older(view, replica, view.primary),
             replica.configuration.is_held,
