@@ -132,7 +132,7 @@ def _install_data(node: Node, transactions: int) -> None:
 
 
 def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
-    if node.clone is None or node.clone.attempt < order.attempt:
+    if node.clone is None or node.clone.attempt != order.attempt:
         node.clone, node.clone_snapshot = CloneProgress(attempt=order.attempt), 0
     elif node.clone.error:
         return False

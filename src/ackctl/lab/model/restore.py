@@ -144,11 +144,14 @@ def _check_orphan_deletion(node: Node, lifecycle: Lifecycle) -> None:
         raise ViolationError("promise 3", f"the orphan {node.name} is deleted without a proof or an order")
 
 
+def _is_in_current_epoch(world: World, node: Node) -> bool:
+    return node.configuration is not None and node.configuration.version.epoch == world.record.version.epoch
+
+
 def _check_forked_writes(world: World) -> None:
     """A copy that holds writes of another history accepts nothing from this one until an operator chooses."""
     for node in () if world.has_chosen_history else world.nodes.values():
-        is_configured = node.configuration and node.configuration.version.epoch == world.record.version.epoch
-        if is_configured and node.held & world.forked_transactions:
+        if _is_in_current_epoch(world, node) and node.held & world.forked_transactions:
             raise ViolationError("promise 1", f"{node.name} loses its history before an operator has chosen")
 
 
@@ -168,7 +171,10 @@ def _resume_management(world: World, record: ClusterRecord) -> None:
             raise ViolationError(
                 "promise 1", f"the recovery continues with the deposed primary {record.primary}"
             )
-    world.forked_transactions = (world.forked_transactions | combine_writes(missing)) & ~held
+    # A recovery that reached no agent leaves a primary that was deposed by force as it was: deposed.
+    if any(_is_in_current_epoch(world, node) for node in world.nodes.values()):
+        world.forked_transactions |= combine_writes(missing)
+    world.forked_transactions &= ~held
     world.acknowledged_writes = tuple(write for write in world.acknowledged_writes if write not in missing)
     world.record, world.store, world.is_recovered = record, None, True
     controller.invalidate_outcomes(world)

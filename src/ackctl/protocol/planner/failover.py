@@ -5,6 +5,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.candidates import choose_candidate, select_quorum
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
+from ackctl.protocol.planner.failure_detection import has_stuck_backlog
 from ackctl.protocol.planner.rejoin import choose_primary_fence, plan_primary_recovery
 from ackctl.protocol.reasons import (
     AwaitingApply,
@@ -37,8 +38,8 @@ HOST_RETURN_TIMEOUT = 10.0
 
 def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Decisions:
     observation = view.primary_observation
-    is_primary_healthy = (
-        observation is not None and not observation.is_log_failed and not primary.is_defective
+    is_primary_healthy = observation is not None and not (
+        observation.is_log_failed or primary.is_defective or has_stuck_backlog(observation)
     )
     if is_primary_healthy and not failover.is_ordered:
         yield AbortFailover(primary.name, "the same incarnation is healthy again")

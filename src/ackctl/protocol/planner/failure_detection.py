@@ -17,6 +17,8 @@ DISK_RETURN_TIMEOUT = 300.0
 def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decision | None:
     """Return None while the primary is healthy."""
     if view.primary_observation and not primary.is_defective:
+        if has_stuck_backlog(view.primary_observation):
+            return StartFailover(f"{primary.name} cannot apply the transactions that it has received")
         return _plan_log_failure(view, primary, view.primary_observation)
     observation = view.get_current_observation(primary)
     if view.record.primary_role is None or (observation and observation.state is InstanceState.DOWN):
@@ -41,6 +43,11 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
     if view.now < (deadline := primary.unhealthy_since + AGENT_RETURN_TIMEOUT):
         return Wait(reason, deadline)
     return StartFailover(f"no agent has a session with {primary.name}", is_primary_running=True)
+
+
+def has_stuck_backlog(primary: Observation) -> bool:
+    """A recovery can continue a promotion that never took effect, of a member that has replicated since."""
+    return primary.is_applier_failed and primary.held_set != primary.applied_set
 
 
 def _is_receiving(replica: Observation, is_primary_agent_reachable: bool) -> bool:

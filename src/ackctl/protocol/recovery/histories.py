@@ -1,10 +1,13 @@
 """Sorts what agents and the store hold under one cluster name into histories."""
 
 from collections.abc import Iterable
+from functools import reduce
+from operator import or_
 
 from msgspec import Struct
 
 from ackctl.protocol.configuration import INITIAL_VERSION, Manifest, Version, derive_id
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.record import ClusterRecord, HistorySummary
 from ackctl.protocol.recovery.identity import create_manifest
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
@@ -37,6 +40,26 @@ class History(Struct, frozen=True):
 
     def has_abandoned(self, other: "History") -> bool:
         return self.manifest is not None and other.cluster_id in self.manifest.abandoned_cluster_ids
+
+    def contains(self, other: "History") -> bool:
+        """Return whether keeping `other` could only lose writes, although no operator has accepted a loss."""
+        manifest, other_manifest = self.manifest, other.manifest
+        if not (manifest and other_manifest and other_manifest.primary):
+            return False
+        applied_set, other_applied_set = self._collect_applied_set(), other._collect_applied_set()
+        return (
+            not (manifest.forced_epoch or other_manifest.forced_epoch)
+            and self.cluster_id == other.cluster_id
+            and any(
+                item.name == other_manifest.primary[0] and item.observation.applied_set
+                for item in other.instances
+            )
+            and other_applied_set <= applied_set
+            and other_applied_set != applied_set
+        )
+
+    def _collect_applied_set(self) -> GtidSet:
+        return reduce(or_, (item.observation.applied_set for item in self.instances), EMPTY_GTID_SET)
 
     def create_summary(self) -> HistorySummary:
         return HistorySummary(

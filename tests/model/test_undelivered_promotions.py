@@ -1,0 +1,44 @@
+"""A promotion that only a lost store had recorded, and that appears after the recovery."""
+
+from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
+from ackctl.lab.model.execution import Execution
+from ackctl.protocol.recovery import histories
+from tests.model.test_regressions import apply_and_recover, commit_write, run_rounds, run_until
+
+
+def recover_without_the_promotion():
+    """Return the world, in which db-1 is still primary, and the lost record that promotes db-2."""
+    world = liveness.create_ready_world(2, 1, 1)
+    commands.order_failover(world, False)
+    run_until(world, lambda: world.record.primary.instance == "db-2")
+    lost_record = world.record
+    restore.restore_store(world, None)
+    assert apply_and_recover(world) and world.record.primary.instance == "db-1"
+    return world, lost_record
+
+
+def test_history_whose_transactions_another_holds_cannot_be_kept():
+    world, lost_record = recover_without_the_promotion()
+    assert controller.deliver_configurations(world, lost_record, ("db-2",))
+    assert agent.supervise_instance(world, "db-2")
+    run_rounds(world)
+    commit_write(world)
+    assert restore.review_hosts(world) and not apply_and_recover(world)
+    newer, older = histories.find_histories(world.store.record, restore._read_inventory(world))
+    assert not restore.recover_cluster(world, older.history_id)
+    assert restore.recover_cluster(world, newer.history_id)
+    assert liveness.check_completion(Execution(world)) == "ready"
+
+
+def test_recorded_primary_that_cannot_apply_its_backlog_is_replaced():
+    world, lost_record = recover_without_the_promotion()
+    run_until(world, lambda: database.get_connected_replicas(world, world.nodes["db-1"]))
+    faults.add_permanent_condition(world, "db-2", state.APPLIER_STALLED)
+    run_until(world, lambda: world.nodes["db-2"].held != world.nodes["db-2"].applied)
+    restore.restore_store(world, lost_record)
+    restore.apply_fleet_file(world)
+    faults.kill_process(world, "db-1")
+    world.has_accepted_data_loss = True
+    assert restore.choose_history(world, 1) and world.record.primary.instance == "db-2"
+    assert liveness.check_completion(Execution(world)).startswith("ready")
+    assert world.record.primary.instance != "db-2"
