@@ -74,12 +74,20 @@ def test_changed_copies_never_start(start_scenario):
         assert not scenario.get_events("register_incarnation")
 
 
-def test_copy_with_damage_below_the_file_system_is_replaced(start_scenario):
+@pytest.mark.parametrize(
+    ("engine", "fault_type"),
+    [
+        ("sim", faults.CorruptDisk),
+        pytest.param("mysql", faults.CorruptDisk, marks=pytest.mark.mysql),
+        pytest.param("mysql", faults.ForeignDisk, marks=pytest.mark.mysql),
+    ],
+)
+def test_copy_with_damage_that_its_seal_misses_is_replaced(start_scenario, fault_type):
     with start_scenario(removal_retention="8d") as scenario:
         [name] = shrink_cluster(scenario, 1)
         instance = scenario.fleet.get_instance(name)
         with scenario.inject(faults.Kill(f"agent:{name}")):
-            scenario.inject(faults.CorruptDisk(name))
+            scenario.inject(fault_type(name))
             state = StateFile.load(path := instance.directory / STATE_FILE_NAME).current
             seal = create_seal(instance.data_directory, state.seal.applied_set)
             path.write_bytes(msgspec.json.encode(msgspec.structs.replace(state, seal=seal)))

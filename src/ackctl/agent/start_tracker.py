@@ -26,8 +26,10 @@ class StartTracker:
             self._exit_count, self.exit_error = 0, None
         sample = self._read_sample(observation.state, engine)
         activities = self._activity_tracker.add_samples({ActivityKind.START: sample} if sample else {}, now)
+        if sample is None:
+            return observation
         # The agent's failure to connect to such a process is no error.
-        return replace(observation, activities=activities, error=self.exit_error) if sample else observation
+        return replace(observation, activities=activities, error=sample.error or self.exit_error)
 
     def _read_sample(self, state: InstanceState, engine: Engine) -> ActivitySample | None:
         if state is InstanceState.DOWN:

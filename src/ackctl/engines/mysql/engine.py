@@ -155,7 +155,8 @@ class MysqlEngine(Engine):
             return SerialSession(connector, await connector.open_session(ADMIN_USER))
 
         try:
-            session = await connector.open_session(ADMIN_USER)
+            with self._process.detect_login_refusal():
+                session = await connector.open_session(ADMIN_USER)
             await session.kill_threads(await session.list_threads("user = %s", MARKER_USER))
             await session.end_threads(
                 await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)

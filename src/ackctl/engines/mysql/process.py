@@ -12,10 +12,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
+from asyncmy.constants import ER
 
 from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
 from ackctl.engines.mysql.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
 from ackctl.engines.mysql.imported import ImportedServer, find_server_process
+from ackctl.engines.mysql.sessions import StatementError
 from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.protocol.activity import ActivitySample
 
@@ -51,6 +53,7 @@ class ServerProcess:
         self._has_begun_shutdown = False
         self._is_ready = False
         self._storage_error: str | None = None
+        self._login_refusal: str | None = None
         self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
 
@@ -68,7 +71,7 @@ class ServerProcess:
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0
         self._has_begun_shutdown = self._is_ready = False
-        self._storage_error = None
+        self._storage_error = self._login_refusal = None
         # mysqld refuses to start if the PID in a stale lock file has been reused.
         Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
         with self._error_log_path.open("ab") as error_log:
@@ -92,8 +95,20 @@ class ServerProcess:
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
+    @contextlib.contextmanager
+    def detect_login_refusal(self) -> Iterator[None]:
+        """A start has failed if the server refuses the agent's password, as on another cluster's files."""
+        try:
+            yield
+        except StatementError as error:
+            self._login_refusal = str(error) if error.code == ER.ACCESS_DENIED_ERROR else None
+            raise
+        self._login_refusal = None
+
     def read_start_sample(self) -> ActivitySample | None:
         process, has_begun_shutdown = self.find_process(), self._read_shutdown_flag()
+        if process and self._login_refusal and not has_begun_shutdown:
+            return ActivitySample(error=self._login_refusal)
         if process is None or (self._is_ready and not has_begun_shutdown):
             return None
         position = self._work_meter.read_position(process.pid)
