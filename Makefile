@@ -9,6 +9,9 @@ export OPENBLAS_NUM_THREADS := 1
 # An integration test runs about ten processes, so a worker gets two cores.
 WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 2))')
 
+# The servers of all workers would saturate one disk with fsyncs, so tests use memory if 16 GiB of it are free.
+TEST_DIRECTORY ?= $(shell df --output=avail /dev/shm | awk 'END { print ($$1 > 2^24 ? "/dev/shm" : "/tmp") }')
+
 # Runs an installer, and prints its output only if it fails.
 run_quietly = output=$$($(1) 2>&1) || { printf '%s\n' "$$output" >&2; exit 1; }
 
@@ -18,7 +21,7 @@ demo: .venv/installed
 	$(BIN)/ackctl lab run examples/demo.toml --engine $(ENGINE)
 
 test: lint tools
-	$(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
+	TMPDIR=$(TEST_DIRECTORY) $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
 
 bench: .venv/installed
 	$(BIN)/python -m benchmarks $(BENCHMARKS)
