@@ -2,6 +2,8 @@
 
 import json
 
+from msgspec.structs import replace
+
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import CloneProgress, CloneTiming, InstanceState, Observation
@@ -40,6 +42,16 @@ def test_timing_separates_the_phases_and_is_final_when_the_replica_serves():
     assert timer.add_observation(observe_replica(2500), True, 140) == CloneTiming(
         setup_seconds=4, restart_seconds=6, max_rate=100, copy_rate=50, apply_rate=200
     )
+
+
+def test_warm_up_is_timed_separately_from_the_catch_up():
+    timer = CloneTimer(max_rate=100, now=0)
+    timer.add_observation(observe_replica(500), False, 10)
+    for now, applied_count in ((20, 2500), (50, 2600)):
+        observation = replace(observe_replica(applied_count), preparation_blocker="the load of its cache")
+        assert timer.add_observation(observation, False, now) is None
+    timing = timer.add_observation(observe_replica(2700), True, 80)
+    assert (timing.apply_rate, timing.warm_up_seconds) == (200, 60)
 
 
 def test_short_phases_give_no_rate():

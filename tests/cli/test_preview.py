@@ -99,6 +99,8 @@ def test_running_clone_counts_its_remaining_bytes_at_its_measured_rate():
         (3000, {}, CLONE_SECONDS + 900 + 600),
         (3000, {"apply_rate": 12_000}, CLONE_SECONDS + 900 + 200),
         (3000, {"apply_rate": 20}, CLONE_SECONDS + 900 + 600),
+        (0, {"warm_up_seconds": 70}, CLONE_SECONDS + 900 + 70),
+        (0, {"warm_up_seconds": 5000}, CLONE_SECONDS + 900 + SPEC.warm_up_timeout),
         (0, {"max_rate": 10**9, "copy_rate": 10**8}, 2 * CLONE_SECONDS + 900),
         (0, {"max_rate": 10**8, "copy_rate": 10**8}, CLONE_SECONDS + 900),
     ],
@@ -112,6 +114,31 @@ def test_estimate_uses_the_timing_of_earlier_clones(commit_rate, measured_rates,
     (plan,) = fleet.preview_resize("pay", replicas=3, ack_count=2).clusters
     assert plan.estimated_seconds == pytest.approx(expected_seconds, abs=2)
     assert get_kinds(plan)[-2:] == ["raise_ack_count", "complete_resize"]
+
+
+def test_clones_of_an_empty_cluster_do_not_outvote_a_clone_of_its_data():
+    observation = ModeledFleet("pay").observations["pay"]["pay-2"]
+    empty_timing = CloneTiming(setup_seconds=1, restart_seconds=2, warm_up_seconds=1)
+    timing = CloneTiming(setup_seconds=5, restart_seconds=20, copy_rate=10**8, warm_up_seconds=60)
+    durations = CloneDurations(SPEC, 2 * [replace(observation, clone_timing=empty_timing)], 0, timing)
+    assert (durations.setup_seconds, durations.restart_seconds, durations.warm_up_seconds) == (5, 20, 60)
+
+
+@pytest.mark.parametrize(
+    ("data_size", "copy_rate", "has_warning"), [(10**12, 0, True), (10**12, 10**8, False), (10**8, 0, False)]
+)
+def test_long_estimate_without_a_timed_clone_has_a_warning(data_size, copy_rate, has_warning):
+    fleet, spec = ModeledFleet(), ClusterSpec(engine="mysql", replicas=2, ack_count=1, ack_floor=1)
+    fleet.advance_cluster(commands.create_record("pay", spec, "secret"), range(0, 10**6, 10**4))
+    timing = CloneTiming(setup_seconds=5, restart_seconds=2, copy_rate=copy_rate)
+    observations = {
+        name: replace(observation, data_size=data_size, clone_timing=timing)
+        for name, observation in fleet.observations["pay"].items()
+    }
+    record = commands.declare_spec(fleet.records["pay"], replace(spec, replicas=3))
+    (plan,) = preview_changes([record], {"pay": observations}, fleet.resources, NOW).clusters
+    assert plan.clone_count == 1
+    assert ("reaches max_clone_rate=200MB/s" in " ".join(plan.warnings)) == has_warning
 
 
 def test_copy_rate_outlives_its_instance_and_serves_clusters_without_their_own():

@@ -74,14 +74,17 @@ class CloneDurations:
     ) -> None:
         """`fleet_timings` are of other clusters, and supply the copy rate if this one has measured none."""
         timings = list(filter(None, (last_timing, *(item.clone_timing for item in observations))))
-        timings = timings or [DEFAULT_TIMINGS[spec.engine]]
+        # The clones that created the cluster copied almost nothing, so they must not outvote a later one.
+        rate_timings = [timing for timing in timings if timing.copy_rate]
+        timings = rate_timings or timings or [DEFAULT_TIMINGS[spec.engine]]
         self.setup_seconds = statistics.median(timing.setup_seconds for timing in timings)
         self._data_size = max((item.data_size for item in observations), default=0)
         self._max_rate: float = spec.max_clone_rate
         if isinstance(settings := spec.engine_settings, SimSettings):
             self._data_size = self._data_size or settings.data_size
             self._max_rate = min(self._max_rate, settings.link_bandwidth)
-        rate_timings = [timing for timing in timings if timing.copy_rate] or fleet_timings
+        rate_timings = rate_timings or list(fleet_timings)
+        self.is_copy_rate_assumed = not rate_timings and spec.engine != "sim"
         self._copy_rate = statistics.median(
             [self._predict_copy_rate(timing.copy_rate, timing.max_rate) for timing in rate_timings]
             or [self._max_rate]
@@ -107,6 +110,9 @@ class CloneDurations:
         # A copy includes the writes up to the start of its redo copy.
         backlog_seconds = self._recovery_size / self._copy_rate + self.restart_seconds
         self.catch_up_seconds = backlog_seconds * commit_rate / (apply_rate - commit_rate)
+        self.warm_up_seconds = min(
+            spec.warm_up_timeout, statistics.median(timing.warm_up_seconds for timing in timings)
+        )
 
     def estimate_clone(self, progress: CloneProgress | None) -> float:
         """Return the time until the recipient replicates. `progress` is that of a running clone."""

@@ -53,6 +53,8 @@ class CloneTiming(Struct, frozen=True, kw_only=True):
     """Bytes per second under the cap `max_rate`, or 0 if the copy was too short to tell."""
     apply_rate: float = 0.0
     """Transactions per second during the catch-up, or 0 if that was too short to tell."""
+    warm_up_seconds: float = 0.0
+    """From the end of the catch-up to the first reader."""
 
 
 class Exposure(Struct, frozen=True):

@@ -20,21 +20,26 @@ class CloneTimer:
         self._timing: CloneTiming | None = None
         self._attached_at = now
         self._attached_count = 0
+        self._caught_up_at: float | None = None
 
     def add_observation(self, observation: Observation, is_serving: bool, now: float) -> CloneTiming | None:
-        """Return the timing once the instance has caught up."""
+        """Return the timing once the instance serves."""
         if observation.clone:
             self._add_progress(observation.clone, now)
         elif self._timing is None and observation.is_source_connected:
             self._timing = self._create_timing(now)
             self._attached_at, self._attached_count = now, len(observation.applied_set)
-        if self._timing is None or not is_serving:
+        if self._timing is None:
             return None
-        if (duration := now - self._attached_at) < MIN_RATE_DURATION:
-            return self._timing
-        return replace(
-            self._timing, apply_rate=(len(observation.applied_set) - self._attached_count) / duration
-        )
+        # The only preparation of a replica that does not serve yet is the warm-up.
+        if self._caught_up_at is None and (is_serving or observation.preparation_blocker):
+            self._caught_up_at = now
+            if (duration := now - self._attached_at) >= MIN_RATE_DURATION:
+                applied_count = len(observation.applied_set) - self._attached_count
+                self._timing = replace(self._timing, apply_rate=applied_count / duration)
+        if self._caught_up_at is None or not is_serving:
+            return None
+        return replace(self._timing, warm_up_seconds=now - self._caught_up_at)
 
     def _add_progress(self, progress: CloneProgress, now: float) -> None:
         self._copied_at = now

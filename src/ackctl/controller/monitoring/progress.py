@@ -43,7 +43,11 @@ def estimate_remaining_seconds(view: ClusterView, queued_names: Collection[str])
     ]
     if not replicas or (primary := view.primary_observation) is None:
         return None
-    durations = CloneDurations(view.record.spec, view.observations.values(), primary.apply_rate)
+    record = view.record
+    durations = CloneDurations(
+        record.spec, view.observations.values(), primary.apply_rate, record.clone_timing
+    )
+    final_seconds = durations.catch_up_seconds + durations.warm_up_seconds
 
     def estimate_replica(replica: InstanceRecord) -> float:
         observation = view.observations.get(replica.name)
@@ -58,9 +62,9 @@ def estimate_remaining_seconds(view: ClusterView, queued_names: Collection[str])
                 return math.inf
             return observation.lag_seconds * primary.apply_rate / surplus_rate
         if view.is_in_first_recovery(replica):
-            return durations.restart_seconds + durations.catch_up_seconds
+            return durations.restart_seconds + final_seconds
         progress = observation.clone if observation and replica.clone_order else None
-        return durations.estimate_clone(progress) + durations.catch_up_seconds
+        return durations.estimate_clone(progress) + final_seconds
 
     admitted = [replica for replica in replicas if replica.name not in queued_names]
     seconds = max(map(estimate_replica, admitted or replicas))

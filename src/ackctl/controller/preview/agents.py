@@ -51,6 +51,10 @@ class ModeledAgents:
             record.spec, observations.values(), commit_rate, record.clone_timing, fleet_timings
         )
 
+    @property
+    def is_copy_rate_assumed(self) -> bool:
+        return self._durations.is_copy_rate_assumed
+
     def get_next_completion(self, now: float) -> float | None:
         times = (*self._completion_times.values(), *self._catch_up_times.values())
         return min((time for time in times if time > now), default=None)
@@ -146,7 +150,9 @@ class ModeledAgents:
         if key not in self._completion_times:
             completion_time = now + self._estimate_provisioning(instance.name, order)
             self._completion_times[key] = completion_time
-            self._catch_up_times[instance.name] = completion_time + self._durations.catch_up_seconds
+            self._catch_up_times[instance.name] = (
+                completion_time + self._durations.catch_up_seconds + self._durations.warm_up_seconds
+            )
         return now >= self._completion_times[key]
 
     def _estimate_provisioning(self, name: str, order: CloneOrder | None) -> float:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping
 
 from ackctl.api.types import ClusterPlan, PlannedStep
-from ackctl.config.units import format_duration
+from ackctl.config.units import format_duration, format_rate
 from ackctl.controller.capacity.resources import FleetResources, RecordingResources
 from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.zones import survives_primary_zone_loss
@@ -21,6 +21,8 @@ from ackctl.protocol.view import ClusterView
 ROUND_TRIP_SECONDS = 0.03
 """From one store transaction to the reports that confirm its configurations."""
 MAX_STEP_COUNT = 2000
+MIN_WARNED_CLONE_DURATION = 60.0
+"""Seconds. An error in a shorter estimate does not need a warning."""
 _OMITTED_STEPS = steps.FinishProvisioning, steps.MarkCaughtUp, steps.MarkDurable
 """These record progress and change nothing."""
 
@@ -139,6 +141,15 @@ class ClusterRun:
             isinstance(step, steps.StartAcking | steps.StartClone) for step in self._reported_steps
         ):
             yield self._divergence
+        if (
+            self._agents.is_copy_rate_assumed
+            and self._last_step_at - self._started_at >= MIN_WARNED_CLONE_DURATION
+            and any(isinstance(step, steps.StartClone) for step in self._reported_steps)
+        ):
+            yield (
+                "no clone has been timed yet, so the estimate assumes that the copy reaches "
+                f"max_clone_rate={format_rate(spec.max_clone_rate)} and omits the warm-up"
+            )
         if record.is_paused:
             yield "paused; no resize step runs until `ackctl resume`"
         if self._initial_record.restart:
