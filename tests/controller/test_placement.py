@@ -147,9 +147,31 @@ def test_grown_cluster_fails_over_after_the_loss_of_the_primary_zone(name, repli
     assert "promote" in get_kinds(cluster.run_for(20, interval=0.1))
 
 
-def test_plan_warns_if_only_the_primary_zone_has_room():
+def grow_in_the_primary_zone():
     cluster = PlannedCluster()
     cluster.declare(replicas=3, zones=(list_zones(cluster)[0],))
+    assert not any("zone" in warning for warning in preview_clusters(cluster).clusters[0].warnings)
+    assert "complete_resize" in get_kinds(cluster.run_for(10))
+    assert cluster.record.durability.instance_names == {"db-2", "db-3"}
+    return cluster
+
+
+def test_cluster_that_grew_in_the_primary_zone_fails_over_after_its_loss():
+    cluster = grow_in_the_primary_zone()
+    cluster.unreachable = {"db-1", "db-4"}
+    assert "promote" in get_kinds(cluster.run_for(20, interval=0.1))
+
+
+def test_replica_in_the_primary_zone_acks_once_the_cluster_has_no_other_spare():
+    cluster = grow_in_the_primary_zone()
+    cluster.declare(ack_count=2)
+    assert "complete_resize" in get_kinds(cluster.run_for(10))
+    assert cluster.record.durability.instance_names == {"db-2", "db-3", "db-4"}
+
+
+def test_plan_warns_if_the_only_spare_acker_is_in_the_primary_zone():
+    cluster = PlannedCluster(replicas=1)
+    cluster.declare(replicas=2, zones=(list_zones(cluster)[0],))
     (plan,) = preview_clusters(cluster).clusters
     assert any("loss of the primary's zone" in warning for warning in plan.warnings)
 

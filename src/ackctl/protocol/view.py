@@ -138,6 +138,28 @@ class ClusterView(ClusterEvidence):
     def working_acker_count(self) -> int:
         return sum(self.is_acker(replica) and not self.has_acker_failed(replica) for replica in self.replicas)
 
+    def is_ack_eligible(self, instance: InstanceRecord) -> bool:
+        """A replica that a resize has added does not start to ack in the zone `_saturated_zone`."""
+        is_candidate = instance.added_generation > 1 and not self.is_acker(instance)
+        if is_candidate and instance.placement.zone == self._saturated_zone:
+            return False
+        return super().is_ack_eligible(instance)
+
+    @functools.cached_property
+    def _saturated_zone(self) -> str | None:
+        """The primary's zone if it has K - 1 ackers, and the cluster has a spare acker.
+
+        With K ackers in that zone, rule 9 would block the failover after its loss.
+        """
+        if self.primary is None or self.primary.replacement_cause:
+            return None
+        record, zone = self.record, self.primary.placement.zone
+        ackers = list(filter(self.is_acker, self.replicas))
+        local_count = sum(acker.placement.zone == zone for acker in ackers)
+        staying_count = sum(not (acker.replacement_cause or self.has_acker_failed(acker)) for acker in ackers)
+        has_spare = staying_count > max(record.ack_count, record.spec.ack_count)
+        return zone if has_spare and local_count == record.ack_count - 1 else None
+
     def has_ack_quorum(self) -> bool:
         return self.working_acker_count >= self.record.ack_count
 

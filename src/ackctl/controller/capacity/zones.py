@@ -57,12 +57,12 @@ def survives_primary_zone_loss(record: ClusterRecord) -> bool:
     """Rule 9 permits a failover only if fewer than K ackers are lost with the primary."""
     if (primary := record.primary_instance) is None:
         return False
-    local_replica_count = sum(
-        instance.holds_slot and instance.has_data and instance.placement.zone == primary.placement.zone
+    local_acker_count = sum(
+        instance.member in record.durability.active_members
+        and instance.placement.zone == primary.placement.zone
         for instance in record.instances.values()
-        if instance is not primary
     )
-    return record.spec.cross_zone_acks or local_replica_count < record.ack_count
+    return record.spec.cross_zone_acks or local_acker_count < record.ack_count
 
 
 def _find_avoided_zone(record: ClusterRecord, replica_counts: Counter[str]) -> str | None:
