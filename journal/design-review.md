@@ -58,3 +58,68 @@ kind of step, not between two sends of one stored record. Scenario 1 reaches K=2
 - **Old disk of a deleted instance.** The test now waits until the record drops the instance. Its assertions
   are the same. The earlier window, in which the deletion is only sent again, was reached by a race and has no
   test with real processes in that file.
+
+# Design review of 0.3.0
+
+Recovery, leases, disk space, relaxed catch-up, chains, retained copies, rejoin, drains, rollouts and the lifecycle
+commands were built in parallel, so this review looked for faults between them. A model that wrote none of them read
+nearly all of `protocol/`, the agent without `transfer/`, the MySQL driver's gate and allow list, and the changes to
+existing fault tests. It did not read the relay, the rollout runner, the dashboard or the simulator.
+
+## Faults between features
+
+| Features | Fault | Change |
+|---|---|---|
+| Continuous logs, ordered failover | One acker lost its last writes unnoticed, and `failover` promoted it although the fenced primary held them. That loses a write after K failures. | A working primary is part of a quorum of restarted ackers. |
+| Health checks with `wait=1`, leases, rejoin | The agent took any listener for a controller. Behind HAProxy an isolated replica kept serving, and a crashed primary awaited its order forever. | It counts controller streams. |
+| Tail cut, stale reads | Only an order to cut the log made the agent kill a suspended primary. An ordered or forced failover can omit that order. | The agent reads the successor from the manifest. |
+| Manifests, orphans | A member's copy on another host counted as that member, and ran unreported. | It is an orphan. |
+| Reader drain, `cross_zone_acks` | A shrink kept draining an acker that K needed, and never ended. A random schedule found it. | Such an acker ranks above the other preferences. |
+
+My first change for the suspended primary failed its test: the primary was fenced before the promotion, so its
+configuration had no new version and no manifest reached it. A promotion now always gives it one.
+
+## Limits that were removed
+
+| Limit | Options | Choice |
+|---|---|---|
+| A fleet file omits every host of a cluster after a loss of the store | Each agent stores the fleet's host list; hosts named in other clusters' manifests must answer; any sign of a lost store makes a creation need confirmation | The third. The first needs a second membership protocol, and the second misses dedicated hosts. If no listed host holds any cluster, the input equals that of a first installation. |
+| Only a controller readmits a drained replica | The agent readmits while no controller is connected; the role carries the limit | The limit, because a connected controller can have lost its store. |
+| Growth puts the K-th acker in the primary's zone | Block the growth; `cross_zone_acks` by default; the new replica stands by | It stands by while there is another spare acker. Blocking fails every fleet with full zones, and the default would change all commit latencies. A cluster's only spare still acks there, and `plan` warns. |
+| A compaction drops other programs' history in etcd | A setting; a check for foreign keys | The check, before each compaction. |
+
+## Limits that stay
+
+| Limit | Why |
+|---|---|
+| Stale reads on open connections to a primary that is isolated without an agent, or has just resumed | `mysqld` checks no lease before a read, so only a server plugin or a proxy on the query path could refuse it. Another watchdog can die or pause with the agent, which systemd restarts after 1 s. The successor cannot wait, because that host looks like a dead one. |
+| A foreign replica's acks count until the next poll | Any account with `REPLICATION SLAVE` can set the user variable that the plugin reads. Revoking that from all accounts would end change data capture. It needs semi-sync enabled on the foreign server, and the exposure then holds every failover until a barrier passes. |
+| Only the disk bounds relay logs | A receiver stops at an eighth of the reserve. A long `ALTER` holds every applier at once, so a lower bound would stop all acks, and so all writes, while the disks have room. |
+| SIGTERM to `mysqld`, `sql_log_bin = OFF`, a write that changes no row, a replica's read of a waiting commit | They happen inside the engine, with no point at which the agent could intervene. |
+| Every copy returns with an old disk | More than K copies have failed, and nothing else holds the writes. |
+| A second promotion drops the remote fence of the first deposed primary | That primary must also stay isolated and without an agent until then. A list of predecessors could close the gate of one that is promoted again. |
+| An agent notices a silently lost controller after up to 45 s | Until then a replica serves beside an isolated primary that has no agent. Replicas promise no freshness, and a shorter ping would close the streams of a busy controller. |
+
+## Fault tests changed since 0.2.0
+
+| Test | Finding | Change |
+|---|---|---|
+| `test_random_schedules_with_restores` | Its new assertion also holds without any restore. | It requires a refusal for a missing host, and recoveries with and without a primary. |
+| Recovery of the secret | The assertion was dropped, and the fixture gave record and agents the same secret. | A test with different secrets. |
+| A second instance with a listed name | The test was deleted together with the behavior. | Both are back; the instance is now an orphan. |
+| The model's exemption for K unnoticed rollbacks | It also covers a healthy primary, and so hid the first fault above. | The guard refuses that promotion, and a directed schedule tests it. The exemption stays, because the model cannot tell what a controller has yet to observe. |
+| The mutant that trusts a backup's hosts | Its search took minutes. | A directed schedule. |
+| Scenario 12 | The primary recovers before the failover, so that its tail stays. The assertions are the same, and the rejoin tests cover the cut. | None |
+| Scenario 14 | Two clones need two declarations to get two donors. The assertions are the same. | None |
+| Loss of the primary's agent | It now causes a failover by design. The replacement waits longer, and a planner test covers a restart of the agent. | None |
+| Scenario 4; stalled clones; first recovery; a write to a deposed primary after the heal | They follow the new behavior, and are as strict or stricter. | None |
+
+## Structure
+
+A line-based detector reported 80 pairs in `src/`. The 25 largest are imports, signatures and declarations of the same shape,
+and two short runs in the model's agent. Reading found what it missed: seven searches of `ack_set` for an instance,
+and two steps that each requested the primary's barrier. A count of references found no dead function.
+
+`api/types.py` became a package of requests, responses and routes. `agent/incarnation.py` still configures,
+repairs and reports in one class; they share one task so that each report is consistent. `Recovering`, `is_draining` and
+`find_differences` each still have two meanings.
