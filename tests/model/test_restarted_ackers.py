@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from ackctl.lab.model import database, faults, liveness
+from ackctl.lab.model import commands, database, faults, liveness
 from ackctl.lab.model.execution import Execution
 from ackctl.lab.model.state import ISOLATED, ViolationError
 from ackctl.protocol.evidence import ClusterEvidence
@@ -55,6 +55,17 @@ def test_primary_that_returns_in_time_restores_a_write_that_its_only_acker_lost_
     writes = world.acknowledged_writes
     assert faults.roll_back_log(world, "db-2")
     faults.kill_process(world, "db-1")
+    liveness.run_until_idle(Execution(world))
+    assert world.record.primary.instance == "db-1" and world.acknowledged_writes == writes
+
+
+def test_ordered_failover_keeps_a_write_that_the_fenced_primary_holds():
+    world = liveness.create_ready_world(1, 1, 1)
+    for _ in range(2):
+        commit_write(world, "db-2")
+    writes = world.acknowledged_writes
+    assert faults.roll_back_log(world, "db-2")
+    commands.order_failover(world, False)
     liveness.run_until_idle(Execution(world))
     assert world.record.primary.instance == "db-1" and world.acknowledged_writes == writes
 

@@ -147,7 +147,12 @@ def test_lease_lasts_until_the_primary_stops_or_every_grant_ends(primary_report,
 def test_restarted_ackers_form_a_quorum_only_with_continued_logs(continued_numbers, silent_number, expected):
     ack_set = frozenset(get_member(f"db-{number}")._replace(incarnation="ended") for number in "234")
     reports = {f"db-{number}": {"continued_incarnations": ("ended",)} for number in continued_numbers}
-    view = create_evidence(
-        [*FENCED_REPLICAS, set_durability(ack_set=ack_set)], reports | {f"db-{silent_number}": None}
+    reports[f"db-{silent_number}"] = None
+    setup = [*FENCED_REPLICAS, set_durability(ack_set=ack_set)]
+    assert (
+        format_numbers(create_evidence(setup, reports | {"db-1": None}).find_continued_quorum()) == expected
     )
-    assert format_numbers(view.find_continued_quorum()) == expected
+    # A running primary must be fenced and counted too.
+    assert create_evidence(setup, reports).find_continued_quorum() == []
+    view = create_evidence([*setup, steps.FenceInstance("db-1")], reports)
+    assert format_numbers(view.find_continued_quorum()) == (expected and f"1{expected}")

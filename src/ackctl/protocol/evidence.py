@@ -93,19 +93,21 @@ class ClusterEvidence:
     def find_continued_quorum(self) -> list[InstanceRecord]:
         """Return the instances of `ack_set` if they meet rule 9 with their restarted members, or else none.
 
-        All must be fenced, so that a wrong claim of continuity loses no write that any acker still holds.
+        A working primary is one of them. All must be fenced, so that a wrong claim of continuity loses no
+        write that any of them still holds.
         """
         durability = self.record.durability
         names = durability.instance_names
-        ackers = [
-            replica
-            for replica in self.replicas
-            if replica.name in names and self.get_fenced_evidence(replica)
-        ]
+        if self.primary and self.primary.name in names:
+            return []
+        observation = self.get_live_observation(self.primary)
+        if self.primary and observation and not (observation.is_log_failed or self.primary.is_defective):
+            names |= {self.primary.name}
+        holders = [item for item in self.instances if item.name in names and self.get_fenced_evidence(item)]
         is_quorum = (
-            len(ackers) == len(names) and len(self.get_unaccounted_members()) < durability.min_ack_count
+            len(holders) == len(names) and len(self.get_unaccounted_members()) < durability.min_ack_count
         )
-        return ackers if is_quorum else []
+        return holders if is_quorum and durability.ack_set else []
 
     def get_barrier(self) -> GtidSet | None:
         """Return the barrier that follows the primary's recorded configuration, once it is written."""

@@ -184,7 +184,9 @@ class _Election:
         ackers = self.view.find_continued_quorum()
         if not ackers or self.durability.is_exposed:
             return None
-        candidates = self._get_holders(self.usable_replicas, self._get_required_set(ackers))
+        required_set = self._get_required_set(ackers)
+        candidates = self._get_holders(self.usable_replicas, required_set)
+        candidates = candidates or self._get_primary_candidates(required_set)
         if not candidates:
             return None
         if self._is_primary_expected() and not self.failover.is_ordered:
