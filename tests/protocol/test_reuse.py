@@ -9,7 +9,9 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_retention import get_released_set
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.planner.reuse import plan_fallback
+from ackctl.protocol.reasons import CatchingUp, Wait
 from ackctl.protocol.record import ReplacementCause, ReuseProgress
+from ackctl.protocol.status import get_cluster_state
 from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
@@ -139,3 +141,31 @@ def test_catch_up_that_would_outlast_a_clone_is_abandoned(age, previous_count, e
     view = ClusterView(cluster.record, observations, cluster.now)
     progress = ReuseProgress(cluster.now - age, previous_count)
     assert type(next(plan_fallback(view, view.record.instances["db-3"], progress))).__name__ == expected_type
+
+
+@pytest.mark.parametrize(
+    ("donor_lag", "copy_lag", "expected_type"),
+    [(1, 1200, "ScheduleReplacement"), (1100, 1200, "SampleBacklog"), (1100, 12_000, "ScheduleReplacement")],
+)
+def test_delay_that_the_donors_share_does_not_abandon_a_catch_up(donor_lag, copy_lag, expected_type):
+    cluster = PlannedCluster()
+    cluster.record = record_updates.detach_instance(cluster.record, "db-3", cluster.now)
+    observations = observe_backlog(cluster, 100, 1_000_000)
+    for name, lag in (("db-2", donor_lag), ("db-3", copy_lag)):
+        observations[name] = replace(observations[name], lag_seconds=lag)
+    view = ClusterView(cluster.record, observations, cluster.now)
+    progress = ReuseProgress(cluster.now - 1100, 900_000)
+    assert type(next(plan_fallback(view, view.record.instances["db-3"], progress))).__name__ == expected_type
+
+
+@pytest.mark.parametrize(
+    ("cause", "expected_state"), [(None, "degraded"), (ReplacementCause.DRAINED, "resizing")]
+)
+def test_successor_that_has_not_attached_is_no_degradation(cause, expected_state):
+    cluster = PlannedCluster()
+    record = record_updates.detach_instance(cluster.record, "db-3", cluster.now)
+    record = record_updates.update_instance(record, "db-3", reuse=ReuseProgress(cluster.now, None))
+    record = record_updates.update_instance(record, "db-2", detected_cause=cause)
+    observations = cluster.get_observations()
+    del observations["db-3"]
+    assert get_cluster_state(record, observations, Wait(CatchingUp(("db-3",)))) == expected_state

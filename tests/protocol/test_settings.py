@@ -7,6 +7,7 @@ from ackctl.protocol import commands, record_updates
 from ackctl.protocol.observation import SettingsReport
 from ackctl.protocol.planner.switchover import TARGET_TIMEOUT
 from ackctl.protocol.reasons import Converged, SettingsDiffer
+from ackctl.protocol.status import get_instance_state
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 OTHER_TIME_ZONE = SettingsReport(values={"time_zone": "CET"})
@@ -32,6 +33,7 @@ def test_successor_with_other_settings_acks_but_replaces_no_serving_replica():
     assert cluster.outcome.reason == SettingsDiffer("db-4", ("time_zone=CET (primary: DEFAULT)",))
     role = cluster.record.instances["db-4"].configuration.role
     assert (role.acking, role.serving) == (True, False)
+    assert get_instance_state(cluster.record, "db-4", cluster.get_observations()) == "withheld"
     cluster.reports.clear()
     assert "begin_removal" in get_kinds(cluster.run_for(10))
     assert cluster.record.instances["db-4"].configuration.role.serving

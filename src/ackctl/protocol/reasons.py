@@ -292,10 +292,10 @@ class CatchingUp(Reason, frozen=True):
 
 class CatchUpDiverging(Reason, frozen=True):
     message_template = (
-        "{instance} cannot catch up: it applies {apply_rate:.0f} transactions/s "
+        "{instance} is falling behind: it applies {apply_rate:.0f} transactions/s "
         "while the primary commits {commit_rate:.0f}/s"
     )
-    action_template = "reduce the write load, or replace {instance} with an instance on a faster host"
+    action_template = "if this lasts, reduce the write load, or move {instance} to a faster host"
     instance: str
     apply_rate: float
     commit_rate: float

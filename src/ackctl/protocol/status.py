@@ -7,6 +7,7 @@ from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
+from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.reasons import Blocked, Converged, Decommissioned, ReplicaLagging, Wait
 from ackctl.protocol.record import ClusterRecord, ReplacementCause
 from ackctl.protocol.view import ClusterView
@@ -50,8 +51,12 @@ def _is_degraded(view: ClusterView) -> bool:
         return True
     if record.ack_count < min(record.established_ack_count, record.spec.ack_count):
         return True
-    # A replica that a resize adds is disconnected until it attaches, which is no degradation.
-    is_resizing = record.completed_generation < record.generation
+    # An added replica or a successor is disconnected until it attaches, which is no degradation.
+    is_resizing = record.completed_generation < record.generation or any(
+        instance.replacement_cause in (ReplacementCause.REQUESTED, ReplacementCause.DRAINED)
+        for instance in record.instances.values()
+        if not instance.is_removed
+    )
     return any(
         replica.is_defective
         or replica.replacement_cause is ReplacementCause.LOST
@@ -114,5 +119,7 @@ def get_instance_state(
         return "busy"
     if not instance.is_caught_up:
         return "catching_up"
+    if is_withheld_from_clients(ClusterView(record, observations, now=0.0), instance):
+        return "withheld"
     is_lagging = (observation.lag_seconds or 0.0) > record.spec.max_replica_lag
     return "lagging" if is_lagging or is_draining(instance) else "serving"

@@ -23,6 +23,8 @@ SAMPLE_INTERVAL_SHARE = 0.1
 """The part of a clone's duration over which a catch-up is measured, and so what a wrong estimate costs."""
 MIN_SAMPLE_INTERVAL = 15.0
 """It exceeds the age of reported positions, a reconnect and a failover."""
+SAMPLE_RESTART_INTERVAL = 2.0
+"""While a delay invalidates the measurement, it restarts at most this often, because each start is stored."""
 
 
 def plan_reuse(view: ClusterView, resources: Resources, requested_host: str | None) -> Decision | None:
@@ -47,6 +49,17 @@ def plan_reuse(view: ClusterView, resources: Resources, requested_host: str | No
     return None
 
 
+def _is_delayed_like_donors(view: ClusterView, replica: InstanceRecord, clone_seconds: float) -> bool:
+    """A large transaction or an ALTER delays every replica, and would delay a clone of one as well."""
+    lags = [
+        view.get_lag(donor)
+        for donor in view.replicas
+        if donor.is_caught_up and view.get_live_observation(donor)
+    ]
+    min_lag = min(lags, default=0.0)
+    return min_lag > view.record.spec.max_replica_lag and view.get_lag(replica) < min_lag + clone_seconds
+
+
 def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReuseProgress) -> Decisions:
     """Replace a reused copy that is damaged, or whose measured catch-up would outlast a new clone."""
     start = view.get_activity(replica, ActivityKind.START)
@@ -65,6 +78,10 @@ def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReusePro
         return
     if progress.backlog_count is None:
         yield SampleBacklog(replica.name, estimate.backlog_count)
+        return
+    if _is_delayed_like_donors(view, replica, estimate.clone_seconds):
+        if view.now >= progress.sampled_at + SAMPLE_RESTART_INTERVAL:
+            yield SampleBacklog(replica.name, estimate.backlog_count)
         return
     deadline = progress.sampled_at + max(MIN_SAMPLE_INTERVAL, SAMPLE_INTERVAL_SHARE * estimate.clone_seconds)
     if view.now < deadline:
