@@ -223,3 +223,38 @@ async def test_option_of_a_component_passes_the_check_once_that_is_installed(mys
     assert "unknown variable" in await check_option()
     await server.execute_as_root("INSTALL COMPONENT 'file://component_validate_password'")
     assert await check_option() is None
+
+
+async def test_replication_filter_is_removed_and_marks_a_copy_that_has_skipped_rows(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary)
+    for index, (rule, has_write, is_marked) in enumerate(
+        [
+            ("REPLICATE_IGNORE_TABLE = (app.other)", True, False),
+            ("REPLICATE_DO_DB = (other)", False, False),
+            ("REPLICATE_IGNORE_TABLE = (app.items)", True, True),
+            ("REPLICATE_WILD_IGNORE_TABLE = ('app.i_ems') FOR CHANNEL ''", True, True),
+            ("REPLICATE_IGNORE_DB = (app)", True, True),
+            ("REPLICATE_DO_DB = (other), REPLICATE_DO_TABLE = (other.items)", True, True),
+            ("REPLICATE_REWRITE_DB = ((app, other)), REPLICATE_IGNORE_DB = (other)", True, True),
+        ]
+    ):
+        await replica.execute_as_root(f"STOP REPLICA SQL_THREAD; CHANGE REPLICATION FILTER {rule}")
+        await replica.set_applier_stalled(is_stalled=False)
+        if has_write:
+            assert await primary.write_row(str(index))
+        before = await replica.wait_until_applied(primary)
+        assert before.unsafe_settings
+        await replica.engine.restore_safe_settings()
+        after = await replica.engine.read_status()
+        assert (after.unsafe_settings, len(after.applied_set - before.applied_set)) == ((), is_marked), rule
+        assert (await replica.read_row(str(index)) is None) == (is_marked or not has_write)
+
+    await replica.execute_as_root("CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (app)")
+    assert await primary.write_row("last")
+    await replica.attach_to(primary)
+    await replica.wait_until_applied(primary)
+    assert await replica.read_row("last")
+    applied_set = (await replica.engine.read_status()).applied_set
+    await replica.restart_process()
+    assert (await replica.engine.read_status()).applied_set == applied_set

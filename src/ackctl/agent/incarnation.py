@@ -12,11 +12,11 @@ from ackctl.agent.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
 from ackctl.agent.commit_meter import CommitMeter
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.leases import LeaseGrantor
-from ackctl.agent.log_continuity import continue_log
 from ackctl.agent.log_tail import find_markers, needs_stop_for_demotion, stop_when_deposed, track_semi_sync
 from ackctl.agent.no_op_writer import NoOpWriter
 from ackctl.agent.predecessor import PredecessorFence, find_predecessor
 from ackctl.agent.provisioning import abort_abandoned_clones
+from ackctl.agent.received_log import track_received_log
 from ackctl.agent.replica_monitor import ReplicaMonitor
 from ackctl.agent.roles import (
     DemotionBlockedError,
@@ -183,14 +183,11 @@ class IncarnationMonitor:
             self._role = FENCED_ROLE
             state_file.update(incarnation=status.incarnation, released_at=None)
         track_semi_sync(self._instance, status)
+        await track_received_log(self._instance, self._status, status)
         self._has_paused_receiver &= self._is_receiver_missing(self._role, status)
         if self._has_paused_receiver:
             error = "the disk is full; receiving resumes when the applier has freed space"
             return replace(status, replication_error=status.replication_error or error)
-        continuity = state_file.current.log_continuity
-        if continuity is None or continuity.incarnation != status.incarnation:
-            directory = self._instance.engine.context.data_directory
-            state_file.update(log_continuity=continue_log(continuity, status.incarnation, directory))
         return status
 
     def _track_activities(self, status: EngineStatus, read_at: float) -> EngineStatus:

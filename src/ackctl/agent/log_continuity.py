@@ -8,6 +8,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+
 TOKEN_FILE_NAME = ".ackctl-continuity"
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 MAX_PREDECESSOR_COUNT = 8
@@ -17,6 +19,8 @@ class LogContinuity(Struct, frozen=True):
     incarnation: str
     predecessors: tuple[str, ...]
     token_identity: str
+    discarded_set: GtidSet = EMPTY_GTID_SET
+    """The transactions that the process has received, has lost since, and has not received again."""
 
 
 def _read_token_identity(token_path: Path) -> str:
@@ -31,7 +35,12 @@ def continue_log(
     token_path = data_directory / TOKEN_FILE_NAME
     predecessors: tuple[str, ...] = ()
     try:
-        if previous and token_path.exists() and _read_token_identity(token_path) == previous.token_identity:
+        if (
+            previous
+            and not previous.discarded_set
+            and token_path.exists()
+            and _read_token_identity(token_path) == previous.token_identity
+        ):
             predecessors = (*previous.predecessors, previous.incarnation)[-MAX_PREDECESSOR_COUNT:]
         token_path.touch()
         return LogContinuity(incarnation, predecessors, _read_token_identity(token_path))

@@ -32,6 +32,7 @@ from ackctl.engines.mysql import (
     donor,
     export,
     files,
+    filters,
     gate,
     initialization,
     locks,
@@ -430,7 +431,10 @@ class MysqlEngine(Engine):
                 if name == "binlog_format":
                     # The server refuses the change while an applier runs. `set_source` restarts it.
                     await session.execute("STOP REPLICA SQL_THREAD")
-                await session.execute(f"SET GLOBAL {name} = {SAFE_SETTINGS[name]}")
+                if name == filters.FILTER_SETTING:
+                    await filters.remove_filters(session)
+                else:
+                    await session.execute(f"SET GLOBAL {name} = {SAFE_SETTINGS[name]}")
 
     async def write_marker(self) -> GtidSet:
         return await self._connection.marker_writer.write_marker(passes_read_only=self._keeps_readers)

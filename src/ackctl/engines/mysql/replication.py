@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError, InstanceContext
 from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
 from ackctl.engines.mysql.files import get_authority_path
+from ackctl.engines.mysql.filters import list_filters, remove_filters
 from ackctl.engines.mysql.locks import list_backup_lock_holders
 from ackctl.engines.mysql.options import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.sessions import POLL_INTERVAL, Row, Session
@@ -59,6 +60,9 @@ async def set_source(
     stores_password: bool = False,
 ) -> None:
     channel = await read_channel(session)
+    if list_filters(channel):
+        await remove_filters(session)
+        channel = await read_channel(session)
     if channel is None:
         await _create_channel(session, context)
     elif channel["Replica_IO_Running"] != "No":

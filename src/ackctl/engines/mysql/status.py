@@ -15,6 +15,7 @@ from ackctl.engines.mysql.applier import ApplierReader
 from ackctl.engines.mysql.credentials import get_replica_instance
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.files import read_earlier_uuids
+from ackctl.engines.mysql.filters import FILTER_SETTING, list_filters
 from ackctl.engines.mysql.no_ops import NoOpReader
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.readers import is_draining
@@ -213,7 +214,10 @@ class StatusReader:
                 variables["read_only"] and is_semi_sync and await _has_used_xa(session)
             ),
             is_log_failed=self._is_disk_full() or log_number_error is not None,
-            unsafe_settings=_list_unsafe_settings(variables, is_relaxed=is_relaxed),
+            unsafe_settings=(
+                *_list_unsafe_settings(variables, is_relaxed=is_relaxed),
+                *(f"{FILTER_SETTING}={rule}" for rule in list_filters(channel)),
+            ),
             is_relaxed=is_relaxed,
             is_applier_ordered=bool(variables["replica_preserve_commit_order"]),
             ack_count=variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None,

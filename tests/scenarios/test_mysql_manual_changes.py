@@ -1,0 +1,46 @@
+"""A DBA's statements that cost a replica rows or received transactions."""
+
+import pytest
+
+from ackctl.lab import faults
+from tests.support.scenario import CLUSTER, SUCCESS
+
+pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
+
+
+def test_replica_that_has_filtered_rows_is_rebuilt(start_scenario):
+    with start_scenario(replicas=2, ack_floor=1, host_count=4) as scenario:
+        filtered = scenario.replicas[0]
+        with scenario.inject(faults.Pause(f"agent:{filtered}")):
+            scenario.run_as_root(
+                filtered,
+                "STOP REPLICA SQL_THREAD; CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (app); "
+                "START REPLICA SQL_THREAD",
+            )
+            assert scenario.write(scenario.primary) == SUCCESS
+            ((gtid_set,),) = scenario.run_as_root(scenario.primary, "SELECT @@global.gtid_executed")
+            scenario.run_as_root(filtered, f"SELECT WAIT_FOR_EXECUTED_GTID_SET('{gtid_set}')")
+        (event,) = scenario.wait_for_events("mark_errant")
+        assert event.details["instance"] == filtered and "replication_filter" in event.message
+        scenario.wait_for_events("stop_instance")
+        assert not scenario.finish()
+
+
+def test_failover_does_not_count_a_replica_that_has_discarded_its_relay_log(start_scenario):
+    with start_scenario(replicas=2, ack_floor=1, host_count=3) as scenario:
+        primary, (acker, other) = scenario.primary, scenario.replicas
+        scenario.fleet.run_command("hold", CLUSTER, acker, "--for", "1h", "--wait")
+        scenario.run_as_root(acker, "STOP REPLICA SQL_THREAD")
+        with scenario.inject(faults.Pause(f"agent:{other}")):
+            scenario.run_as_root(other, "STOP REPLICA IO_THREAD")
+            scenario.wait_for_writes(400)
+            with scenario.inject(faults.Pause("controllers")):
+                outage = scenario.inject(faults.Pause((f"agent:{primary}", primary)))
+                scenario.run_as_root(acker, "STOP REPLICA; RESET REPLICA")
+        scenario.wait_for_events("start_failover")
+        scenario.wait_for_status(lambda status: status.state == "blocked" or status.primary in (acker, other))
+        assert not scenario.get_events("promote")
+        scenario.wait_for_events("relay_log_discarded")
+        scenario.wait_for_events("restart")
+        outage.heal()
+        scenario.fleet.run_command("unhold", CLUSTER, acker)
