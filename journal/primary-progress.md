@@ -39,7 +39,13 @@ that can only set variables and end sessions. That leaves a primary that is isol
 An ack follows the write to the page cache, so it survives the process. The agent proves the same boot and the same
 directory with a token file. It cannot see a snapshot that is rolled back in place, so the model has that fault too
 (`roll_back_log`). If any quorum of continuous logs sufficed, K=2 would lose a write to one such rollback, one lost
-primary and one unreachable holder. The rule therefore needs every acker fenced, and promise 1 does not depend on the token.
+primary and one unreachable holder. The rule therefore needs every acker fenced.
+
+That was not enough at K=1: a model schedule rolled back the only holder, and lost a write that the unreachable primary still
+had. An operator does this by stopping the agent and the server, and rolling back a file system snapshot, which keeps the
+token's inode and change time. The agent now also requires that its own process has observed the predecessor, and that the
+successor holds the last set that it observed. The cost is that a process that exits while its agent is down counts as a failed
+copy. A rollback under a running agent stays unseen only if it undoes nothing older than the agent's last poll.
 
 ## Wrong guesses
 

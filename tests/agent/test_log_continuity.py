@@ -1,9 +1,17 @@
 import shutil
+import signal
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.agent import log_continuity
 from ackctl.agent.log_continuity import continue_log
+from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.observation import InstanceState
+from tests.support.agent_harness import REPLICA
+
+LOST_SET = GtidSet.parse("3e11fa47-71ca-11e1-9e33-c80aa9429562:1")
 
 
 @pytest.fixture
@@ -30,3 +38,51 @@ def test_reboot_does_not_continue_the_log(data_directory, tmp_path, monkeypatch)
     (tmp_path / "boot_id").write_text("another boot")
     monkeypatch.setattr(log_continuity, "BOOT_ID_PATH", tmp_path / "boot_id")
     assert continue_log(continuity, "b", data_directory).predecessors == ()
+
+
+async def wait_for_successor(agent, incarnation):
+    return await agent.wait_until(
+        REPLICA, lambda seen: seen.state is InstanceState.RUNNING and seen.incarnation != incarnation
+    )
+
+
+def add_lost_transaction(agent):
+    """Make the last status hold a transaction that the next one lacks."""
+    instance = agent.host.instances[REPLICA]
+    instance.last_status = replace(instance.last_status, held_set=instance.last_status.held_set | LOST_SET)
+
+
+async def test_only_an_agent_that_has_observed_the_predecessor_claims_continuity(agent):
+    await agent.create_cluster(REPLICA)
+    first = agent.observations[REPLICA].incarnation
+    agent.signal_process(REPLICA, signal.SIGKILL)
+    second = await wait_for_successor(agent, first)
+    assert second.continued_incarnations == (first,)
+
+    await agent.stop_agent()
+    agent.signal_process(REPLICA, signal.SIGKILL)
+    await agent.start_agent()
+    assert (await wait_for_successor(agent, second.incarnation)).continued_incarnations == ()
+
+
+async def test_successor_that_lacks_an_observed_transaction_does_not_continue_the_log(agent):
+    await agent.create_cluster(REPLICA)
+    first = agent.observations[REPLICA].incarnation
+    agent.signal_process(REPLICA, signal.SIGKILL)
+    await agent.wait_for_state(REPLICA, InstanceState.DOWN)
+    add_lost_transaction(agent)
+    assert (await wait_for_successor(agent, first)).continued_incarnations == ()
+
+
+async def test_replica_with_a_loss_confirms_no_fence_and_restarts_as_a_failed_copy(agent):
+    await agent.create_cluster(REPLICA)
+    first = agent.observations[REPLICA].incarnation
+    await agent.change_role(REPLICA)
+    add_lost_transaction(agent)
+    assert str(LOST_SET) in await agent.wait_for_notice(REPLICA, "relay_log_discarded")
+    await agent.restart_agent()
+    assert (await agent.confirm_configuration(REPLICA)).incarnation == first
+
+    fence = await agent.send_configuration(REPLICA, role=FENCED_ROLE)
+    assert (await wait_for_successor(agent, first)).continued_incarnations == ()
+    assert fence.version not in [seen.confirmed_version for seen in agent.history]

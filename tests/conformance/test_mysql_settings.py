@@ -258,3 +258,13 @@ async def test_replication_filter_is_removed_and_marks_a_copy_that_has_skipped_r
     applied_set = (await replica.engine.read_status()).applied_set
     await replica.restart_process()
     assert (await replica.engine.read_status()).applied_set == applied_set
+
+
+async def test_channel_works_after_a_reset_by_hand(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary)
+    await replica.execute_as_root("STOP REPLICA; RESET REPLICA")
+    assert await primary.write_row("key")
+    await replica.attach_to(primary)
+    await replica.wait_until_applied(primary)
+    assert await replica.read_row("key")

@@ -3,7 +3,7 @@
 import pytest
 
 from ackctl.lab import faults
-from tests.support.scenario import CLUSTER, SUCCESS
+from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
@@ -35,7 +35,10 @@ def test_failover_does_not_count_a_replica_that_has_discarded_its_relay_log(star
             scenario.run_as_root(other, "STOP REPLICA IO_THREAD")
             scenario.wait_for_writes(400)
             with scenario.inject(faults.Pause("controllers")):
-                outage = scenario.inject(faults.Pause((f"agent:{primary}", primary)))
+                outage = scenario.inject(faults.Pause(f"agent:{primary}"))
+                scenario.inject(faults.Kill(primary))
+                # The checker samples the acker's set after a success, so the set must outlast the last one.
+                assert_throughout(1, lambda: scenario.run_as_root(acker, "SHOW REPLICA STATUS"))
                 scenario.run_as_root(acker, "STOP REPLICA; RESET REPLICA")
         scenario.wait_for_events("start_failover")
         scenario.wait_for_status(lambda status: status.state == "blocked" or status.primary in (acker, other))

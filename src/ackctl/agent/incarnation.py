@@ -183,7 +183,7 @@ class IncarnationMonitor:
             self._role = FENCED_ROLE
             state_file.update(incarnation=status.incarnation, released_at=None)
         track_semi_sync(self._instance, status)
-        await track_received_log(self._instance, self._status, status)
+        await track_received_log(self._instance, status)
         self._has_paused_receiver &= self._is_receiver_missing(self._role, status)
         if self._has_paused_receiver:
             error = "the disk is full; receiving resumes when the applier has freed space"

@@ -22,7 +22,7 @@ from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.transfer.relay_process import stop_relays
 from ackctl.agent.watches import WatchList
-from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
+from ackctl.engines.interface import Engine, EngineError, EngineStatus, InstanceContext, ProcessState
 from ackctl.protocol import provisioning
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -87,6 +87,7 @@ class Instance:
         """The unapplied transactions would otherwise fill the disk."""
         self.lease_expires_at = -math.inf
         self.last_held_set = EMPTY_GTID_SET
+        self.last_status: EngineStatus | None = None
         self._pushed_observation: Observation | None = None
         self._pushed_at = -math.inf
         self._wakeup = asyncio.Event()

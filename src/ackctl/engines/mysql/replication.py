@@ -63,6 +63,9 @@ async def set_source(
     if list_filters(channel):
         await remove_filters(session)
         channel = await read_channel(session)
+    if channel and await _is_reset(session, channel):
+        await session.execute("RESET REPLICA ALL")
+        channel = None
     if channel is None:
         await _create_channel(session, context)
     elif channel["Replica_IO_Running"] != "No":
@@ -102,6 +105,15 @@ async def set_source(
             "CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s", password if stores_password else ""
         )
     await start_receiver(session, context, stores_password=stores_password)
+
+
+async def _is_reset(session: Session, channel: Row) -> bool:
+    """After RESET REPLICA the channel has no relay log, and its applier cannot start without its receiver."""
+    return (
+        channel["Replica_IO_Running"] == channel["Replica_SQL_Running"] == "No"
+        and not get_unapplied_set(channel)
+        and not await session.read_value("SELECT COUNT(*) FROM mysql.slave_relay_log_info")
+    )
 
 
 async def has_stored_password(session: Session) -> bool:
