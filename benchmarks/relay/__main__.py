@@ -52,6 +52,8 @@ def main() -> int:
     arguments = parser.parse_args()
     parameters = msgspec.convert(dict(item.split("=") for item in arguments.set), Parameters, strict=False)
     if parameters.engine == "mysql":
+        if arguments.release:
+            parser.error("--release with engine=mysql would bypass the links; use benchmarks.mysql_hosts")
         prepare_loopback(arguments.congestion_control)
     checkout = Path(__file__).parents[2]
     os.environ["PYTHONPATH"] = f"{checkout / 'src'}:{checkout}"

@@ -7,7 +7,7 @@ from collections import deque
 
 import pytest
 
-from ackctl.agent.transfer.relay.link_control import Delivery, LinkController
+from ackctl.agent.transfer.relay.link_control import FULL_LINK_STEP_DURATION, Delivery, LinkController
 
 CAP = 200e6
 TICK = 0.001
@@ -83,3 +83,17 @@ def test_delay_that_wanders_for_tens_of_milliseconds_is_not_mistaken_for_a_queue
     shares, delays = simulate_clone(lambda now: 0.2, get_base_time)
     assert statistics.mean(shares) > 0.8 * 0.2
     assert get_p99(delays) < 0.005
+
+
+def test_delay_spikes_do_not_lower_the_capacity():
+    shares, delays = simulate_clone(lambda now: 0.5, lambda now: 0.008 if now % 0.5 > 0.46 else 0.002)
+    assert statistics.mean(shares[5000:]) > 0.8 * 0.5
+    assert get_p99(delays) < 0.01
+
+
+def test_chunks_stay_short_while_the_rate_exceeds_a_known_capacity():
+    controller = LinkController()
+    for index in range(200):
+        round_trip_time = 0.005 if 10 <= index < 15 else 0.001
+        controller.add_delivery(Delivery(round_trip_time, index * 0.011, index * 20_000), CAP, True)
+    assert controller.rate > CAP and controller.get_step_duration() == FULL_LINK_STEP_DURATION

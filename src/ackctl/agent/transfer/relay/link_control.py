@@ -17,19 +17,27 @@ MIN_RATE = 128e3
 MAX_RATE_FACTOR = 1.25
 """The rate may exceed the cap by this factor, at which the sender makes up for its own delays."""
 QUEUE_MARGIN = 0.001
+NOISE_FACTOR = 1.25
+STANDING_NOISE_FACTOR = 0.5
+STANDING_WINDOW_COUNT = 8
+"""Noise rarely lasts this many windows, so a lower threshold finds a queue that grows slowly."""
 JITTER_FACTOR = 4.0
 JITTER_GAIN = 0.02
 MAX_JITTER = 0.005
-NOISE_FACTOR = 1.25
 NOISE_WINDOW_COUNT = 20
 NOISE_DECAY = 0.999
 """For each window, which gives a half-life of 7 s."""
-MAX_NOISE = 0.008
+MAX_NOISE = 0.01
+NOISE_GROWTH = 1.3
+NOISE_STEP = 0.0001
+SETTLING_DURATION = 0.08
+"""For this long after the sender slows, a falling round-trip time is no noise."""
 BASE_PERIOD = 1.0
 BASE_PERIOD_COUNT = 5
 """The base round-trip time is the lowest of this many periods. The law empties its queue far sooner."""
 START_GROWTH = 0.15
 PROBE_GROWTH = 0.015
+RECOVERY_GROWTH = 0.045
 REFUTATION_FACTOR = 1.15
 """A rate this far above the capacity that builds no queue shows that the capacity is higher."""
 SUSPICION_FACTOR = 0.95
@@ -37,6 +45,8 @@ SUSPICION_FACTOR = 0.95
 MAX_DRAIN_FACTOR = 0.8
 MIN_DRAIN_FACTOR = 0.3
 DRAIN_DURATION = 0.02
+MIN_RECOVERY_FACTOR = 0.6
+RECOVERY_DURATION = 0.04
 CRUISE_FACTOR = 0.9
 MIN_CRUISE_DURATION = 0.05
 MAX_CRUISE_DURATION = 6.4
@@ -44,9 +54,13 @@ MAX_CRUISE_DURATION = 6.4
 CONFIRMATION_TOLERANCE = 0.1
 MIN_PROBED_CAPACITY_FACTOR = 0.97
 """The cruise before a probe built no queue, so a lower estimate from the probe is an error."""
+STEADY_DURATION = 0.3
+"""A sudden queue at a rate that has been harmless for this long is noise, unless it returns."""
 SURGE_DELAY = 0.002
 STEP_DURATION = 0.001
 FULL_LINK_STEP_DURATION = 0.00025
+FULL_LINK_DURATION = 30.0
+"""The step stays short for this long after a queue: the round trip of a longer chunk looks like another."""
 BURST_DURATION = 0.001
 
 
@@ -56,25 +70,68 @@ class Delivery(NamedTuple):
     offset: int
 
 
-class LinkController:
+def compute_delivery_rate(start: Delivery, end: Delivery) -> float:
+    return (end.offset - start.offset) / (end.acknowledged_at - start.acknowledged_at)
+
+
+class PathEstimator:
+    """The round-trip time of the path without the clone's queue, and how much it varies."""
+
     def __init__(self) -> None:
-        self.rate = START_RATE
-        self._capacity: float | None = None
-        self._previous_capacity = self._min_capacity = self._max_capacity = 0.0
-        self._is_draining = False
-        self._queue_start: Delivery | None = None
-        """Ends the first window above the threshold. The link has been busy since."""
-        self._cruise_duration = MIN_CRUISE_DURATION
-        self._probe_at = 0.0
-        self._jitter = self._noise = 0.0
-        self._window_end = self._period_end = 0.0
-        self._window_minimum = math.inf
+        self.jitter = self._noise = self._period_end = 0.0
         self._recent_times: deque[float] = deque(maxlen=NOISE_WINDOW_COUNT)
         self._base_times: deque[float] = deque([math.inf], maxlen=BASE_PERIOD_COUNT)
 
-    def get_threshold(self) -> float:
+    def get_threshold(self, noise_factor: float = NOISE_FACTOR) -> float:
         """Return the round-trip time above which the link has a queue."""
-        return min(self._base_times) + QUEUE_MARGIN + NOISE_FACTOR * self._noise
+        return min(self._base_times) + QUEUE_MARGIN + noise_factor * self._noise
+
+    def raise_noise(self) -> None:
+        """`add_window` never sees the noise above the threshold."""
+        self._noise = min(NOISE_GROWTH * self._noise + NOISE_STEP, MAX_NOISE)
+
+    def add_window(self, round_trip_time: float, now: float, has_slowed: bool) -> None:
+        """Only a lower rate shortens the clone's own queue, so any decrease without `has_slowed` is noise."""
+        if now >= self._period_end:
+            self._period_end = now + BASE_PERIOD
+            self._base_times.append(math.inf)
+        self._base_times[-1] = min(self._base_times[-1], round_trip_time)
+        if has_slowed:
+            self._recent_times.clear()
+            return
+        if self._recent_times:
+            decrease = min(max(0.0, self._recent_times[-1] - round_trip_time), MAX_JITTER)
+            self.jitter += JITTER_GAIN * (decrease - self.jitter)
+            peak = max(map(min, itertools.pairwise(self._recent_times)), default=0.0)
+            self._noise = max(self._noise * NOISE_DECAY, min(peak - round_trip_time, MAX_NOISE))
+        self._recent_times.append(round_trip_time)
+
+
+class LinkController:
+    def __init__(self) -> None:
+        self.rate = START_RATE
+        self._path = PathEstimator()
+        self._max_rate = math.inf
+        self._capacity = 0.0
+        self._queue_start: Delivery | None = None
+        """Ends the first window above the threshold. The link has been busy since."""
+        self._is_draining = False
+        self._overshoot_rate = self._queue_rate = 0.0
+        """The rate that built the last queue, and the rate that the link delivered meanwhile."""
+        self._proven_rate = 0.0
+        """The highest rate that the link has delivered since the last queue."""
+        self._suspect_rate = math.inf
+        """The lowest rate that built a queue. If the link then delivers far more, that queue was noise."""
+        self._windows: deque[Delivery] = deque(maxlen=STANDING_WINDOW_COUNT)
+        self._cruise_duration = MIN_CRUISE_DURATION
+        self._probe_at = self._window_end = 0.0
+        self._drained_at = self._slowed_at = self._probed_at = -math.inf
+        self._surged_at = -math.inf
+        """The end of the last queue that a probe does not explain."""
+        self._window_minimum = math.inf
+
+    def get_threshold(self) -> float:
+        return self._path.get_threshold()
 
     def get_window_size(self) -> float:
         """Return the unacknowledged bytes at which the sender stops, as after a drop in capacity."""
@@ -82,11 +139,11 @@ class LinkController:
 
     def get_step_duration(self) -> float:
         """Return how long one chunk may occupy the link. An ack can wait that long behind it."""
-        is_link_full = self._capacity is not None and self.rate < REFUTATION_FACTOR * self._capacity
+        is_link_full = self._window_end < self._drained_at + FULL_LINK_DURATION
         return FULL_LINK_STEP_DURATION if is_link_full else STEP_DURATION
 
     def get_burst_size(self) -> float:
-        return self.rate * (self.get_step_duration() + BURST_DURATION + JITTER_FACTOR * self._jitter)
+        return self.rate * (self.get_step_duration() + BURST_DURATION + JITTER_FACTOR * self._path.jitter)
 
     def add_delivery(self, delivery: Delivery, max_rate: float, is_rate_limited: bool) -> None:
         """`is_rate_limited` means that the sender had more data than the pacing let it send."""
@@ -99,7 +156,10 @@ class LinkController:
         if now < self._window_end or is_inconclusive:
             return
         self._window_minimum, self._window_end = math.inf, now + WINDOW_DURATION
-        self._update_baseline(round_trip_time, now)
+        if max_rate < self._max_rate:
+            self._slowed_at = now
+        self._max_rate = max_rate
+        self._path.add_window(round_trip_time, now, bool(start) or now < self._slowed_at + SETTLING_DURATION)
         self._queue_start = (start or delivery) if round_trip_time > self.get_threshold() else None
         if self._queue_start is delivery:
             rate = self.rate * SUSPICION_FACTOR
@@ -107,51 +167,77 @@ class LinkController:
             rate = self.choose_rate(round_trip_time, delivery)
         if rate > self.rate:
             rate = max(self.rate, min(rate, MAX_RATE_FACTOR * max_rate)) if is_rate_limited else self.rate
+        if min(rate, max_rate) > max(self.rate, MIN_PROBED_CAPACITY_FACTOR * self._capacity):
+            self._probed_at = now
         self.rate = max(MIN_RATE, rate)
-
-    def _update_baseline(self, round_trip_time: float, now: float) -> None:
-        if now >= self._period_end:
-            self._period_end = now + BASE_PERIOD
-            self._base_times.append(math.inf)
-        self._base_times[-1] = min(self._base_times[-1], round_trip_time)
-        # Only a lower rate shortens the clone's own queue, so any other decrease is noise.
-        if self._queue_start:
-            self._recent_times.clear()
-            return
-        if self._recent_times:
-            decrease = min(max(0.0, self._recent_times[-1] - round_trip_time), MAX_JITTER)
-            self._jitter += JITTER_GAIN * (decrease - self._jitter)
-            peak = max(map(min, itertools.pairwise(self._recent_times)), default=0.0)
-            self._noise = max(self._noise * NOISE_DECAY, min(peak - round_trip_time, MAX_NOISE))
-        self._recent_times.append(round_trip_time)
 
     def choose_rate(self, round_trip_time: float, delivery: Delivery) -> float:
         now = delivery.acknowledged_at
         if self._queue_start:
-            self._capacity = self._estimate_capacity(self._queue_start, delivery)
+            if not self._is_draining:
+                self._overshoot_rate = min(self.rate / SUSPICION_FACTOR, self._max_rate)
+            self._is_draining = True
+            self._queue_rate = min(compute_delivery_rate(self._queue_start, delivery), self._overshoot_rate)
             queue_delay = round_trip_time - self.get_threshold()
-            return self._capacity * max(MIN_DRAIN_FACTOR, MAX_DRAIN_FACTOR - queue_delay / DRAIN_DURATION)
-        if self._capacity is None:
-            return self.rate * (1 + START_GROWTH)
+            return self._queue_rate * max(MIN_DRAIN_FACTOR, MAX_DRAIN_FACTOR - queue_delay / DRAIN_DURATION)
         if self._is_draining:
-            is_confirmed = self._min_capacity and self._capacity < self._previous_capacity * (
-                1 + CONFIRMATION_TOLERANCE
-            )
-            duration = self._cruise_duration * 4 if is_confirmed else MIN_CRUISE_DURATION
-            self._is_draining, self._cruise_duration = False, min(duration, MAX_CRUISE_DURATION)
-            self._probe_at = now + self._cruise_duration
-        if now < self._probe_at:
-            return CRUISE_FACTOR * self._capacity
+            return self._end_drain(round_trip_time, now)
+        self._windows.append(delivery._replace(round_trip_time=round_trip_time))
+        if len(self._windows) == STANDING_WINDOW_COUNT and (rate := self._judge_windows(now)):
+            return rate
+        if not self._capacity:
+            return self.rate * (1 + START_GROWTH)
+        if now < self._probe_at or self.rate < CRUISE_FACTOR * self._capacity:
+            return min(self.rate * (1 + RECOVERY_GROWTH), CRUISE_FACTOR * self._capacity)
         is_refuted = self.rate > REFUTATION_FACTOR * self._capacity
-        return self.rate * (1 + PROBE_GROWTH * (3 if is_refuted else 1))
+        return self.rate * (1 + (RECOVERY_GROWTH if is_refuted else PROBE_GROWTH))
 
-    def _estimate_capacity(self, start: Delivery, delivery: Delivery) -> float:
-        if not self._is_draining:
-            self._is_draining, self._previous_capacity = True, self._capacity or 0.0
-            is_probe = self.rate > CRUISE_FACTOR * self._previous_capacity
-            self._min_capacity = MIN_PROBED_CAPACITY_FACTOR * self._previous_capacity if is_probe else 0.0
-            self._max_capacity = self.rate / SUSPICION_FACTOR
-        rate = (delivery.offset - start.offset) / (delivery.acknowledged_at - start.acknowledged_at)
-        if rate < MAX_DRAIN_FACTOR * self._min_capacity:
-            self._min_capacity = 0.0
-        return max(MIN_RATE, self._min_capacity, min(rate, self._max_capacity))
+    def _judge_windows(self, now: float) -> float | None:
+        """Return a lower rate if the last windows show a standing queue."""
+        rate = min(compute_delivery_rate(self._windows[0], self._windows[-1]), self._max_rate)
+        self._proven_rate = max(self._proven_rate, rate)
+        if rate > REFUTATION_FACTOR * self._suspect_rate:
+            self._suspect_rate = math.inf
+            self._path.raise_noise()
+        if min(self._windows).round_trip_time <= self._path.get_threshold(STANDING_NOISE_FACTOR):
+            return None
+        if self._probed_at < self._drained_at > now - STEADY_DURATION:
+            # The clone's own queue would have emptied since the sender slowed.
+            self._path.raise_noise()
+            self._windows.clear()
+            return None
+        self._overshoot_rate = min(self.rate, self._max_rate)
+        self._set_capacity(self._proven_rate, now)
+        return self._end_queue(rate, self._windows[-1].round_trip_time, now)
+
+    def _end_drain(self, round_trip_time: float, now: float) -> float:
+        """Noise looks like a queue at a lower capacity, so the capacity falls only with a second queue."""
+        self._is_draining = False
+        capacity = max(self._queue_rate, min(self._proven_rate, self._overshoot_rate))
+        is_probe = not self._capacity or self._probed_at > max(self._drained_at, now - STEADY_DURATION)
+        if is_probe:
+            self._set_capacity(max(capacity, MIN_PROBED_CAPACITY_FACTOR * self._capacity), now)
+        elif self._surged_at > now - STEADY_DURATION:
+            self._set_capacity(capacity, now)
+        else:
+            self._path.raise_noise()
+        if not is_probe or self._queue_rate < MAX_DRAIN_FACTOR * self._capacity:
+            self._surged_at = now
+        return self._end_queue(self._queue_rate, round_trip_time, now)
+
+    def _set_capacity(self, capacity: float, now: float) -> None:
+        is_confirmed = self._probed_at > self._drained_at and (
+            abs(capacity - self._capacity) < CONFIRMATION_TOLERANCE * self._capacity
+        )
+        duration = self._cruise_duration * 4 if is_confirmed else MIN_CRUISE_DURATION
+        self._capacity, self._cruise_duration = max(capacity, MIN_RATE), min(duration, MAX_CRUISE_DURATION)
+        self._probe_at = now + self._cruise_duration
+
+    def _end_queue(self, delivered_rate: float, round_trip_time: float, now: float) -> float:
+        """Return a rate from which the recovery empties the rest of the queue."""
+        self._suspect_rate = min(self._suspect_rate, self._overshoot_rate)
+        self._drained_at = self._slowed_at = now
+        self._proven_rate = 0.0
+        self._windows.clear()
+        queue_delay = max(0.0, round_trip_time - self._path.get_threshold(noise_factor=0))
+        return delivered_rate * max(MIN_RECOVERY_FACTOR, CRUISE_FACTOR - queue_delay / RECOVERY_DURATION)
