@@ -1,6 +1,7 @@
 """What the MySQL driver reports of a busy applier, and how it treats readers and statement-based events."""
 
 import contextlib
+import os
 import time
 from unittest import mock
 
@@ -167,11 +168,10 @@ async def test_relaxed_settings_are_restored_with_a_running_applier(mysql_cluste
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary, acking=False)
     query = (
-        "SELECT CONCAT_WS(' ', @@sync_binlog, @@innodb_flush_log_at_trx_commit, "
-        "REPLACE(@@innodb_log_writer_threads, 'OFF', '0'), COUNT(thread_id)) "
+        "SELECT CONCAT_WS(' ', @@sync_binlog, @@innodb_flush_log_at_trx_commit, COUNT(thread_id)) "
         "FROM performance_schema.replication_applier_status_by_worker"
     )
-    for is_relaxed, expected in ((True, "0 2 0 8"), (False, await replica.execute_as_root(query))):
+    for is_relaxed, expected in ((True, "0 2 8"), (False, await replica.execute_as_root(query))):
         await replica.engine.set_applier_mode(ApplierMode.FEW_WORKERS if is_relaxed else ApplierMode.ORDERED)
         await replica.engine.set_relaxed(is_relaxed=is_relaxed)
         assert await primary.write_row("key", expected)
@@ -179,6 +179,41 @@ async def test_relaxed_settings_are_restored_with_a_running_applier(mysql_cluste
         assert (status.is_relaxed, status.unsafe_settings) == (is_relaxed, ())
         assert await replica.execute_as_root(query) == expected
         assert status.is_applier_ordered != is_relaxed
+
+
+@pytest.mark.parametrize("end", ["promotion", "agent_restart", "timeout"])
+async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluster, monkeypatch, end):
+    monkeypatch.setattr("ackctl.engines.mysql.backlog_tuning.MIN_BACKLOG_COUNT", 2)
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+
+    async def read_settings():
+        await replica.engine.read_status()
+        async with replica.open_root_session() as session:
+            workers = await session.execute(
+                "SELECT thread_os_id AS id FROM performance_schema.threads WHERE name LIKE '%replica_worker'"
+            )
+            has_log_threads = await session.read_value("SELECT @@innodb_log_writer_threads + 0")
+        return has_log_threads, {os.sched_getscheduler(worker["id"]) for worker in workers}
+
+    default_settings = await read_settings()
+    assert default_settings == (1, {os.SCHED_OTHER})
+    async with replica.open_root_session() as lock_holder:
+        await lock_holder.execute("LOCK TABLES app.items READ LOCAL")
+        assert await primary.write_row("first") and await primary.write_row("second")
+        await wait_until(read_settings, lambda settings: settings == (0, {os.SCHED_BATCH}))
+        if end == "timeout":
+            monkeypatch.setattr("ackctl.engines.mysql.backlog_tuning.HOLD_DURATION", 0.0)
+            await replica.engine.read_status()
+    status = await replica.wait_until_applied(primary)
+    assert status.is_applier_ordered and not (status.is_relaxed or status.unsafe_settings)
+    if end == "promotion":
+        await replica.detach()
+        await replica.engine.set_read_only(is_read_only=False)
+    elif end == "agent_restart":
+        await replica.engine.disconnect()
+        await replica.engine.connect()
+    await wait_until(read_settings, lambda settings: settings == default_settings)
 
 
 async def test_no_ops_are_proved_after_a_crash_and_in_versioned_comments(mysql_cluster):

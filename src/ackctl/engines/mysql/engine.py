@@ -186,6 +186,7 @@ class MysqlEngine(Engine):
                     await open_serial_session(),
                     limiter,
                     CommitHistogramReader(await open_serial_session()),
+                    self._process.find_process,
                 ),
                 reader_drain=ReaderDrain(),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
@@ -261,6 +262,7 @@ class MysqlEngine(Engine):
             status = await connection.status_reader.read_status(session, keeps_readers=self._keeps_readers)
         commit_reader = connection.maintenance.commit_reader
         commit_reader.is_primary = not status.is_read_only
+        connection.maintenance.backlog_tuner.add_status(status)
         return msgspec.structs.replace(
             status,
             settings=settings,
@@ -309,9 +311,7 @@ class MysqlEngine(Engine):
 
     async def _set_syncs(self, *, is_relaxed: bool) -> None:
         async with self._connection.control.acquire() as session:
-            await (
-                relaxed.relax_syncs(session) if is_relaxed else relaxed.restore_syncs(session, self.context)
-            )
+            await (relaxed.relax_syncs(session) if is_relaxed else relaxed.restore_syncs(session))
 
     async def set_applier_mode(self, mode: ApplierMode) -> None:
         async with self._connection.control.acquire() as session:

@@ -2,11 +2,15 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from dataclasses import replace
+
+import psutil
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import EngineWarning, InstanceContext
 from ackctl.engines.mysql import allow_list, donor, files, replication
+from ackctl.engines.mysql.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.buffer_pool import BufferPool
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
@@ -32,6 +36,7 @@ class Maintenance:
         session: SerialSession,
         limiter: ConnectionLimiter,
         commit_reader: CommitHistogramReader,
+        find_process: Callable[[], psutil.Process | None],
     ) -> None:
         self._context = context
         self._session = session
@@ -40,6 +45,7 @@ class Maintenance:
         self._tasks: dict[str, PeriodicTask] = {}
         self.events = EventScheduler(connector, session, is_declared_on=is_scheduler_declared_on(context))
         self.buffer_pool = BufferPool(session)
+        self.backlog_tuner = BacklogTuner(context, session, find_process)
         self.commit_reader = commit_reader
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
@@ -59,6 +65,7 @@ class Maintenance:
                 ("scheduled_event", self.events.reconcile_events),
                 ("receiver", lambda: self._repair_receiver(control)),
                 ("buffer_pool", self.buffer_pool.dump_page_list),
+                ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("unmanaged_copy", self._find_copies),
                 ("commit_histogram", self.commit_reader.update_histogram),
             )
@@ -76,6 +83,7 @@ class Maintenance:
             await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
         )
         await self._limiter.restore_user_limits(session)
+        await self.backlog_tuner.apply_settings(session, is_tuned=False)
 
     def handle_gate_change(self, *, is_open: bool) -> None:
         if is_open:

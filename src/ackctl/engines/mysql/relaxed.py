@@ -18,22 +18,13 @@ _STOP_TIMEOUT = 2
 """MySQL's minimum, in seconds. The applier then still finishes its statement, and the agent restarts it."""
 
 
-def _get_declared_value(context: InstanceContext, name: str) -> str:
-    return (get_default_options(context) | get_user_options(context)).get(name, "")
-
-
 async def relax_syncs(session: Session) -> None:
     for name, value in RELAXED_OPTIONS.items():
         await session.execute(f"SET GLOBAL {name} = {value}")
-    # Without an fsync to wait for, the handoff to the log writer costs more than the write.
-    await session.execute("SET GLOBAL innodb_log_writer_threads = OFF")
 
 
-async def restore_syncs(session: Session, context: InstanceContext) -> None:
+async def restore_syncs(session: Session) -> None:
     """Return when every applied transaction is on disk."""
-    declared_value = _get_declared_value(context, "innodb_log_writer_threads").upper()
-    value = {"": "DEFAULT", "OFF": "OFF", "FALSE": "OFF", "0": "OFF"}.get(declared_value, "ON")
-    await session.execute(f"SET GLOBAL innodb_log_writer_threads = {value}")
     for name in RELAXED_OPTIONS:
         await session.execute(f"SET GLOBAL {name} = {DURABILITY_OPTIONS[name]}")
     index_path = await session.read_value("FLUSH LOCAL ENGINE LOGS; SELECT @@global.log_bin_index")
@@ -48,7 +39,7 @@ def _sync_binary_logs(index_path: Path) -> None:
 
 async def set_applier_mode(session: Session, context: InstanceContext, mode: ApplierMode) -> None:
     """In commit order each worker must wake the next one, which limits the rate more than fsyncs do."""
-    worker_count = int(_get_declared_value(context, "replica_parallel_workers"))
+    worker_count = int((get_default_options(context) | get_user_options(context))["replica_parallel_workers"])
     if mode is ApplierMode.FEW_WORKERS:
         worker_count = min(worker_count, LIMITED_WORKER_COUNT)
     values = (worker_count, int(mode is ApplierMode.ORDERED))
