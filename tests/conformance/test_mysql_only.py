@@ -91,7 +91,7 @@ async def test_21_open_sessions_work_while_an_account_statement_blocks_logins(my
     await get_result(primary.engine.write_marker())
 
 
-async def test_promotion_rolls_back_a_partly_received_transaction(mysql_cluster):
+async def start_replica_with_partial_transaction(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)
     replica.send_signal(signal.SIGSTOP)
@@ -105,6 +105,22 @@ async def test_promotion_rolls_back_a_partly_received_transaction(mysql_cluster)
     replica.send_signal(signal.SIGCONT)
     await wait_until(lambda: replica.execute_as_root("SELECT @@global.gtid_owned"))
     await replica.detach()
+    return primary, replica
+
+
+async def test_shutdown_does_not_wait_for_a_partly_received_transaction(mysql_cluster):
+    _, replica = await start_replica_with_partial_transaction(mysql_cluster)
+    await replica.engine.prepare_shutdown()
+    assert replica.engine.begin_shutdown()
+    await get_result(replica.engine.wait_for_exit())
+    error_log = (replica.context.runtime_directory / "error.log").read_text()
+    assert "Shutdown completed" in error_log
+    await replica.start_process()
+    assert await replica.execute_as_root("SELECT COUNT(*) FROM app.items WHERE name = '2'") == 0
+
+
+async def test_promotion_rolls_back_a_partly_received_transaction(mysql_cluster):
+    primary, replica = await start_replica_with_partial_transaction(mysql_cluster)
     status = await replica.engine.read_status()
     assert status.held_set == status.applied_set
 

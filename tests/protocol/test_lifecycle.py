@@ -7,6 +7,7 @@ from ackctl.protocol import commands
 from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.lifecycle_commands import cancel_change, request_decommission, request_restart
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.planner import advance_record
 from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, get_kinds
 
 
@@ -47,6 +48,16 @@ def test_replicas_restart_in_sequence_and_the_primary_after_a_switchover():
     assert kinds == [*cycle, *cycle, "promote", *cycle]
     assert list_restarted_instances(steps) == ["db-2", "db-3", "db-1"]
     assert cluster.outcome.reason.code == "converged"
+
+
+def test_restart_names_the_hold_of_a_replica_whose_applier_is_stopped():
+    cluster = UpgradedCluster()
+    cluster.run_command(commands.hold_instance, "db-2", 60, cluster.now, duration=1)
+    observations = cluster.get_observations()
+    observations["db-2"] = replace(observations["db-2"], lag_seconds=30)
+    record = request_restart(cluster.record)
+    progress = advance_record(record, observations, cluster.now, cluster.resources)
+    assert progress.outcome.reason.code == "instance_held"
 
 
 @pytest.mark.parametrize("command", [cancel_change, lambda record: commands.set_paused(record, True)])

@@ -193,22 +193,31 @@ class Supervisor:
 
     async def _end_restarted_process(self) -> None:
         instance = self._instance
-        try:
-            async with asyncio.timeout(OPERATION_TIMEOUT):
-                await instance.engine.connect()
-                await instance.engine.prepare_upgrade()
-        except OPERATION_ERRORS as error:
-            instance.log.warning("shutdown_not_prepared", error=describe_error(error))
         await self._shut_down_process(lambda: not instance.configuration.is_final)
         await instance.stop_process()
         self._restart_backoff.reset()
 
+    async def _prepare_shutdown(self) -> None:
+        instance = self._instance
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT):
+                await instance.engine.disconnect()
+                await instance.engine.connect()
+                await instance.engine.prepare_shutdown()
+        except OPERATION_ERRORS as error:
+            instance.log.warning("shutdown_not_prepared", error=describe_error(error))
+
     async def _shut_down_process(self, is_needed: Callable[[], bool]) -> None:
         """Return when the process has exited, or its shutdown has stalled or lost its purpose."""
-        instance, deadline = self._instance, time.monotonic() + SHUTDOWN_START_TIMEOUT
+        instance = self._instance
         # A shutdown reports success for waiting commits. Without a guarantee no client can have one.
-        if instance.state_file.current.guarantee or not instance.engine.begin_shutdown():
+        if instance.state_file.current.guarantee or not instance.has_process():
             return
+        if not (instance.observation and instance.observation.state is InstanceState.UNRESPONSIVE):
+            await self._prepare_shutdown()
+        if not instance.engine.begin_shutdown():
+            return
+        deadline = time.monotonic() + SHUTDOWN_START_TIMEOUT
         await instance.engine.disconnect()
         while instance.has_process() and is_needed():
             instance.publish_observation(InstanceState.DOWN)

@@ -292,8 +292,8 @@ class Engine(ABC):
     async def stop(self) -> None:
         """End the process without reporting success for any waiting commit, also if it does not answer."""
 
-    async def prepare_upgrade(self) -> None:
-        """Make the next shutdown leave files that a newer release accepts."""
+    async def prepare_shutdown(self) -> None:
+        """Make the next shutdown wait for no source, and leave files that a newer release accepts."""
         return
 
     async def store_source_password(self) -> None:

@@ -225,10 +225,11 @@ class MysqlEngine(Engine):
         await self._process.kill()
         await self.disconnect()
 
-    async def prepare_upgrade(self) -> None:
-        # With the value 2, a shutdown leaves the files as a crash does.
+    async def prepare_shutdown(self) -> None:
         async with self._connection.control.acquire() as session:
+            # With the value 2, a shutdown leaves the files as a crash does.
             await session.execute("SET GLOBAL innodb_fast_shutdown = IF(@@global.innodb_fast_shutdown, 1, 0)")
+            await replication.discard_partial_transaction(session)
 
     async def store_source_password(self) -> None:
         async with self._connection.control.acquire() as session:

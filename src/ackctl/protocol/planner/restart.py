@@ -2,7 +2,7 @@
 
 from ackctl.config.times import parse_window
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
-from ackctl.protocol.planner.preparation import plan_reader_drain
+from ackctl.protocol.planner.preparation import explain_hold, plan_reader_drain
 from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
 from ackctl.protocol.planner.switchover import get_switchover_targets
@@ -165,6 +165,8 @@ def plan_next_instance(view: ClusterView, resources: Resources) -> Decisions:
 
 
 def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
+    if wait := explain_hold(view, replica):
+        return wait
     record, is_faulty = view.record, _is_faulty(view, replica)
     ackers = [
         acker
