@@ -63,8 +63,8 @@ kind of step, not between two sends of one stored record. Scenario 1 reaches K=2
 
 Recovery, leases, disk space, relaxed catch-up, chains, retained copies, rejoin, drains, rollouts and the lifecycle
 commands were built in parallel, so this review looked for faults between them. A model that wrote none of them read
-nearly all of `protocol/`, the agent without `transfer/`, the MySQL driver's gate and allow list, and the changes to
-existing fault tests. It did not read the relay, the rollout runner, the dashboard or the simulator.
+nearly all of `protocol/`, the agent without `transfer/`, the MySQL driver's gate and allow list, the rollout runner, and
+the changes to existing fault tests. It did not read the relay, the dashboard or the simulator.
 
 ## Faults between features
 
@@ -74,6 +74,7 @@ existing fault tests. It did not read the relay, the rollout runner, the dashboa
 | Health checks with `wait=1`, leases, rejoin | The agent took any listener for a controller. Behind HAProxy an isolated replica kept serving, and a crashed primary awaited its order forever. | It counts controller streams. |
 | Tail cut, stale reads | Only an order to cut the log made the agent kill a suspended primary. An ordered or forced failover can omit that order. | The agent reads the successor from the manifest. |
 | Manifests, orphans | A member's copy on another host counted as that member, and ran unreported. | It is an orphan. |
+| Rollouts, deletion and release | A rollout expected the record to disappear, but it stays. A deleted canary stopped the rollout without a halt, and a revert could shrink a later cluster of that name. | It skips such a cluster in every phase. |
 | Reader drain, `cross_zone_acks` | A shrink kept draining an acker that K needed, and never ended. A random schedule found it. | Such an acker ranks above the other preferences. |
 
 My first change for the suspended primary failed its test: the primary was fenced before the promotion, so its

@@ -16,6 +16,8 @@ from ackctl.controller.rollouts.decisions import RolloutInputs, advance_rollout,
 from ackctl.controller.rollouts.schedule import Durations, find_deadline_problem, update_schedule
 from ackctl.controller.rollouts.state import HostDrain, Rollout
 from ackctl.protocol import commands
+from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.lifecycle_commands import request_decommission
 from tests.support.api_statuses import create_status
 
 SPEC = ClusterSpec(engine="sim", replicas=2, ack_count=1, ack_floor=1)
@@ -145,6 +147,26 @@ def test_paused_deleted_and_concurrently_resized_clusters_are_not_overwritten():
     counts = [(record.spec.replicas, record.spec.ack_count) for record in run.records.values()]
     assert counts == [(2, 1), (3, 1), (4, 2), (4, 1)]
     assert run.rollout.list_clusters("skipped") == ["b", "c"]
+
+
+@pytest.mark.parametrize("disposition", Disposition)
+def test_decommissioned_canary_does_not_hold_up_the_rollout(disposition):
+    run = SimulatedRollout()
+    run.advance_time()
+    run.complete_resizes("a")
+    run.records["a"] = request_decommission(run.records["a"], disposition)
+    run.statuses["a"] = create_status("a", "deleted", is_gate_open=None)
+    assert run.advance_time(HOUR) == "ab"
+
+
+def test_revert_leaves_a_later_cluster_of_the_same_name_alone():
+    run = SimulatedRollout("ab", canary_count=0, revert_at=HOUR)
+    run.advance_time()
+    run.complete_resizes("ab")
+    run.records["a"] = request_decommission(run.records["a"], Disposition.DELETION)
+    run.advance_time()
+    run.records["a"] = commands.create_record("a", replace(SPEC, replicas=4), "other")
+    assert run.advance_time(HOUR) == "a"
 
 
 def test_revert_skips_a_cluster_whose_ack_count_needs_the_added_replicas():

@@ -40,6 +40,7 @@ def advance_rollout(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecision:
         if not (hosts := tuple(host for host in drain.hosts if host in inputs.cordoned_hosts)):
             return RolloutDecision(cancel_rollout(rollout, now, reverts=False))
         rollout = replace(rollout, changes=(HostDrain(hosts),))
+    rollout = _skip_decommissioned_clusters(rollout, inputs.records)
     if rollout.is_stopped:
         return RolloutDecision(rollout)
     if rollout.phase != "reverting" and rollout.revert_at is not None and now >= rollout.revert_at:
@@ -79,12 +80,17 @@ def _advance_clusters(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecisio
     return RolloutDecision(rollout, unhealthy_since)
 
 
+def _skip_decommissioned_clusters(rollout: Rollout, records: Mapping[str, ClusterRecord]) -> Rollout:
+    """This runs in every phase, so that no change or revert reaches a later cluster of the same name."""
+    names = rollout.list_clusters("pending", "changing", "done", "ignored")
+    ended_names = [name for name in names if name not in records or records[name].decommission]
+    return rollout.skip_clusters(dict.fromkeys(ended_names, "the cluster was deleted or released"))
+
+
 def _skip_outdated_clusters(rollout: Rollout, records: Mapping[str, ClusterRecord]) -> Rollout:
     causes = {}
-    for name in rollout.list_clusters("pending", "changing", "done"):
-        if name not in records:
-            causes[name] = "the cluster was deleted or released"
-        elif rollout.entries[name].state == "changing" and records[name].is_managed:
+    for name in rollout.list_clusters("changing"):
+        if records[name].is_managed:
             try:
                 apply_change(records[name], rollout.get_change(name))
             except (ValidationError, CommandError) as error:
