@@ -7,6 +7,7 @@ from ackctl.agent.disk import deletion
 from ackctl.agent.disk.deletion import DELETION_RATE, DELETION_STEP_SIZE, DeletionPacer
 from ackctl.agent.disk.policy import OldestLogFile, decide_purge, should_pause_receiver
 from ackctl.config.spec import SimSettings
+from ackctl.engines.interface import EngineError
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.disk import DiskPressure, FileSystem
 from ackctl.protocol.gtid import GtidSet
@@ -135,3 +136,40 @@ async def test_backlog_of_log_files_is_purged_singly_and_only_as_far_as_it_is_re
         lambda: sum(item.awaits_log_release for item in agent.host.disk.report.instances.values()) == 2
     )
     assert calls == [file.path for file in files[1:6]]
+
+
+@pytest.mark.parametrize("purge_error", [None, EngineError("a backup holds its lock")])
+async def test_sessions_that_prevent_a_purge_end_only_on_an_exhausted_disk(agent, monkeypatch, purge_error):
+    agent.engine_settings = SimSettings(log_retention=0)
+    await agent.create_cluster(REPLICA)
+    while len((await agent.host.instances[REPLICA].engine.read_log_inventory()).files) < 4:
+        assert await agent.write_key() == "OK"
+    refusals, calls, free_size = [], set(), 20 * GB
+
+    async def refuse_purge(engine, first_retained_file):
+        refusals.append(engine.context.instance)
+        if purge_error:
+            raise purge_error
+
+    async def end_log_holders(engine, *, includes_backups):
+        calls.add((engine.context.instance, includes_backups, free_size))
+        return 1
+
+    async def read_file_system(monitor):
+        return FileSystem(1000 * GB, free_size, 900 * GB)
+
+    async def scan_disks():
+        refusals.clear()
+        for name in (PRIMARY, REPLICA):
+            await agent.send_message(LogPolicy(name, 1, None))
+        await wait_until(lambda: set(refusals) == {PRIMARY, REPLICA})
+
+    monkeypatch.setattr(SimEngine, "purge_log", refuse_purge)
+    monkeypatch.setattr(SimEngine, "end_log_holders", end_log_holders)
+    monkeypatch.setattr(agent.host.disk, "read_file_system", read_file_system)
+    await scan_disks()
+    free_size = 10 * GB
+    await scan_disks()
+    for name in (PRIMARY, REPLICA):
+        await agent.wait_for_notice(name, "log_holders_ended")
+    assert calls == {(PRIMARY, True, 10 * GB), (REPLICA, False, 10 * GB)}

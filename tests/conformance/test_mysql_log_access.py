@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import shutil
 import subprocess
 
@@ -9,7 +10,7 @@ import asyncmy
 import pytest
 from asyncmy.errors import MySQLError
 
-from ackctl.engines.interface import ProcessState
+from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.engines.mysql.credentials import derive_replica_password
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
@@ -141,3 +142,42 @@ async def test_user_name_in_the_error_log_is_not_read_as_a_message_of_the_server
         await wait_until(functools.partial(primary.execute_as_root, query, user))
     assert primary.engine.get_process_state() is ProcessState.RUNNING
     assert primary.engine.read_storage_error() is None
+
+
+async def test_backup_and_stalled_reader_prevent_a_purge_until_they_are_ended(mysql_cluster, mysqld_path):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(
+        "CREATE USER reader; GRANT REPLICATION SLAVE ON *.* TO reader; "
+        "INSERT INTO app.items VALUES ('large', REPEAT('x', 40000000)); "
+        "INSERT INTO app.items VALUES ('larger', REPEAT('x', 50000000)); FLUSH BINARY LOGS"
+    )
+    assert await primary.write_row("key")
+    oldest, *_, newest = (await primary.engine.read_log_inventory()).files
+
+    async def purge_log():
+        with contextlib.suppress(EngineError):
+            await primary.engine.purge_log(newest)
+        return not os.path.exists(oldest.path)
+
+    async with primary.open_root_session() as backup:
+        await backup.execute("LOCK INSTANCE FOR BACKUP")
+        assert not await purge_log()
+        assert await primary.engine.end_log_holders(includes_backups=False) == 0
+        assert await primary.engine.end_log_holders(includes_backups=True) == 1
+
+    command = [mysqld_path.with_name("mysqlbinlog"), "--no-defaults", "-R", "--stop-never", "-ureader"]
+    command += ["-h127.0.0.1", f"-P{primary.context.port}", os.path.basename(oldest.path)]
+    # Nothing reads the pipe, so the reader stalls at the first large row.
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as reader:
+        try:
+            query = (
+                "SELECT 1 FROM information_schema.processlist WHERE user = 'reader' AND state LIKE 'Sending%'"
+            )
+            await wait_until(lambda: primary.execute_as_root(query))
+            assert not await purge_log()
+            assert await primary.engine.end_log_holders(includes_backups=False) == 1
+            await wait_until(purge_log)
+        finally:
+            reader.kill()
+    assert (await primary.engine.read_status()).connected_replicas == {replica.name}

@@ -13,9 +13,23 @@ from ackctl.engines.mysql.sessions import Session
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
-from tests.support.scenario import CLUSTER, TIMEOUT
+from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
 
 READER_QUERY = f"SELECT id FROM information_schema.processlist WHERE user = 'reader' AND {IS_DUMP_THREAD}"
+
+
+async def open_application_session(scenario):
+    account = ensure_application_account(scenario.fleet.directory)
+    host, port = parse_address(scenario.addresses[scenario.primary])
+    connection = await asyncmy.connect(
+        host=host,
+        port=port,
+        user=account.user,
+        password=account.password,
+        autocommit=True,
+        allow_public_key_retrieval=True,
+    )
+    return Session(connection)
 
 
 @pytest.mark.mysql
@@ -55,19 +69,10 @@ def test_reader_stays_connected_and_an_event_follows_the_primary(start_scenario,
 @pytest.mark.parametrize("engine", ["mysql"])
 def test_xa_transaction_cannot_commit_on_the_former_primary(start_scenario):
     with start_scenario(replicas=2, ack_floor=1, host_count=3) as scenario:
-        account, target = ensure_application_account(scenario.fleet.directory), scenario.replicas[0]
-        host, port = parse_address(scenario.addresses[scenario.primary])
+        target = scenario.replicas[0]
 
         async def commit_after_switchover():
-            connection = await asyncmy.connect(
-                host=host,
-                port=port,
-                user=account.user,
-                password=account.password,
-                autocommit=True,
-                allow_public_key_retrieval=True,
-            )
-            with contextlib.closing(Session(connection)) as session:
+            with contextlib.closing(await open_application_session(scenario)) as session:
                 await session.execute(
                     "XA START 'a'; INSERT INTO app.single_write VALUES ('xa'); XA END 'a'; XA PREPARE 'a'"
                 )
@@ -82,3 +87,37 @@ def test_xa_transaction_cannot_commit_on_the_former_primary(start_scenario):
         query = "SELECT 1 FROM app.single_write WHERE id = 'xa'"
         wait_until(lambda: scenario.run_as_root(scenario.primary, query), "the replicated commit", TIMEOUT)
         assert scenario.get_events("mark_exposed") == scenario.get_events("mark_errant") == []
+
+
+@pytest.mark.mysql
+@pytest.mark.parametrize("engine", ["mysql"])
+def test_abandoned_transaction_does_not_block_the_applier_of_the_former_primary(start_scenario):
+    with start_scenario(replicas=2, ack_floor=1, host_count=3, drain_timeout="2s") as scenario:
+        target, insert = scenario.replicas[0], "INSERT INTO app.single_write VALUES ('contended')"
+
+        async def insert_until_read_only(session):
+            """Leave the last transaction open. Each is too short to postpone the switchover."""
+            with contextlib.suppress(EngineError):
+                while not await session.read_value(
+                    f"ROLLBACK; BEGIN; {insert}; DO SLEEP(0.3); SELECT @@read_only"
+                ):
+                    pass
+
+        async def abandon_transaction():
+            with contextlib.closing(await open_application_session(scenario)) as session:
+                writer = asyncio.create_task(insert_until_read_only(session))
+                await asyncio.to_thread(scenario.fleet.run_command, "switchover", CLUSTER, "--to", target)
+                await writer
+                await asyncio.to_thread(
+                    wait_until, lambda: scenario.write(target) == SUCCESS, "the promotion"
+                )
+                await asyncio.to_thread(scenario.run_as_root, target, insert)
+                query = "SELECT 1 FROM app.single_write WHERE id = 'contended'"
+                await asyncio.to_thread(
+                    wait_until,
+                    lambda: scenario.run_as_root(scenario.primary, query),
+                    "the replicated row",
+                    TIMEOUT,
+                )
+
+        asyncio.run(abandon_transaction())

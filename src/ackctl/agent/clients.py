@@ -89,7 +89,9 @@ class ClientMonitor:
             {
                 session.session_id
                 for session in sessions
-                if session.was_write_refused or (session.is_idle and elapsed_seconds >= timeout)
+                # An open write transaction cannot commit, and its locks block the applier.
+                if session.was_write_refused
+                or ((session.is_idle or session.is_writing) and elapsed_seconds >= timeout)
             }
         )
         if elapsed_seconds > ROUTING_DELAY and not sessions:

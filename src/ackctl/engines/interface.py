@@ -392,6 +392,10 @@ class Engine(ABC):
         """End the sessions whose locks block the applier, writes or the allow list. Return their number."""
         return 0
 
+    async def end_log_holders(self, *, includes_backups: bool) -> int:
+        """End the clients' sessions that can prevent a purge, and return their number."""
+        return 0
+
     async def purge_relay_log(self) -> None:
         """Delete the received transactions that are applied, if the engine has kept any."""
         return

@@ -18,7 +18,7 @@ class DiskPressure(IntEnum):
     CRITICAL = 3
     """Log that a member needs is purged too."""
     EXHAUSTED = 4
-    """A replica with a large backlog stops receiving."""
+    """A replica with a large backlog stops receiving, and sessions that prevent a purge are ended."""
 
 
 class FileSystem(Struct, frozen=True):

@@ -19,7 +19,7 @@ from ackctl.agent.disk.policy import (
 )
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.config.units import format_size
-from ackctl.engines.interface import LogFile, LogInventory
+from ackctl.engines.interface import EngineError, LogFile, LogInventory
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.disk import DiskPressure, FileSystem, InstanceDisk
 from ackctl.protocol.gtid import EMPTY_GTID_SET
@@ -158,7 +158,13 @@ class InstanceDiskMonitor:
             is_small = 2 * self.usage.log_size < self._disk.get_max_purgeable_size(self)
             if decision is not PurgeDecision.PURGE and is_small:
                 return PurgeDecision.KEEP
-            if not await self._purge_file(file, files[index + 1]):
+            try:
+                is_purged = await self._purge_file(file, files[index + 1])
+            except EngineError:
+                await self._end_log_holders(file_system)
+                raise
+            if not is_purged:
+                await self._end_log_holders(file_system)
                 break
             self._report_purge(decision, file_system)
             file_system = await self._disk.read_file_system(self)
@@ -201,6 +207,20 @@ class InstanceDiskMonitor:
             usage, log_size=usage.log_size - file.size, total_size=usage.total_size - file.size
         )
         return True
+
+    async def _end_log_holders(self, file_system: FileSystem) -> None:
+        """A backup ends only where a full disk would stop writes."""
+        instance = self._instance
+        if file_system.get_pressure() is not DiskPressure.EXHAUSTED:
+            return
+        is_primary = isinstance(instance.configuration.role, PrimaryRole)
+        async with asyncio.timeout(OPERATION_TIMEOUT):
+            count = await instance.engine.end_log_holders(includes_backups=is_primary)
+        if count:
+            free_size = format_size(file_system.free_size)
+            instance.add_notice(
+                "log_holders_ended", f"ended {count} sessions that held log: {free_size} is free"
+            )
 
     def _report_purge(self, decision: PurgeDecision, file_system: FileSystem) -> None:
         now = time.monotonic()

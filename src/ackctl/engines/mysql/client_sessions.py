@@ -4,13 +4,13 @@ from collections.abc import Collection
 
 from ackctl.engines.interface import ClientSession
 from ackctl.engines.mysql.applier import format_statement
+from ackctl.engines.mysql.dump_threads import IDLE_DUMP_STATE
 from ackctl.engines.mysql.locks import list_explicit_lock_holders
 from ackctl.engines.mysql.options import IS_OWN_USER
 from ackctl.engines.mysql.readers import OPERATOR_USERS_QUERY
 from ackctl.engines.mysql.sessions import Row, Session
 
 _READ_ONLY_ERRORS = (1290, 1836)
-_IDLE_LOG_READER_STATE = "has sent all binlog"
 _QUERIES = f"""
     SELECT thread_id AS thread_id, processlist_id AS id, processlist_user AS user,
         processlist_command AS command, processlist_state AS state, processlist_time AS seconds,
@@ -40,7 +40,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
     def create_session(row: Row) -> ClientSession:
         thread_id = row["thread_id"]
         if row["command"].startswith("Binlog Dump"):
-            is_idle = _IDLE_LOG_READER_STATE in (row["state"] or "")
+            is_idle = IDLE_DUMP_STATE in (row["state"] or "")
             return ClientSession(
                 session_id=row["id"],
                 user=row["user"],

@@ -10,6 +10,7 @@ from ackctl.engines.mysql.sessions import Session
 from ackctl.engines.mysql.takeover.messages import DumpThread
 
 IS_DUMP_THREAD = "command IN ('Binlog Dump', 'Binlog Dump GTID')"
+IDLE_DUMP_STATE = "has sent all binlog"
 
 # The plugin reads acks only from a session that had set one of these variables when its dump began.
 _DUMP_THREAD_QUERY = f"""

@@ -418,6 +418,10 @@ class MysqlEngine(Engine):
         async with self._connection.logs.acquire() as session:
             await logs.purge_log(session, first_retained_file)
 
+    async def end_log_holders(self, *, includes_backups: bool) -> int:
+        async with self._connection.logs.acquire() as session:
+            return await logs.end_log_holders(session, includes_backups=includes_backups)
+
     async def purge_relay_log(self) -> None:
         async with self._connection.logs.acquire() as session:
             await logs.purge_relay_log(session)

@@ -6,7 +6,9 @@ import os
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError, LogFile, LogInventory
+from ackctl.engines.mysql.dump_threads import IDLE_DUMP_STATE, IS_DUMP_THREAD
 from ackctl.engines.mysql.locks import list_backup_lock_holders
+from ackctl.engines.mysql.options import IS_OWN_USER
 from ackctl.engines.mysql.sessions import Session
 from ackctl.protocol.gtid import GtidSet
 
@@ -49,6 +51,18 @@ async def purge_relay_log(session: Session) -> None:
     """The applier purges only as it changes files, and skips that while a backup lock is held."""
     if not await list_backup_lock_holders(session):
         await session.execute("FLUSH LOCAL RELAY LOGS")
+
+
+async def end_log_holders(session: Session, *, includes_backups: bool) -> int:
+    """The server does not show which file a reader has open, so each one that is behind ends."""
+    session_ids = await list_backup_lock_holders(session)
+    if session_ids and not includes_backups:
+        return 0
+    session_ids = session_ids or await session.list_threads(
+        f"{IS_DUMP_THREAD} AND NOT {IS_OWN_USER} AND NOT INSTR(COALESCE(state, ''), %s)", IDLE_DUMP_STATE
+    )
+    await session.kill_threads(session_ids)
+    return len(session_ids)
 
 
 async def purge_log(session: Session, first_retained_file: LogFile) -> None:
