@@ -41,7 +41,8 @@ path showed only when a first waiting commit held the second between the hooks. 
 - A scheduled event with a root definer committed once on a fenced 8.4.2 server during 150 allow list changes,
   each of which lifts `super_read_only`; on 9.6.0 it did not. Turning the scheduler off by default was rejected:
   events would silently never run, whereas an errant transaction is reported.
-- `CHANGE REPLICATION FILTER` on a replica gives it GTIDs without their rows, and the status shows nothing.
+- `CHANGE REPLICATION FILTER` on a replica gives it GTIDs without their rows, and the status shows nothing. The third
+  reading has fixed this.
 - With `max_connections` exhausted, `connect` fails with error 1040. The admin interface would avoid this, but
   needs a second port per instance.
 
@@ -170,7 +171,7 @@ repair completes during a backup of the primary.
 | Setup | Observed | Fix |
 |---|---|---|
 | A promotion is prepared while workers commit in order | Enabling `super_read_only` deadlocked with them, and the retry slept for 1 s. | The applier pauses meanwhile. |
-| A client abandons a write transaction at a switchover | Its session was never idle, so its row lock blocked the former primary's applier without end. | It ends at `drain_timeout`. |
+| A client abandons a write transaction at a switchover | Its session was never idle, so its row lock blocked the former primary's applier, and nothing ended it. | It ends at `drain_timeout`. |
 | A stalled log reader, or a backup | No purge removed the oldest file, so the disk would fill. | On an exhausted disk the agent ends the readers that are behind, and a backup of the primary. |
 | The receiver pauses for disk space during a backup | The applied relay log stayed after the backup, so the pause would never end. | The agent rotates the relay log. |
 | `RESET REPLICA` without a later start | `START REPLICA SQL_THREAD` failed with error 1871 at every attempt. | The driver creates the channel again. |

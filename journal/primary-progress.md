@@ -43,9 +43,10 @@ primary and one unreachable holder. The rule therefore needs every acker fenced.
 
 That was not enough at K=1: a model schedule rolled back the only holder, and lost a write that the unreachable primary still
 had. An operator does this by stopping the agent and the server, and rolling back a file system snapshot, which keeps the
-token's inode and change time. The agent now also requires that its own process has observed the predecessor, and that the
-successor holds the last set that it observed. The cost is that a process that exits while its agent is down counts as a failed
-copy. A rollback under a running agent stays unseen only if it undoes nothing older than the agent's last poll.
+token's inode and change time. An agent that has observed the predecessor now requires that the successor holds the last set
+that it saw. Requiring such an observation was tried and reverted: ackers that were killed together with their agents then blocked
+the failover. A rollback while the agent is down therefore stays unseen. It loses a write only if every acker that held the write
+fails together with the primary.
 
 ## Wrong guesses
 

@@ -52,7 +52,7 @@ def add_lost_transaction(agent):
     instance.last_status = replace(instance.last_status, held_set=instance.last_status.held_set | LOST_SET)
 
 
-async def test_only_an_agent_that_has_observed_the_predecessor_claims_continuity(agent):
+async def test_successor_continues_the_log_under_the_same_agent_and_under_a_new_one(agent):
     await agent.create_cluster(REPLICA)
     first = agent.observations[REPLICA].incarnation
     agent.signal_process(REPLICA, signal.SIGKILL)
@@ -62,7 +62,8 @@ async def test_only_an_agent_that_has_observed_the_predecessor_claims_continuity
     await agent.stop_agent()
     agent.signal_process(REPLICA, signal.SIGKILL)
     await agent.start_agent()
-    assert (await wait_for_successor(agent, second.incarnation)).continued_incarnations == ()
+    third = await wait_for_successor(agent, second.incarnation)
+    assert third.continued_incarnations == (first, second.incarnation)
 
 
 async def test_successor_that_lacks_an_observed_transaction_does_not_continue_the_log(agent):

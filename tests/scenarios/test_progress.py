@@ -169,19 +169,28 @@ def test_last_report_of_a_paused_primary_does_not_lower_ack_count(start_scenario
         assert all(event.sequence > promotion.sequence for event in scenario.get_events("degrade_ack_count"))
 
 
-def test_failover_counts_restarted_ackers_unless_they_lost_power_or_their_agents(start_scenario):
+def test_failover_counts_restarted_ackers_unless_they_lost_power(start_scenario):
     with start_scenario() as scenario:
-        hosts = tuple(f"host:{name}" for name in scenario.replicas)
-        explanation = f"{', '.join(sorted(scenario.replicas))} restarted, and may have lost"
-        for fault in (faults.PowerLoss(scenario.replicas), faults.Kill(hosts)):
-            with scenario.inject(faults.Pause(f"host:{scenario.primary}")):
-                scenario.inject(fault).heal()
-                scenario.wait_for_status(
-                    lambda status: status.state == "blocked" and explanation in status.reason
-                )
-            assert scenario.wait_until_ready().primary == scenario.primary
+        with scenario.inject(faults.Pause(f"host:{scenario.primary}")):
+            scenario.inject(faults.PowerLoss(scenario.replicas))
+            explanation = f"{', '.join(sorted(scenario.replicas))} restarted, and may have lost"
+            scenario.wait_for_status(
+                lambda status: status.state == "blocked" and explanation in status.reason
+            )
+        assert scenario.wait_until_ready().primary == scenario.primary
 
         # Acknowledged writes are then only in the relay logs, which the restart must keep.
+        stall = scenario.inject(faults.StallApplier(scenario.replicas))
+        scenario.wait_for_writes(100)
+        with scenario.inject(faults.Kill(tuple(f"host:{name}" for name in scenario.replicas))):
+            stall.heal()
+            scenario.inject(faults.Destroy(scenario.primary))
+        scenario.wait_for_events("promote")
+        scenario.wait_for_writes()
+
+
+def test_failover_counts_restarted_ackers_that_hold_all_that_their_agents_have_observed(start_scenario):
+    with start_scenario() as scenario:
         stall = scenario.inject(faults.StallApplier(scenario.replicas))
         scenario.wait_for_writes(100)
         with scenario.inject(faults.Pause(tuple(f"agent:{name}" for name in scenario.replicas))):

@@ -19,12 +19,9 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     continuity = state_file.current.log_continuity
     lost_set = _find_lost_set(previous, status) if previous else EMPTY_GTID_SET
     if continuity is None or continuity.incarnation != status.incarnation:
-        # The token survives a snapshot that is rolled back in place. The agent's memory does not.
-        is_observed = previous and continuity and previous.incarnation == continuity.incarnation
+        # The token survives a snapshot that is rolled back in place, so the last status is checked too.
         directory = instance.engine.context.data_directory
-        continuity = continue_log(
-            continuity if is_observed and not lost_set else None, status.incarnation, directory
-        )
+        continuity = continue_log(None if lost_set else continuity, status.incarnation, directory)
     if lost_set and previous and previous.incarnation == status.incarnation:
         instance.add_notice("relay_log_discarded", f"it has lost the received transactions {lost_set}")
         continuity = continuity or LogContinuity(status.incarnation, (), "")
