@@ -314,3 +314,19 @@ def test_replica_whose_acks_never_start_is_replaced():
     faults.kill_process(world, "db-3")
     assert liveness.check_completion(Execution(world)) == "ready"
     assert "db-3" not in world.record.instances
+
+
+def test_acker_behind_the_purged_log_succeeds_a_primary_that_fails_for_good():
+    world = liveness.create_ready_world(2, 1, 1)
+    commit_write(world)
+    world.has_capacity = False
+    faults.add_condition(world, "db-1", state.ISOLATED)
+    database.submit_write(world, "db-1")
+    run_rounds(world)
+    primary = world.nodes["db-1"]
+    agent.release_waiting_commits(primary)
+    primary.purged = primary.applied
+    liveness.run_until_idle(Execution(world))
+    assert all(world.record.instances[name].is_defective for name in ("db-2", "db-3"))
+    faults.add_permanent_condition(world, "db-1", state.LOG_FAILED)
+    assert liveness.check_completion(Execution(world)) == "ready"

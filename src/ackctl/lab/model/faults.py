@@ -16,6 +16,7 @@ def add_condition(world: World, name: str, condition: str) -> bool:
         # The next agent confirms the configuration again and writes a new barrier for the same version.
         node.confirmed_version, node.barrier = None, 0
     world.has_faults = True
+    node.has_had_fault = True
     return True
 
 
@@ -58,6 +59,7 @@ def kill_process(world: World, name: str) -> bool:
 
 def _fail_node(world: World, node: Node) -> None:
     database.end_process(node)
+    node.has_had_fault = True
     world.has_faults, world.failure_count = True, world.failure_count + 1
 
 

@@ -151,7 +151,7 @@ def _is_in_current_epoch(world: World, node: Node) -> bool:
 def _check_forked_writes(world: World) -> None:
     """A copy that holds writes of another history accepts nothing from this one until an operator chooses."""
     for node in () if world.has_chosen_history else world.nodes.values():
-        if _is_in_current_epoch(world, node) and node.held & world.forked_transactions:
+        if _is_in_current_epoch(world, node) and node.held & node.forked_transactions:
             raise ViolationError("promise 1", f"{node.name} loses its history before an operator has chosen")
 
 
@@ -171,10 +171,11 @@ def _resume_management(world: World, record: ClusterRecord) -> None:
             raise ViolationError(
                 "promise 1", f"the recovery continues with the deposed primary {record.primary}"
             )
-    # A recovery that reached no agent leaves a primary that was deposed by force as it was: deposed.
-    if any(_is_in_current_epoch(world, node) for node in world.nodes.values()):
-        world.forked_transactions |= combine_writes(missing)
-    world.forked_transactions &= ~held
+    for node in world.nodes.values():
+        # To an agent that the last recovery never reached, a primary that was deposed by force stays deposed.
+        if _is_in_current_epoch(world, node):
+            node.forked_transactions |= combine_writes(missing)
+        node.forked_transactions &= ~held
     world.acknowledged_writes = tuple(write for write in world.acknowledged_writes if write not in missing)
     world.record, world.store, world.is_recovered = record, None, True
     controller.invalidate_outcomes(world)

@@ -141,14 +141,20 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     role = previous_record.primary_role
     is_handover = previous_record.switchover and role and role.write_mode is WriteMode.READ_ONLY
     world.failure_count += previous_record.primary is not None and not is_handover
+    primary = world.nodes[previous_record.primary.instance] if previous_record.primary else None
+    has_primary_failed = primary and primary.has_had_fault and not is_handover
     for transaction, ack_count in world.acknowledged_writes:
         if transaction & held or is_forced:
             continue
-        # K ackers and the primary have failed, and no observation differs from that of K plain restarts.
-        undetected_count = sum(bool(node.undetected_loss & transaction) for node in world.nodes.values())
-        if 0 < ack_count <= undetected_count and not is_handover:
+        damaged_nodes = [node for node in world.nodes.values() if node.lost & transaction]
+        lost_count, damaged_ackers = (
+            len(damaged_nodes),
+            [node for node in damaged_nodes if node is not primary],
+        )
+        # K ackers and the primary have failed, and one of those ackers looks as if it had only restarted.
+        is_undetected = any(node.undetected_loss & transaction for node in damaged_ackers)
+        if is_undetected and 0 < ack_count <= len(damaged_ackers) and has_primary_failed:
             continue
-        lost_count = sum(bool(node.lost & transaction) for node in world.nodes.values())
         holders = [node.name for node in _get_remaining_nodes(world) if node.held & transaction]
         # A write that succeeded without acks has no guaranteed copy but the primary's.
         if lost_count <= ack_count or (holders and ack_count > 0):

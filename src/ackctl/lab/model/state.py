@@ -138,6 +138,9 @@ class Node(Struct):
     """The transactions that a fault has removed from this disk."""
     undetected_loss: int = 0
     """The part of `lost` after which the agent still claimed a continuous log."""
+    has_had_fault: bool = False
+    forked_transactions: int = 0
+    """Acknowledged writes of its history that a recovery missed, because no reachable agent knew of them."""
     exposed_writes: tuple[Write, ...] = ()
     """Successes without acks that no controller has heard of."""
     attached_at: int = 0
@@ -195,8 +198,6 @@ class World(Struct):
     is_checkpoint_replicated: bool = False
     is_recovered: bool = False
     has_chosen_history: bool = False
-    forked_transactions: int = 0
-    """Acknowledged writes of a forced promotion that no reachable agent knew during a recovery."""
     has_accepted_data_loss: bool = False
 
 

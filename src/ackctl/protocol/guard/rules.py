@@ -15,7 +15,13 @@ from ackctl.protocol.guard.fields import STEP, check_changed_fields
 from ackctl.protocol.guard.lifecycle import check_ended_record, check_shutdown_orders
 from ackctl.protocol.log_tail import CutTail
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedRemoval, RequestedReplacement
+from ackctl.protocol.record import (
+    ClusterRecord,
+    InstanceRecord,
+    ReplacementCause,
+    RequestedRemoval,
+    RequestedReplacement,
+)
 
 NEXT_LIFECYCLE = {Lifecycle.RUNNING: Lifecycle.STOPPED, Lifecycle.STOPPED: Lifecycle.DELETED}
 
@@ -418,8 +424,12 @@ def _check_replica(
     if old.is_defective and not (
         new.is_defective and old.configuration.errant_set <= new.configuration.errant_set
     ):
+        failover = view.record.failover
+        is_only_behind = (
+            old.detected_cause is ReplacementCause.LOG_PURGED and not old.configuration.errant_set
+        )
         require(
-            new is primary and view.record.failover and view.record.failover.accepts_data_loss,
+            failover and (is_only_behind or (new is primary and failover.accepts_data_loss)),
             f"rule 9: {name} loses its defect={old.detected_cause} without an accepted data loss",
         )
 

@@ -148,7 +148,11 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
         return
     eligible_count = sum(view.is_ack_eligible(replica) for replica in replicas)
     # A switchover changes which zones may ack, but it needs a quorum under the current primary.
-    is_switchover_pending = primary.replacement_cause and view.has_ack_quorum()
+    has_eligible_replica = any(
+        view.is_ack_eligible(replica) and replica.replacement_cause is not ReplacementCause.LOST
+        for replica in view.replicas
+    )
+    is_switchover_pending = primary.replacement_cause and view.has_ack_quorum() and has_eligible_replica
     if eligible_count < spec.ack_count and not is_switchover_pending:
         yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
     elif record.ack_count < spec.ack_count <= eligible_count and all(map(view.is_ready, replicas)):

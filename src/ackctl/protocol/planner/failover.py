@@ -18,9 +18,10 @@ from ackctl.protocol.reasons import (
     FailoverUnsafe,
     Wait,
 )
-from ackctl.protocol.record import UNKNOWN_INCARNATION, Failover, InstanceRecord, Member
+from ackctl.protocol.record import UNKNOWN_INCARNATION, Failover, InstanceRecord, Member, ReplacementCause
 from ackctl.protocol.steps import (
     AbortFailover,
+    CancelReplacement,
     FenceInstance,
     Promote,
     PromoteWithDataLoss,
@@ -58,6 +59,10 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
             yield Timer(failover.started_at + timeout)
     decision = _Election(view, primary, failover).decide()
     yield from plan_primary_recovery(view, primary, decision)
+    # The gap that only the failed primary's log had is no defect under another primary.
+    for replica in view.replicas if isinstance(decision, Blocked) else ():
+        if replica.detected_cause is ReplacementCause.LOG_PURGED and view.get_fenced_evidence(replica):
+            yield CancelReplacement(replica.name)
     is_overdue = view.now >= failover.started_at + FAILOVER_TIMEOUT
     if is_primary_healthy and is_overdue and not isinstance(decision, Promote):
         yield AbortFailover(primary.name, "no replica could be promoted in time")
