@@ -20,6 +20,7 @@ from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.local import layout
 from ackctl.lab.waiting import wait_until
 from benchmarks.deployment import SIM_RATES
+from benchmarks.fleet.clone_log import describe_clones, read_clones
 from benchmarks.fleet.cpu_affinity import reserve_cores
 from benchmarks.fleet.measurement import (
     MIB,
@@ -160,7 +161,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         print_figure("before the resize", meter.describe_usage())
 
         experiment.begin_phase("resize")
-        started_at = time.monotonic()
+        started_at, unix_start_time = time.monotonic(), time.time()
         start_resize(experiment, changes, clone_budget)
         inject_control_plane_faults(experiment)
         meter = UsageMeter(fleet)
@@ -174,6 +175,8 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         )
         time.sleep(options.baseline_duration)
         experiment.begin_phase("check")
+        clones = list(read_clones(fleet.client, unix_start_time))
+        print_figure("clones", describe_clones(clones, clone_budget or default_budget))
         if orphans := find_orphans(fleet):
             experiment.problems.append(f"orphan processes: {sorted(orphans)}")
         verdict = experiment.finish()

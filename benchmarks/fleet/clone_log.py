@@ -1,0 +1,46 @@
+"""The clones of a resize, from the event log."""
+
+import statistics
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from ackctl.api import types as api
+from ackctl.api.client import Client
+
+CLONE_END_KINDS = ("finish_provisioning", "fail_clone", "discard_instance")
+WINDOW_COUNT = 12
+
+
+class Clone(NamedTuple):
+    started_at: float
+    ended_at: float
+
+
+def read_clones(client: Client, since: float) -> Iterator[Clone]:
+    """Yield the clones that started after the Unix time `since` and have ended."""
+    start_times: dict[str, float] = {}
+    request = api.EventsRequest(after=0, kinds=("start_clone", *CLONE_END_KINDS), limit=10_000)
+    while (response := client.call(api.EVENTS, request)).events:
+        for event in (event for event in response.events if event.time >= since):
+            instance = event.details.get("member", event.details)["instance"]
+            if event.kind == "start_clone":
+                start_times[instance] = event.time
+            elif instance in start_times:
+                yield Clone(start_times.pop(instance), event.time)
+        request = api.EventsRequest(after=response.cursor, kinds=request.kinds, limit=request.limit)
+
+
+def describe_clones(clones: Sequence[Clone], budget: int) -> str:
+    """Separate the two causes of a slow resize: long clones, and unused budget."""
+    if not clones:
+        return "none"
+    durations = [clone.ended_at - clone.started_at for clone in clones]
+    started_at = min(clone.started_at for clone in clones)
+    duration = max(clone.ended_at for clone in clones) - started_at
+    sample_times = (started_at + duration * (index + 0.5) / WINDOW_COUNT for index in range(WINDOW_COUNT))
+    counts = [sum(clone.started_at <= time < clone.ended_at for clone in clones) for time in sample_times]
+    return (
+        f"{len(clones)} in {duration:.0f} s; median {statistics.median(durations):.1f} s, "
+        f"mean {statistics.mean(durations):.1f} s, longest {max(durations):.0f} s; "
+        f"{sum(durations) / duration / budget:.0%} of the budget of {budget} in use; running: {counts}"
+    )
