@@ -9,7 +9,6 @@ from pathlib import Path
 from unittest import mock
 
 import tomli_w
-from msgspec.structs import asdict
 
 from ackctl.api import types as api
 from ackctl.config.fleet_file import parse_fleet_file
@@ -72,7 +71,7 @@ def format_fleet_file(changes: dict[str, str], clone_budget: int | None, *, is_r
         }
     limits = {"clones_per_host": CLONES_PER_HOST, "clones_per_fleet": clone_budget if is_resized else 128}
     if is_resized and clone_budget is None:
-        limits = asdict(FleetLimits())
+        limits = {name: getattr(FleetLimits(), name) for name in limits}
     defaults = {"engine": "sim", "ack_floor": 1, "removal_retention": "0s"}
     return tomli_w.dumps({"defaults": defaults, "limits": limits, "clusters": clusters})
 
