@@ -209,6 +209,23 @@ def test_commits_that_block_the_log_are_released_unless_no_replica_reports(is_is
     assert any(isinstance(action, gate_policy.ReleaseCommits) for action in actions) != is_isolated
 
 
+@pytest.mark.parametrize(("ack_count", "is_acking"), [(2, True), (1, False)])
+def test_replica_in_the_isolated_zone_causes_no_release_unless_it_is_a_quorum(ack_count, is_acking):
+    primary = Primary()
+    primary.role = replace(primary.role, ack_count=ack_count)
+    primary.set_log(11, 10)
+    primary.grantors = ("a",) if is_acking else ()
+    primary.replicas = {"a": ReplicaProgress(granted_at=-math.inf, held_set=create_set(11))}
+
+    def has_released():
+        actions = [action for _ in range(200) for action in primary.decide()]
+        return any(isinstance(action, gate_policy.ReleaseCommits) for action in actions)
+
+    assert not has_released()
+    primary.role, primary.grantors = replace(primary.role, ack_count=1), ("a",)
+    assert has_released()
+
+
 def test_read_only_primary_keeps_its_readers_until_it_has_lost_its_ackers():
     primary = Primary()
     primary.role = replace(primary.role, write_mode=WriteMode.READ_ONLY)
@@ -223,9 +240,8 @@ def test_read_only_primary_keeps_its_readers_until_it_has_lost_its_ackers():
 
 def test_old_report_from_a_healed_partition_releases_no_commit():
     def has_released(answer_delay):
-        primary.replicas = {
-            "a": ReplicaProgress(granted_at=0.0, held_set=create_set(10), answer_delay=answer_delay)
-        }
+        progress = ReplicaProgress(granted_at=0.0, held_set=create_set(10), answer_delay=answer_delay)
+        primary.replicas = dict.fromkeys(REPLICAS, progress)
         return any(isinstance(action, gate_policy.ReleaseCommits) for action in primary.decide())
 
     primary = Primary()

@@ -149,7 +149,7 @@ class GateState(Struct, frozen=True, kw_only=True):
     committed_at: float = -math.inf
     previous_status: EngineStatus | None = None
     isolated_at: float | None = None
-    """The last time at which no replica's agent reported. None until the first report."""
+    """The last time at which the agents of fewer than K ackers reported. None until the first report."""
 
     def reset_marker_schedule(self) -> "GateState":
         return replace(self, marker_schedule=MarkerSchedule())
@@ -240,15 +240,20 @@ def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now
         ),
         committed_at=now if has_committed else state.committed_at,
         previous_status=engine,
-        isolated_at=_track_isolation(state.isolated_at, status, now),
+        isolated_at=_track_isolation(state.isolated_at, role, status, now),
     )
 
 
-def _track_isolation(isolated_at: float | None, status: GateStatus, now: float) -> float | None:
+def _track_isolation(
+    isolated_at: float | None, role: PrimaryRole, status: GateStatus, now: float
+) -> float | None:
     if isolated_at is None:
         return -math.inf if status.replicas else None
-    has_report = any(replica.answer_delay < LEASE_RENEWAL_TIMEOUT for replica in status.replicas.values())
-    return isolated_at if has_report else now
+    report_count = sum(
+        replica.granted_at > -math.inf and replica.answer_delay < LEASE_RENEWAL_TIMEOUT
+        for replica in status.replicas.values()
+    )
+    return isolated_at if report_count >= role.ack_count else now
 
 
 def advance_lease(
@@ -392,7 +397,7 @@ def _find_release_cause(
     if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= BLOCKED_LOG_TIMEOUT:
         return ReleaseCause.LOGINS_BLOCKED
     if state.isolated_at is not None and now - state.isolated_at < MIN_CONTACT_DURATION:
-        # No replica could ack after the release, and a deposed primary would need a clone for it (rule 15).
+        # No commit could get K acks after the release, and a deposed primary would need a clone (rule 15).
         return None
     if _get_age(state.unlogged_marker_since, now) >= BLOCKED_LOG_TIMEOUT:
         return ReleaseCause.LOG_BLOCKED
