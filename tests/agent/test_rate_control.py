@@ -90,6 +90,28 @@ def test_noise_does_not_starve_the_clone(seed):
     assert statistics.mean(shares) > 0.6
 
 
+@pytest.mark.parametrize("period", [3, 5, 10])
+def test_recurring_spikes_do_not_lower_the_share_step_by_step(period):
+    def get_base_latency(now):
+        return BASE_LATENCY * (2 if now > 0 and now % period < 0.25 else 1)
+
+    shares, _ = simulate_transfers(lambda now: 2.0, get_base_latency, duration=300)
+    assert statistics.mean(shares) > 0.85
+
+
+def test_latency_that_rises_after_confirming_pauses_costs_only_seconds():
+    shares, _ = simulate_transfers(lambda now: 2.0, lambda now: BASE_LATENCY * (5 if now > 190 else 1), 210)
+    assert statistics.mean(shares[197 * WINDOWS_PER_SECOND :]) > 0.95
+
+
+def test_pause_of_the_other_end_is_not_taken_for_the_congested_share():
+    controller = RateController(1.0)
+    controller.update_share({"orders": LatencyVerdict(state=LatencyState.NORMAL)}, 1.0, INTERVAL)
+    slow = LatencyVerdict(state=LatencyState.SLOW, back_off_count=1)
+    controller.update_share({"orders": slow}, MIN_SHARE, INTERVAL)
+    assert controller.share > 0.6
+
+
 def test_spikes_with_another_cause_do_not_lead_to_a_long_queue():
     def get_base_latency(now):
         return BASE_LATENCY * (0.6 if now % 4 < 3.8 else 20)

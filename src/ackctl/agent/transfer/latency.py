@@ -29,6 +29,8 @@ SURGE_FACTOR = 3.0
 TRANSFER_TIMEOUT = 1.5
 """Seconds after a transfer's last request during which latency may still include it."""
 BACK_OFFS_PER_PAUSE = 4
+MAX_BACK_OFFS_PER_PAUSE = 12
+"""After this many in sequence every transfer is at its minimum, so a pause costs nothing."""
 MIN_PAUSE_INTERVAL = 3.0
 MAX_PAUSE_INTERVAL = 60.0
 SETTLING_WINDOW_COUNT = 1
@@ -77,7 +79,7 @@ class AckWaitHistory:
         self._verdict = LatencyVerdict()
         self._window_start: AckWaitSample | None = None
         self._baseline: deque[float] = deque(maxlen=BASELINE_WINDOW_COUNT)
-        self._back_off_latencies: deque[float] = deque(maxlen=BACK_OFFS_PER_PAUSE)
+        self._recent_back_off_count = 0
         self._pause_interval = MIN_PAUSE_INTERVAL
         self._pause_latencies: list[float] = []
         self._requested_at = self._paused_at = self._measured_at = -math.inf
@@ -123,22 +125,24 @@ class AckWaitHistory:
     def _judge_window(self, latency: float, now: float) -> LatencyState:
         if now - self._requested_at > TRANSFER_TIMEOUT:
             self._baseline.append(latency)
-            self._back_off_latencies.clear()
+            self._recent_back_off_count = 0
             self._measured_at = now
             return LatencyState.NORMAL
         if self._verdict.state is LatencyState.MEASURING_BASELINE:
             return self._continue_pause(latency, now)
         threshold = compute_latency_threshold(self._baseline)
-        is_baseline_suspect = len(self._back_off_latencies) == BACK_OFFS_PER_PAUSE or not threshold
-        if now - self._measured_at > MAX_PAUSE_INTERVAL or (
-            is_baseline_suspect and now - self._paused_at > self._pause_interval
+        is_baseline_suspect = self._recent_back_off_count >= BACK_OFFS_PER_PAUSE or not threshold
+        if (
+            now - self._measured_at > MAX_PAUSE_INTERVAL
+            or self._recent_back_off_count >= MAX_BACK_OFFS_PER_PAUSE
+            or (is_baseline_suspect and now - self._paused_at > self._pause_interval)
         ):
             self._pause_latencies = []
             return LatencyState.MEASURING_BASELINE
         if latency <= threshold:
             return LatencyState.NORMAL
         if self._verdict.state is LatencyState.SLOW or latency > SURGE_FACTOR * threshold:
-            self._back_off_latencies.append(latency)
+            self._recent_back_off_count += 1
             self._verdict = replace(self._verdict, back_off_count=self._verdict.back_off_count + 1)
         return LatencyState.SLOW
 
@@ -153,6 +157,6 @@ class AckWaitHistory:
             self._pause_interval = MIN_PAUSE_INTERVAL
             self._verdict = replace(self._verdict, refutation_count=self._verdict.refutation_count + 1)
         self._baseline.extend(latencies)
-        self._back_off_latencies.clear()
+        self._recent_back_off_count = 0
         self._paused_at = self._measured_at = now
         return LatencyState.NORMAL
