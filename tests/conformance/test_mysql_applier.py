@@ -216,6 +216,18 @@ async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluste
     await wait_until(read_settings, lambda settings: settings == default_settings)
 
 
+async def test_restarts_of_the_applier_return_the_memory_of_its_workers(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary, acking=False)
+    sizes = {ApplierMode.ORDERED: [], ApplierMode.FEW_WORKERS: []}
+    for mode in 5 * tuple(sizes):
+        await replica.engine.set_applier_mode(mode)
+        assert await primary.write_row("key", str(len(sizes[mode])) + mode.name)
+        await replica.wait_until_applied(primary)
+        sizes[mode].append(replica.engine.find_process().memory_info().rss)
+    assert sizes[ApplierMode.FEW_WORKERS][-1] < sizes[ApplierMode.ORDERED][0] - 100 * 1024**2
+
+
 async def test_no_ops_are_proved_after_a_crash_and_in_versioned_comments(mysql_cluster):
     (replica,) = await mysql_cluster.start_copies(1)
     initial_set = (await replica.engine.read_status()).applied_set
