@@ -136,6 +136,19 @@ def test_settings_errors_name_the_file_and_the_key(tmp_path, content, message):
         load_settings(path, SecuritySettings)
 
 
+@pytest.mark.parametrize(("message", "is_logged"), [("the handler is closed", False), ("a defect", True)])
+def test_write_to_a_closed_tls_connection_logs_no_traceback(message, is_logged):
+    program = f"""
+import uvloop
+from ackctl.transport.logs import configure_logging
+configure_logging()
+context = dict(message="Fatal error on SSL protocol", exception=RuntimeError("{message}"))
+uvloop.new_event_loop().call_exception_handler(context)
+"""
+    process = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True)
+    assert ("RuntimeError" in process.stderr) == is_logged
+
+
 def test_logging_to_a_full_disk_raises_nothing():
     program = """
 import logging, structlog

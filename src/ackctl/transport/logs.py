@@ -21,6 +21,17 @@ class _StderrLogger:
     debug = info = warning = error = exception = critical = write_line
 
 
+def _is_unexpected(record: logging.LogRecord) -> bool:
+    """uvloop reports a defect if a TLS connection has data to send after its socket has been closed."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not (
+        record.name == "asyncio"
+        and record.getMessage().startswith("Fatal error on SSL protocol")
+        and isinstance(error, RuntimeError)
+        and "the handler is closed" in str(error)
+    )
+
+
 def configure_logging(level: LogLevel = "info") -> None:
     """Write structlog and library records to stderr: text on a terminal, JSON lines otherwise."""
     processors: list[Processor] = [
@@ -43,4 +54,5 @@ def configure_logging(level: LogLevel = "info") -> None:
     )
     handler = logging.StreamHandler(sys.stderr)
     handler.setFormatter(structlog.stdlib.ProcessorFormatter(renderer, foreign_pre_chain=processors))
+    handler.addFilter(_is_unexpected)
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
