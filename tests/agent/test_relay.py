@@ -80,6 +80,20 @@ async def test_chain_starts_without_a_member_that_never_arrives(agent):
     assert "the donor's relay has ended" in late.clone.error
 
 
+async def test_source_relay_exits_when_its_clone_is_abandoned(agent):
+    await start_chain(agent, 64 * MIB, NAMES[:1], max_rate=MIB, stall_timeout=1.0)
+    get_relays(agent, NAMES[0])[0].find_process().kill()
+    await agent.wait_until(NAMES[0], lambda seen: seen.clone.error)
+    (source,) = get_relays(agent, PRIMARY)
+    assert source.find_process()
+
+    await agent.confirm_configuration(PRIMARY, clones_abandoned_at=agent.configurations[PRIMARY].version)
+
+    async with asyncio.timeout(WAIT_TIMEOUT):
+        while source.find_process():
+            await asyncio.sleep(0.05)
+
+
 async def test_recipient_reports_why_the_source_cannot_reach_its_donor(agent, monkeypatch):
     await agent.bootstrap_primary()
     with socket.socket() as unused_socket:

@@ -11,7 +11,7 @@ from ackctl.agent.timing import RateMeter, get_wait_poll_interval
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.recipient import ChainMembership
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
-from ackctl.agent.transfer.relay_process import stop_relays
+from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays, stop_relays
 from ackctl.agent.transfer.throttle import CLONE_START_SHARE, Throttle
 from ackctl.engines.interface import CloneStatus, EngineError, ProcessState
 from ackctl.protocol.activity import (
@@ -76,6 +76,9 @@ async def abort_abandoned_clones(donor: Instance, configuration: Configuration) 
     """Act once for each value of `clones_abandoned_at`: a later clone starts only after the confirmation."""
     if configuration.clones_abandoned_at > donor.state_file.current.clones_aborted_at:
         await donor.engine.abort_donor_sessions()
+        # A source relay whose recipients have vanished would wait for them for 30 minutes or more.
+        for relay in list_relays(donor.engine.context.runtime_directory, SOURCE_DIRECTORY_PREFIX):
+            relay.request_stop()
         await donor.state_file.save(clones_aborted_at=configuration.clones_abandoned_at)
 
 

@@ -120,12 +120,16 @@ class RelayProcess:
         except (OSError, msgspec.DecodeError):
             return RelayStatus(error="the relay's process was killed")
 
-    async def stop(self) -> None:
+    def request_stop(self) -> None:
         """SIGTERM lets a member leave its chain, and a source release its donor."""
-        deadline = time.monotonic() + STOP_TIMEOUT
         with contextlib.suppress(psutil.NoSuchProcess):
             if process := self.find_process():
                 process.terminate()
+
+    async def stop(self) -> None:
+        deadline = time.monotonic() + STOP_TIMEOUT
+        self.request_stop()
+        with contextlib.suppress(psutil.NoSuchProcess):
             while process := self.find_process():
                 if time.monotonic() > deadline:
                     process.kill()
