@@ -8,6 +8,7 @@ import statistics
 import threading
 import time
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -26,6 +27,8 @@ DISCOVERY_INTERVAL = 2.0
 REPLICATION_DELAY = 3.0
 """Replicas that do not ack must hold every write this long after the load has stopped."""
 MIN_REPORTED_STALL = 1.0
+CONCURRENT_CHECK_COUNT = 8
+"""An instance on a lost host delays the check of its cluster by a timeout."""
 
 
 class InstanceDirectory:
@@ -79,10 +82,14 @@ def check_histories(
 ) -> bool:
     time.sleep(REPLICATION_DELAY)
     directory.update_locations()
-    violations: list[Violation] = []
-    for cluster, history in histories.items():
+
+    def check_cluster(cluster: str) -> list[Violation]:
         locations = [location for location in directory.list_instances() if location.cluster == cluster]
-        violations += find_violations(asyncio.run(collect_evidence(history, specs[cluster], locations)))
+        evidence = asyncio.run(collect_evidence(histories[cluster], specs[cluster], locations))
+        return list(find_violations(evidence))
+
+    with ThreadPoolExecutor(CONCURRENT_CHECK_COUNT) as executor:
+        violations = [violation for found in executor.map(check_cluster, histories) for violation in found]
     for violation in violations:
         print_figure(violation.cluster, f"{violation.kind}: {violation.message}")
     success_count = sum(len(history.select_writes(Outcome.SUCCEEDED)) for history in histories.values())
