@@ -59,6 +59,7 @@ async def test_successor_continues_the_log_under_the_same_agent_and_under_a_new_
     second = await wait_for_successor(agent, first)
     assert second.continued_incarnations == (first,)
 
+    await agent.host.instances[REPLICA].state_file.flush()
     await agent.stop_agent()
     agent.signal_process(REPLICA, signal.SIGKILL)
     await agent.start_agent()
@@ -81,6 +82,7 @@ async def test_replica_with_a_loss_confirms_no_fence_and_restarts_as_a_failed_co
     await agent.change_role(REPLICA)
     add_lost_transaction(agent)
     assert str(LOST_SET) in await agent.wait_for_notice(REPLICA, "relay_log_discarded")
+    await agent.host.instances[REPLICA].state_file.flush()
     await agent.restart_agent()
     assert (await agent.confirm_configuration(REPLICA)).incarnation == first
 
