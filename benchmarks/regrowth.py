@@ -37,6 +37,7 @@ def run_cycle(experiment: Experiment, number: int, gap_seconds: float) -> str:
     """Return the durations, and for each phase the time at which the last replica had finished it."""
     shrink_seconds = measure_resize(experiment, f"shrink {number}", 2, 1)
     time.sleep(gap_seconds)
+    copies = experiment.fleet.get_status(CLUSTER).retained_copies
     started_at = time.time()
     growth_seconds = measure_resize(experiment, f"regrow {number}", 5, 2)
     experiment.begin_phase(f"steady {number}")
@@ -44,7 +45,10 @@ def run_cycle(experiment: Experiment, number: int, gap_seconds: float) -> str:
     times = {event.kind: event.time - started_at for event in events}
     phases = ", ".join(f"{label} {times[kind]:.2f}" for label, kind in PHASE_EVENTS.items() if kind in times)
     clone_count = sum(event.kind == "add_instance" for event in events)
-    return f"shrink {shrink_seconds:.2f} s, regrowth {growth_seconds:.2f} s, {clone_count} clones ({phases})"
+    return (
+        f"shrink {shrink_seconds:.2f} s, regrowth {growth_seconds:.2f} s, {clone_count} clones ({phases})"
+        + (f"; {copies[-1].instance}: {copies[-1].reason}" if copies else "")
+    )
 
 
 @click.command()

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.config.spec import SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands, record_updates, steps
 from ackctl.protocol.gtid import GtidSet
@@ -20,7 +21,7 @@ DAY = 86_400
 
 def create_shrunk_cluster(hosts="a1 b1 c1 a2 b2 c2"):
     cluster = PlannedCluster(hosts)
-    cluster.declare(replicas=1, removal_retention=8 * DAY)
+    cluster.declare(replicas=1, removal_retention=8 * DAY, sim=SimSettings(apply_rate=1000))
     assert "stop_instance" in get_kinds(cluster.run_for(1))
     return cluster
 

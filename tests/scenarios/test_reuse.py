@@ -1,6 +1,7 @@
 """Regrowth from retained copies, also from those that must not return."""
 
 import json
+import re
 
 import msgspec
 import pytest
@@ -53,6 +54,22 @@ def test_regrown_cluster_needs_no_clone_and_promotes_a_reused_copy(start_scenari
         assert not scenario.get_events("add_instance")
         run_command("switchover", CLUSTER, "--to", names[0])
         scenario.wait_for_status(lambda status: status.primary == names[0])
+
+
+def test_cluster_whose_backlog_would_outlast_a_clone_is_cloned(start_scenario):
+    settings = {"data_size": "4MiB", "apply_rate": 6000}
+    with start_scenario(rate=1000, removal_retention="8d", sim=settings) as scenario:
+        [name] = shrink_cluster(scenario, 1)
+        scenario.declare(max_clone_rate=FAST_CLONES)
+        # The copy stops holding the log when it would lose even without further writes.
+        scenario.wait_for_status(lambda status: not status.retained_copies[0].holds_log)
+        output = scenario.fleet.run_command("resize", CLUSTER, "--replicas", "2", "--dry-run").stdout
+        assert re.search(rf"{name} .* not reusable: a clone takes about .*, applying its backlog of", output)
+
+        scenario.resize(replicas=2)
+        assert name not in get_names(scenario.wait_until_ready())
+        assert len(scenario.get_events("add_instance")) == 1
+        assert not scenario.get_events("reuse_instance")
 
 
 def test_changed_copies_never_start(start_scenario):

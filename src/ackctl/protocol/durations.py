@@ -20,6 +20,7 @@ MIN_MEASURED_RECOVERY_SIZE = 64 * 1024**2
 BOTTLENECK_SHARE = 0.9
 """A clone below this part of its cap was limited by the hosts or the throttle, which a higher cap leaves."""
 MIN_APPLY_RATE = 1000.0
+MIN_SIM_APPLY_RATE = 20_000.0
 MIN_APPLY_REDO_RATE = 20 * 1000**2
 """Bytes of redo per second. With large transactions, this lowers MIN_APPLY_RATE."""
 DEFAULT_APPLY_FACTOR = 2.0
@@ -100,6 +101,8 @@ class CloneDurations:
             self.crash_recovery_seconds += settings.start_time + settings.recovery_time
         redo_rate = max((item.redo_rate for item in observations), default=0)
         min_apply_rate = MIN_APPLY_RATE
+        if isinstance(settings, SimSettings):
+            min_apply_rate = settings.apply_rate or MIN_SIM_APPLY_RATE
         if redo_rate and commit_rate:
             min_apply_rate = min(min_apply_rate, MIN_APPLY_REDO_RATE * commit_rate / redo_rate)
         apply_rate = statistics.median(
