@@ -67,7 +67,7 @@ def measure_switchovers(ack_count: int = 1) -> None:
 
 
 def measure_refresh() -> None:
-    with start_deployment(7) as deployment:
+    with start_deployment(8) as deployment:
         writers, readers, capture = run_refresh(deployment, WRITE_RATE, query_duration=5.0)
     print(
         f"refresh: {len(writers.acknowledged)} writes, {len(capture.row_ids)} captured rows, "
