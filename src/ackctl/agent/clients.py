@@ -13,6 +13,8 @@ ROUTING_DELAY = 1.0
 HEALTH_CHECK_MAX_AGE = 10.0
 """Without a check within this many seconds, no load balancer routes to the instance."""
 PREPARATION_POLL_INTERVAL = 0.05
+WRITER_POLL_INTERVAL = 0.2
+"""Listing the sessions at each of the frequent polls of a switchover would prolong its stall."""
 
 
 def _find_demotion_blocker(sessions: list[ClientSession]) -> str | None:
@@ -42,7 +44,7 @@ class ClientMonitor:
         self._completed_preparation: Preparation | None = None
         self._drain_timeout: float | None = None
         """Set from the preparation of a demotion until the last of its sessions has ended."""
-        self._writable_at = -math.inf
+        self._writable_at = self._writers_listed_at = -math.inf
         self._writer_ids: set[int] = set()
         """The sessions whose clients connected to this replica when it was the primary."""
 
@@ -56,7 +58,8 @@ class ClientMonitor:
             self._drain_timeout, self._writer_ids = None, set()
         if not isinstance(role, ReplicaRole):
             self._writable_at = now
-        elif self._drain_timeout is not None:
+        elif self._drain_timeout is not None and now - self._writers_listed_at >= WRITER_POLL_INTERVAL:
+            self._writers_listed_at = now
             await self._close_writers(now - self._writable_at, self._drain_timeout)
         self.blocker = await self._advance_preparation(preparation, status) if preparation else None
 

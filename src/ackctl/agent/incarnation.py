@@ -26,7 +26,7 @@ from ackctl.agent.roles import (
     find_guarantee_violation,
     get_source_address,
 )
-from ackctl.agent.timing import Backoff, RateMeter, get_wait_poll_interval
+from ackctl.agent.timing import MIN_POLL_INTERVAL, Backoff, RateMeter, get_wait_poll_interval
 from ackctl.agent.transfer.catch_up import CatchUpPacer
 from ackctl.agent.warning_filter import WarningFilter
 from ackctl.agent.write_gate import WriteGate
@@ -36,6 +36,7 @@ from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Configuration,
     Disposition,
+    PreparationKind,
     PrimaryRole,
     ReplicaRole,
     Role,
@@ -52,6 +53,8 @@ BUSY_PRIMARY_POLL_INTERVAL = 0.1
 IDLE_PRIMARY_POLL_INTERVAL = 0.5
 BUSY_REPLICA_POLL_INTERVAL = 0.25
 IDLE_REPLICA_POLL_INTERVAL = 1.0
+HANDOVER_DURATION = 0.1
+"""A primary is read-only within this many seconds of the watch that accompanies that order."""
 
 
 class IncarnationMonitor:
@@ -378,10 +381,11 @@ class IncarnationMonitor:
                 "lag_seconds": self._replica_monitor.get_lag(status),
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.
-            is_urgent |= self._role.source is None and not has_backlog
+            is_urgent |= (self._role.source is None or self._expects_promotion(now)) and not has_backlog
         for warning in self._warning_filter.select_new_warnings(status.warnings, now):
             instance.add_notice(warning.kind, warning.message)
         instance.last_held_set = status.held_set
+        instance.admissions.set_replicas(status.allowed_replicas)
         instance.is_serving_reads = (
             isinstance(self._role, ReplicaRole)
             and self._role.serving
@@ -417,6 +421,16 @@ class IncarnationMonitor:
             **role_fields,
         )
 
+    def _expects_promotion(self, now: float) -> bool:
+        """A switchover's target reports the last transaction before the controller knows which it is."""
+        configuration = self._instance.state_file.current.configuration
+        return (
+            configuration.preparation is not None
+            and configuration.preparation.kind is PreparationKind.PROMOTION
+            and isinstance(configuration.role, ReplicaRole)
+            and now - self._instance.watches.added_at < HANDOVER_DURATION
+        )
+
     def _get_poll_interval(self, status: EngineStatus) -> float:
         role, now = self._role, time.monotonic()
         is_busy = self._apply_meter.rate > BUSY_APPLY_RATE
@@ -438,6 +452,8 @@ class IncarnationMonitor:
             )
         if is_pending:
             interval = min(interval, get_wait_poll_interval(now - self._role_changed_at))
+        if self._expects_promotion(now):
+            interval = MIN_POLL_INTERVAL
         if self._clients.blocker:
             interval = min(interval, PREPARATION_POLL_INTERVAL)
         if watches := self._instance.watches:

@@ -13,6 +13,7 @@ import aiohttp
 import structlog
 from msgspec.structs import replace
 
+from ackctl.agent.admission import AdmissionList
 from ackctl.agent.disk.deletion import DeletionPacer
 from ackctl.agent.leases import LeaseExchange
 from ackctl.agent.settings import AgentSettings
@@ -72,6 +73,7 @@ class Instance:
         self.log = structlog.get_logger().bind(cluster=self.cluster, instance=self.name)
         self.engine = host.create_engine(create_instance_context(self.state_file, self.host.settings))
         self.watches = WatchList()
+        self.admissions = AdmissionList()
         self.ack_waits = AckWaitHistory()
         self.clone_timer: CloneTimer | None = None
         self.start_tracker = StartTracker()

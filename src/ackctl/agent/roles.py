@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 
+from ackctl.agent.admission import wait_for_admission
 from ackctl.agent.clients import ROUTING_DELAY
 from ackctl.agent.instance import Instance
 from ackctl.agent.predecessor import close_predecessor_gate
@@ -156,7 +157,11 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
     engine = instance.engine
     is_promotion = status.is_read_only or status.ack_count is None
     if status.is_read_only and status.ack_count is None:
-        await end_blocking_sessions(instance, "the promotion")
+        operations = [end_blocking_sessions(instance, "the promotion")]
+        if status.is_gate_open and status.source_address and status.held_set == status.applied_set:
+            # In a switchover the source commits no more, and the replicas log in while the receiver stops.
+            operations.append(_apply_allow_list(instance, role.allowed_replicas, status))
+        await asyncio.gather(*operations)
     if status.is_draining:
         await engine.set_draining(is_draining=False)
     if role.write_mode is not WriteMode.WRITABLE:
@@ -251,7 +256,11 @@ async def _apply_replica_role(instance: Instance, role: ReplicaRole, status: Eng
     await _apply_allow_list(instance, frozenset(), status)
     source_address = get_source_address(instance.host.settings, role)
     if status.source_address != source_address or (source_address and status.is_acking != role.acking):
-        await engine.set_source(source_address, acking=role.acking)
+        is_serving = role.serving and status.is_gate_open
+        if is_serving and role.source and source_address and source_address != status.source_address:
+            await _switch_source(instance, role.source, source_address, acking=role.acking)
+        else:
+            await engine.set_source(source_address, acking=role.acking)
     if role.serving and not status.is_gate_open:
         if status.may_commit_read_only:
             # A transaction manager reconnects at once to repeat its commit, and must reach the successor.
@@ -259,8 +268,21 @@ async def _apply_replica_role(instance: Instance, role: ReplicaRole, status: Eng
         await engine.set_gate(is_open=True)
 
 
+async def _switch_source(instance: Instance, source: Peer, address: str, *, acking: bool) -> None:
+    """After a switchover, a replica gets its new source while that source is still being promoted."""
+    host = instance.host
+    admission = asyncio.create_task(
+        wait_for_admission(host.settings, host.http_session, source, instance.name)
+    )
+    try:
+        await instance.engine.switch_source(address, acking=acking, admission=admission)
+    finally:
+        admission.cancel()
+
+
 async def _apply_allow_list(
     instance: Instance, allowed_replicas: frozenset[str], status: EngineStatus
 ) -> None:
     if status.allowed_replicas != allowed_replicas or not status.connected_replicas <= allowed_replicas:
         await instance.engine.set_allowed_replicas(allowed_replicas)
+        instance.admissions.set_replicas(allowed_replicas)

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 import msgspec
 from aiohttp import web
 
+from ackctl.agent.admission import ADMISSION_PATH
 from ackctl.agent.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.host import Host
 from ackctl.agent.import_routes import ImportRoutes
@@ -54,6 +55,12 @@ class AgentRoutes:
             return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
         verdict = get_local_verdict(instance)
         return web.Response(body=msgspec.json.encode(verdict), content_type="application/json")
+
+    async def wait_for_admission(self, request: web.Request) -> web.Response:
+        name = request.match_info["instance"]
+        if (instance := self._host.instances.get(name)) is None:
+            return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
+        return web.json_response(await instance.admissions.wait_for_replica(request.match_info["replica"]))
 
     async def ensure_clone_source(self, request: web.Request) -> web.Response:
         """The status 404 is left to agents that lack this route."""
@@ -105,6 +112,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_get("/v1/instances", routes.list_instances)
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_post(LEASE_PATH, routes.accept_leases)
+    application.router.add_get(ADMISSION_PATH, routes.wait_for_admission)
     application.router.add_get(CLOCK_PATH, routes.read_clock)
     application.router.add_get(VERDICT_PATH, routes.read_latency_verdict)
     application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from abc import ABC, abstractmethod
+from collections.abc import Awaitable
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -421,6 +422,12 @@ class Engine(ABC):
     @abstractmethod
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         """Admit exactly `instances`, and return only when every other replica is disconnected."""
+
+    async def switch_source(self, address: str, *, acking: bool, admission: Awaitable[None]) -> None:
+        """Like `set_source`, but the receiver logs in at `address` only after `admission`."""
+        await self.set_source(None, acking=False)
+        await admission
+        await self.set_source(address, acking=acking)
 
     @abstractmethod
     async def set_source(self, address: str | None, *, acking: bool) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import shlex
 import signal
+from collections.abc import Awaitable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -369,7 +370,8 @@ class MysqlEngine(Engine):
 
     async def set_ack_count(self, ack_count: int | None) -> None:
         async with self._connection.control.acquire() as session:
-            await semi_sync.set_ack_count(session, ack_count)
+            process = self.find_process()
+            await semi_sync.set_ack_count(session, ack_count, process.pid if process else None)
 
     async def list_allow_list_blockers(self, instances: frozenset[str], *, stores_password: bool) -> set[int]:
         users = {get_replica_user(self.context, instance) for instance in instances}
@@ -392,6 +394,14 @@ class MysqlEngine(Engine):
                 )
                 self._connection.maintenance.copy_detector.ignore_recent_refusals()
             await allow_list.disconnect_other_replicas(session, users)
+
+    async def switch_source(self, address: str, *, acking: bool, admission: Awaitable[None]) -> None:
+        async with self._connection.control.acquire() as session:
+            await replication.configure_source(
+                session, self.context, address, acking=acking, stores_password=self._stores_password
+            )
+            await admission
+            await replication.start_receiver(session, self.context, stores_password=self._stores_password)
 
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         async with self._connection.control.acquire() as session:

@@ -59,6 +59,15 @@ async def set_source(
     acking: bool,
     stores_password: bool = False,
 ) -> None:
+    await configure_source(session, context, address, acking=acking, stores_password=stores_password)
+    if address is not None:
+        await start_receiver(session, context, stores_password=stores_password)
+
+
+async def configure_source(
+    session: Session, context: InstanceContext, address: str | None, *, acking: bool, stores_password: bool
+) -> None:
+    """Leave the receiver stopped and the applier running."""
     channel = await read_channel(session)
     if list_filters(channel):
         await remove_filters(session)
@@ -104,7 +113,6 @@ async def set_source(
         await session.execute(
             "CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s", password if stores_password else ""
         )
-    await start_receiver(session, context, stores_password=stores_password)
 
 
 async def _is_reset(session: Session, channel: Row) -> bool:

@@ -1,17 +1,26 @@
 """Enables and disables the primary's wait for acks."""
 
+import asyncio
+import contextlib
+import ctypes
+import re
+import signal
+from pathlib import Path
+
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
-from ackctl.engines.mysql.sessions import Session
+from ackctl.engines.mysql.sessions import POLL_INTERVAL, Session
+
+_LIBC = ctypes.CDLL(None)
 
 
-async def set_ack_count(session: Session, ack_count: int | None) -> None:
+async def set_ack_count(session: Session, ack_count: int | None, server_pid: int | None) -> None:
     status = await session.execute("SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_status'")
     if ack_count is None and status[0]["Value"] == "ON":
         await _require_no_x_protocol_commit(session)
     # After a fallback nothing waits, and only enabling the plugin again ends the fallback at once.
     if ack_count is None or status[0]["Value"] != "ON":
-        await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+        await _disable_plugin(session, server_pid)
     if ack_count is not None:
         await session.execute(
             "SET GLOBAL rpl_semi_sync_source_timeout = %s; "
@@ -20,6 +29,29 @@ async def set_ack_count(session: Session, ack_count: int | None) -> None:
             int(DURABILITY_OPTIONS["rpl_semi_sync_source_timeout"]),
             ack_count,
         )
+
+
+async def _disable_plugin(session: Session, server_pid: int | None) -> None:
+    """The statement blocks every login until the ack receiver leaves its poll, whose timeout is 1 s."""
+    thread_id = await session.read_value(
+        "SELECT thread_os_id FROM performance_schema.threads WHERE name = 'thread/semisync/Ack_receiver'"
+    )
+    interrupts = asyncio.create_task(interrupt_thread(server_pid, thread_id))
+    try:
+        await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+    finally:
+        interrupts.cancel()
+
+
+async def interrupt_thread(pid: int | None, thread_id: int | None) -> None:
+    """Repeat until cancelled. mysqld interrupts its own threads with SIGALRM, whose handler is empty."""
+    if pid is None or thread_id is None or not hasattr(_LIBC, "tgkill"):
+        return
+    with contextlib.suppress(OSError):
+        match = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{pid}/task/{thread_id}/status").read_text())
+        while match and int(match[1], 16) >> (signal.SIGALRM - 1) & 1:
+            await asyncio.sleep(POLL_INTERVAL)
+            _LIBC.tgkill(pid, thread_id, signal.SIGALRM)
 
 
 async def _require_no_x_protocol_commit(session: Session) -> None:

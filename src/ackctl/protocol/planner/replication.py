@@ -54,7 +54,9 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
             if is_serving and draining != is_draining(replica):
                 yield (DrainReaders if draining else ReadmitReaders)(replica.name, desired_role)
             # A receiver that the primary refuses retries only after a delay, so the primary goes first.
-            if role != desired_role and (is_attached or view.get_evidence(primary)):
+            # After a switchover, the agent of a replica that still serves waits for its admission instead.
+            may_attach = is_attached or (is_serving and isinstance(role, ReplicaRole) and role.serving)
+            if role != desired_role and (may_attach or view.get_evidence(primary)):
                 yield ConfigureReplica(replica.name, desired_role)
         elif role != (detached_role := _get_detached_role(replica)):
             yield ConfigureReplica(replica.name, detached_role)
