@@ -58,6 +58,8 @@ def test_recovery_keeps_what_changed_after_the_backup(tmp_path, store):
             restore_store(get_config_path(fleet), backup_path)
         restore_store(get_config_path(fleet), backup_path, overwrites=True)
         fleet.start_process("controller-1")
+        outdated = fleet.wait_for_status("pay", lambda status: status.instances[0].state == "unverified")
+        assert (outdated.primary, outdated.writes) == ("pay-1", "unknown")
         after = adopt_cluster(fleet)
         assert (after.primary, get_names(after), after.spec) == (
             before.primary,

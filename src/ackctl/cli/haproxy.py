@@ -19,6 +19,9 @@ SOCKET_TIMEOUT = 5.0
 BACKEND_SUFFIXES = ("primary", "replicas")
 _FORCED_MAINTENANCE = 0x01
 _FORCED_DRAIN = 0x08
+_UNVERIFIED_CODES = ("adoption_required", "conflicting_histories", "store_unavailable", "unobserved")
+_UNLISTED_INSTANCE = ""
+"""Stands for the members that a status may omit. Its endpoint is unknown."""
 
 
 class Endpoint(NamedTuple):
@@ -135,14 +138,19 @@ class BackendSynchronizer:
 
     def _read_endpoints(self, cluster: str) -> None:
         (status,) = self._client.call(types.STATUS, types.Selection(clusters=(cluster,))).clusters
-        self._endpoints[cluster] = {
+        known_endpoints = self._endpoints.get(cluster, {})
+        endpoints = {
             instance.name: Endpoint(
                 *_resolve_address(instance.address), *_resolve_address(instance.agent_address)
             )
             if instance.address and instance.agent_address
-            else self._endpoints.get(cluster, {}).get(instance.name)
+            else known_endpoints.get(instance.name)
             for instance in status.instances
         }
+        # A record from a backup or an empty store can lack any member, also the primary.
+        if status.writes != "accepted" or status.reason_code in _UNVERIFIED_CODES:
+            endpoints = known_endpoints | endpoints | {_UNLISTED_INSTANCE: None}
+        self._endpoints[cluster] = endpoints
 
 
 @click.command("haproxy")

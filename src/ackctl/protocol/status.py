@@ -83,6 +83,8 @@ def get_instance_state(
         return "removing"
     if observation is None:
         return "unreachable" if instance.has_data else "provisioning"
+    if not record.is_managed and observation.incarnation != instance.configuration.incarnation:
+        return "unverified"
     if observation.state is InstanceState.STOPPED:
         return "recovering" if instance.configuration.is_supervised else "stopped"
     if (

@@ -9,7 +9,10 @@ def get_write_state(view: ClusterView) -> WriteState:
     record, primary = view.record, view.get_live_observation(view.primary)
     if primary and primary.is_gate_open:
         return "accepted"
-    is_new = record.is_managed and not (record.established_ack_count or record.completed_generation)
+    if not record.is_managed:
+        # The record can name a former primary, or an earlier incarnation of the present one.
+        return "unknown"
+    is_new = not (record.established_ack_count or record.completed_generation)
     if is_new or (view.primary and view.primary.is_removed):
         return "inactive"
     if primary:
