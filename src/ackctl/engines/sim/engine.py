@@ -320,11 +320,12 @@ class SimEngine(Engine):
             self.context.data_directory,
             *arguments,
             stdout=asyncio.subprocess.PIPE,
-            stdin=asyncio.subprocess.PIPE,
+            # uvloop raises RuntimeError for a write to a process that has already exited.
+            stdin=asyncio.subprocess.PIPE if input_text else asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
         )
         try:
-            output, error_output = await process.communicate(input_text.encode())
+            output, error_output = await process.communicate(input_text.encode() or None)
         finally:
             if process.returncode is None:
                 process.kill()
