@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.config.validation import ValidationError
+from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol.disk import FileSystem, HostDisk, InstanceDisk
 from ackctl.protocol.reasons import Blocked
@@ -206,3 +207,35 @@ def test_growth_of_many_clusters_uses_the_budgets_of_every_safe_zone():
     plan = preview_clusters(*clusters)
     assert Counter(host[0] for item in plan.clusters for host in item.hosts) == {"b": 6, "c": 6}
     assert plan.binding_budget.startswith("clones_per_zone=2 in zone ")
+
+
+def test_growth_with_a_higher_ack_count_uses_the_primary_zone_and_always_survives_its_loss():
+    cluster = PlannedCluster(" ".join(zone + number for zone in "abc" for number in "1234"), replicas=4)
+    cluster.declare(replicas=6, ack_count=2)
+    for _ in range(300):
+        cluster.run_for(0.02)
+        assert survives_primary_zone_loss(cluster.record)
+    assert sorted(Counter(list_zones(cluster)).values()) == [2, 2, 3]
+    assert (cluster.record.ack_count, len(cluster.record.durability.active_members)) == (2, 6)
+
+
+def queue_recipients(resources, host, count):
+    for index in range(count):
+        resources.put_record(create_placed_record(f"other{index}", host))
+
+
+@pytest.mark.parametrize(("recipient_count", "expected_zone"), [(3, "c"), (4, "a")])
+def test_growth_avoids_a_small_zone_whose_host_budgets_are_full(recipient_count, expected_zone):
+    resources = create_resources("a1 a2 a3 a4 c1 c2", slots=50)
+    queue_recipients(resources, "c2", recipient_count)
+    record = replace(create_placed_record("pay", "a1 a2 c1"), completed_generation=1)
+    assert resources.choose_host(record, None).zone == expected_zone
+
+
+@pytest.mark.parametrize("backlogged_donor", ["db-2", "db-3"])
+def test_planned_clone_takes_no_donor_from_a_host_on_which_many_recipients_wait(backlogged_donor):
+    cluster = PlannedCluster()
+    queue_recipients(cluster.resources, cluster.record.instances[backlogged_donor].placement.host, 4)
+    cluster.declare(replicas=3)
+    donors = [step.order.donor.instance for step in cluster.run_for(10) if step.kind == "start_clone"]
+    assert donors == list({"db-2", "db-3"} - {backlogged_donor})

@@ -237,10 +237,7 @@ class FleetResources:
             if load < 1 and (not zones or host.spec.zone in zones):
                 candidates.append((name, host.spec.zone, load))
         space, limits = self.space, self.limits
-        zone_ranks = rank_zones(
-            record,
-            {zone: space.recipients_by_zone[zone] // limits.clones_per_zone for _, zone, _ in candidates},
-        )
+        zone_ranks = rank_zones(record, self._count_zone_waves({zone for _, zone, _ in candidates}))
         ranks = (
             (
                 zone_ranks[zone],
@@ -252,6 +249,15 @@ class FleetResources:
             for name, zone, load in candidates
         )
         return [rank[-1] for rank in sorted(ranks)]
+
+    def _count_zone_waves(self, zones: set[str]) -> dict[str, int]:
+        """Return how many times the unfinished clones of each zone fill its budget, or those of its hosts."""
+        host_counts = Counter(host.spec.zone for host in self.hosts.values() if not host.is_cordoned)
+        return {
+            zone: self.space.recipients_by_zone[zone]
+            // min(self.limits.clones_per_zone, host_counts[zone] * self.limits.clones_per_host)
+            for zone in zones
+        }
 
     def is_draining(self, host: str) -> bool:
         return host in self.hosts and self.hosts[host].is_draining
@@ -294,6 +300,11 @@ class FleetResources:
         if outage_size < self.limits.mass_failure_hosts:
             return None
         return failed_at + self.limits.mass_failure_grace
+
+    def get_donor_backlog(self, record: ClusterRecord, donor: InstanceRecord) -> float:
+        if not self.space.can_donate(record, donor):
+            return math.inf
+        return self.space.recipients_by_host.get(donor.placement.host, 0) // self.limits.clones_per_host
 
     def get_clone_queue_position(
         self,
@@ -352,6 +363,7 @@ class RecordingResources:
         self.is_host_registered = resources.is_host_registered
         self.get_unchecked_hosts = resources.get_unchecked_hosts
         self.get_rebuild_hold = resources.get_rebuild_hold
+        self.get_donor_backlog = resources.get_donor_backlog
         self.find_disk_shortage = resources.find_disk_shortage
         self.get_mysqld_version = resources.get_mysqld_version
         self.should_evict = resources.should_evict

@@ -72,6 +72,8 @@ def _find_avoided_zone(record: ClusterRecord, replica_counts: Counter[str]) -> s
     zone, spec = primary.placement.zone, record.spec
     if spec.cross_zone_acks:
         return zone if replica_counts.total() - replica_counts[zone] < spec.ack_count else None
-    # New replicas ack before K rises, so the present K counts as well as the declared one.
-    reaches_ack_count = replica_counts[zone] + 1 in (record.ack_count, spec.ack_count)
+    # A new replica acks before K rises, unless there is a spare acker (`ClusterView.is_ack_eligible`).
+    can_stand_by = record.ack_count < spec.ack_count < len(record.durability.active_members)
+    ack_counts = (spec.ack_count,) if can_stand_by else (record.ack_count, spec.ack_count)
+    reaches_ack_count = replica_counts[zone] + 1 in ack_counts
     return zone if reaches_ack_count and not primary.replacement_cause else None

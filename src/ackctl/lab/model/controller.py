@@ -76,6 +76,9 @@ class ModelResources:
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         return 0.0
 
+    def get_donor_backlog(self, record: ClusterRecord, donor: InstanceRecord) -> float:
+        return 0
+
     def get_clone_queue_position(
         self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False
     ) -> int:

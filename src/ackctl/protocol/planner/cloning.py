@@ -28,6 +28,8 @@ from ackctl.protocol.view import ClusterView, get_peer
 BLOCKED_TIMEOUT_FACTOR = 30
 """Multiplies `clone_stall_timeout` for a wait whose cause is known. MySQL's own limit is 30 minutes."""
 CHAIN_RETRY_DELAY = 2.0
+BACKLOG_TOLERANCE = 1
+"""In clone durations. journal/fleet-growth.md compares it with other values."""
 
 
 def plan_clones(
@@ -157,7 +159,10 @@ def _plan_clone_start(
         and not view.is_past_grace_period(replica)
     }
     positions, is_urgent = [], _is_needed_for_writes(view, recipient)
-    for donor in donors_by_recipient.get(recipient.name, ()):
+    ranked_donors = donors_by_recipient.get(recipient.name, [])
+    if not (is_urgent or recipient.is_repair):
+        ranked_donors = _omit_backlogged_donors(view, ranked_donors, resources)
+    for donor in ranked_donors:
         if position := resources.get_clone_queue_position(view.record, recipient, donor, is_urgent):
             positions.append(position)
             continue
@@ -166,6 +171,15 @@ def _plan_clone_start(
         ]
         return _plan_chain(view, primary, donor, candidates, resources)
     return Wait(CloneQueued(recipient.name, min(positions)) if positions else WaitingForDonor(recipient.name))
+
+
+def _omit_backlogged_donors(
+    view: ClusterView, donors: list[InstanceRecord], resources: Resources
+) -> list[InstanceRecord]:
+    """Recipients cannot choose their host, so a donor leaves them the budget of a host where many wait."""
+    backlogs = [resources.get_donor_backlog(view.record, donor) for donor in donors]
+    max_backlog = min(backlogs, default=0) + BACKLOG_TOLERANCE
+    return [donor for donor, backlog in zip(donors, backlogs, strict=True) if backlog <= max_backlog]
 
 
 def _get_retry_time(view: ClusterView, recipient: InstanceRecord) -> float:
