@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import PreparationKind, ReplicaRole, WriteMode
+from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Blocked
 from ackctl.protocol.status import get_instance_state
 from tests.support.planned_cluster import PlannedCluster, get_kinds
@@ -149,3 +150,15 @@ def test_drain_moves_to_another_replica_when_ack_count_needs_the_drained_one():
     cluster.run_for(10)
     assert cluster.record.instances.keys() == {"db-1", *ackers}
     assert cluster.record.completed_generation == cluster.record.generation
+
+
+def test_removal_names_the_backup_that_keeps_the_primary_from_confirming_it():
+    cluster = PlannedCluster()
+    cluster.declare(replicas=1)
+    observations = cluster.get_observations()
+    observations["db-1"] = replace(observations["db-1"], is_allow_list_deferred=True)
+    for _ in range(10):
+        progress = advance_record(cluster.record, observations, cluster.now, cluster.resources)
+        cluster.run_for(0.001)
+        observations = cluster.get_observations() | {"db-1": observations["db-1"]}
+    assert progress.outcome.reason.code == "awaiting_backup"

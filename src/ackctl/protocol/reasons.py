@@ -477,6 +477,12 @@ class InstanceHeld(Reason, frozen=True):
     instance: str
 
 
+class AwaitingBackup(Reason, frozen=True):
+    message_template = "no replica can join or leave while a backup holds the instance lock of {primary}"
+    action_template = "wait for the backup, or end its session"
+    primary: str
+
+
 class NoSwitchoverTarget(Reason, frozen=True):
     message_template = "the switchover waits for a healthy, caught-up target and a full quorum"
 

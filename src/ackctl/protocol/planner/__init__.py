@@ -31,6 +31,7 @@ from ackctl.protocol.planner import (
 )
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import (
+    AwaitingBackup,
     AwaitingBarrier,
     AwaitingConfirmation,
     AwaitingHosts,
@@ -42,6 +43,7 @@ from ackctl.protocol.reasons import (
     Paused,
     PlannerFailed,
     Provisioning,
+    Reason,
     Recovering,
     Wait,
 )
@@ -127,7 +129,19 @@ def plan_next_step(
     if outcome is None and record.completed_generation < record.generation:
         return CompleteResize(record.generation)
     outcome = outcome or lag.explain_lag(view) or Wait(Converged())
-    return type(outcome)(outcome.reason, min(deadlines, default=None))
+    return type(outcome)(_get_root_reason(view, outcome.reason), min(deadlines, default=None))
+
+
+def _get_root_reason(view: ClusterView, reason: Reason) -> Reason:
+    """A primary whose allow list a backup blocks confirms no version, and so passes no barrier."""
+    primary = view.primary_observation
+    if (
+        primary
+        and primary.is_allow_list_deferred
+        and isinstance(reason, AwaitingConfirmation | AwaitingBarrier)
+    ):
+        return AwaitingBackup(primary.instance)
+    return reason
 
 
 def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
