@@ -215,10 +215,10 @@ class Supervisor:
             return
         if not (instance.observation and instance.observation.state is InstanceState.UNRESPONSIVE):
             await self._prepare_shutdown()
+        await instance.engine.disconnect()
         if not instance.engine.begin_shutdown():
             return
         deadline = time.monotonic() + SHUTDOWN_START_TIMEOUT
-        await instance.engine.disconnect()
         while instance.has_process() and is_needed():
             instance.publish_observation(InstanceState.DOWN)
             activity = instance.observation and instance.observation.activities.get(ActivityKind.START)

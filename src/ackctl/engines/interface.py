@@ -294,7 +294,7 @@ class Engine(ABC):
         """End the process without reporting success for any waiting commit, also if it does not answer."""
 
     async def prepare_shutdown(self) -> None:
-        """Make the next shutdown wait for no source, and leave files that a newer release accepts."""
+        """Make the next shutdown wait for no source or client, and leave files that a newer release takes."""
         return
 
     async def store_source_password(self) -> None:

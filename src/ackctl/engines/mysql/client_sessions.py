@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from ackctl.engines.interface import ClientSession
 from ackctl.engines.mysql.applier import format_statement
+from ackctl.engines.mysql.credentials import ADMIN_USER
 from ackctl.engines.mysql.dump_threads import IDLE_DUMP_STATE
 from ackctl.engines.mysql.locks import list_explicit_lock_holders
 from ackctl.engines.mysql.options import IS_OWN_USER
@@ -80,3 +81,10 @@ async def end_idle_sessions(session: Session, session_ids: Collection[int]) -> N
     for session_id in session_ids:
         if await session.read_value(_COMMAND_QUERY, session_id) == "Sleep":
             await session.kill_threads([session_id])
+
+
+async def end_sessions_before_shutdown(session: Session) -> None:
+    """A shutdown sleeps for 2 s if it finds an idle session, such as that of a monitoring tool."""
+    await session.kill_threads(
+        await session.list_threads("command = 'Sleep' AND id != CONNECTION_ID() AND user != %s", ADMIN_USER)
+    )

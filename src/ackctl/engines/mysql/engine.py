@@ -231,6 +231,7 @@ class MysqlEngine(Engine):
             # With the value 2, a shutdown leaves the files as a crash does.
             await session.execute("SET GLOBAL innodb_fast_shutdown = IF(@@global.innodb_fast_shutdown, 1, 0)")
             await replication.discard_partial_transaction(session)
+            await client_sessions.end_sessions_before_shutdown(session)
 
     async def store_source_password(self) -> None:
         async with self._connection.control.acquire() as session:
