@@ -92,7 +92,7 @@ class FaultInjector:
         self.snapshots: dict[str, Path] = {}
         """By instance or host name."""
         self._before_fault = before_fault
-        self._log_message = log_message
+        self.log_message = log_message
         self.injected_faults: list[ActiveFault] = []
         self._pause_counts: Counter[psutil.Process] = Counter()
         self._outage_counts: Counter[str] = Counter()
@@ -105,10 +105,10 @@ class FaultInjector:
         targets = fault.select_targets(self, cluster)
         description = fault.describe() + (f" [{', '.join(targets.names)}]" if targets.names else "")
         self._before_fault(fault, targets)
-        self._log_message(f"inject {description}")
+        self.log_message(f"inject {description}")
         cleanup = ExitStack()
         cleanup.enter_context(fault.activate(self, targets))
-        cleanup.callback(self._log_message, f"heal {description}")
+        cleanup.callback(self.log_message, f"heal {description}")
         active_fault = ActiveFault(fault, targets, cleanup)
         self.injected_faults.append(active_fault)
         return active_fault

@@ -4,6 +4,7 @@ import contextlib
 import signal
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
+from pathlib import Path
 from typing import ClassVar
 
 from ackctl.lab.faults.base import Fault, FaultInjector, repeat_in_background
@@ -99,12 +100,19 @@ class CrashDuringCut(Fault, frozen=True):
     @contextlib.contextmanager
     def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
         fleet = injector.fleet
+
+        def remove_crash_point(name: str, path: Path) -> None:
+            try:
+                path.unlink()
+            except FileNotFoundError:
+                injector.log_message(f"{name} has crashed at step={self.step} of a cut")
+
         with contextlib.ExitStack() as stack:
             for name in targets.node_names:
                 directory = fleet.launcher.get_node_directory(fleet.layout.nodes[name])
                 path = get_crash_point_path(directory, self.step)
                 path.touch()
-                stack.callback(path.unlink, missing_ok=True)
+                stack.callback(remove_crash_point, name, path)
             yield
 
 
