@@ -138,6 +138,7 @@ InnoDB's side of a clone. The 9.x source was not opened, so 9.x rests on the reg
 | Path | Observed | Fix |
 |---|---|---|
 | `STOP REPLICA; RESET REPLICA` on the only holder of a backlog, and then a failover | The fenced acker confirmed its smaller set, and 402 acknowledged writes were lost without a report. `change_master` deletes the relay log in the same way whenever both threads are stopped, whatever `relay_log_purge` is. | The agent stores what a replica has lost. If the replica is fenced before it has received that again, it restarts as a failed copy. |
+| The source changes just after the applier has failed | The error appears while the applier still counts as running, so the check that protects the relay log passed. | An applier with an error counts as stopped. |
 | `CHANGE REPLICATION FILTER` on a replica | It had the GTIDs without their rows, and stayed a candidate. | The agent removes the filter. If rows may be missing, it first commits an errant GTID with the tag `replication_filter`. |
 | `XA PREPARE` and `XA COMMIT` in a session that a switchover has kept | Both ignore `super_read_only`, so the former primary committed without acks. | A primary whose clients have used XA closes its gate. |
 | A statement that begins with a line of only `--` | The proof of a no-op skipped the next line too, so a `CREATE TABLE` whose second line begins with `repair` matched. | The comment ends at its own line. |

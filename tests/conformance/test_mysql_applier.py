@@ -11,6 +11,7 @@ from asyncmy.errors import MySQLError
 from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.engines.mysql.locks import list_applier_blockers
 from ackctl.engines.mysql.no_ops import is_no_op_statement
+from ackctl.engines.mysql.replication import read_channel
 from ackctl.protocol.activity import ActivityKind, ActivitySample
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from tests.support.engine_cluster import get_result, wait_until
@@ -133,8 +134,7 @@ async def test_channel_that_requires_row_events_is_converted_without_a_loss(mysq
         await replica.attach_to(primary)
     await primary.execute_as_root("SET binlog_format = STATEMENT; INSERT INTO app.items VALUES ('a', 'b')")
     assert await primary.write_row("later")
-    status = await replica.wait_for_status(lambda status: status.replication_error)
-    assert not status.is_applier_running
+    await replica.wait_for_status(lambda status: status.replication_error and not status.is_applier_running)
     held_set = (await replica.wait_until_held(primary)).held_set
     await primary.engine.set_allowed_replicas(frozenset())
     await replica.engine.set_source(primary.address, acking=True)
@@ -308,3 +308,24 @@ async def test_preparation_for_a_promotion_causes_no_deadlock_of_the_applier(mys
     await replica.wait_until_applied(primary)
     query = "SELECT count_transactions_retries FROM performance_schema.replication_applier_status"
     assert await replica.execute_as_root(query) == 0
+
+
+async def test_source_does_not_change_under_an_applier_that_has_failed_and_is_still_exiting(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary)
+    await primary.execute_as_root("SET sql_log_bin = OFF; CREATE TABLE app.unlogged (id INT PRIMARY KEY)")
+    await replica.set_applier_stalled(is_stalled=True)
+    await primary.execute_as_root("INSERT INTO app.unlogged VALUES (1)")
+    held_set = (await replica.wait_until_held(primary)).held_set
+    await replica.set_applier_stalled(is_stalled=False)
+    await replica.wait_for_status(lambda status: status.replication_error and not status.is_applier_running)
+
+    async def read_exiting_channel(session):
+        return await read_channel(session) | {"Replica_SQL_Running": "Yes"}
+
+    with (
+        mock.patch("ackctl.engines.mysql.replication.read_channel", read_exiting_channel),
+        pytest.raises(EngineError, match="would discard"),
+    ):
+        await replica.engine.set_source(replica.address, acking=False)
+    assert (await replica.engine.read_status()).held_set == held_set

@@ -102,9 +102,7 @@ async def configure_source(
         await session.execute(
             "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
         )
-    is_applier_stable = (
-        not channel or channel["Replica_SQL_Running"] == "Yes" or not get_unapplied_set(channel)
-    )
+    is_applier_stable = not channel or _is_applier_working(channel) or not get_unapplied_set(channel)
     # With an applier that is about to fail, the change would delete the relay log.
     if is_applier_stable and await has_stored_password(session) != stores_password:
         password = derive_replica_password(
@@ -220,6 +218,11 @@ async def change_account(session: Session, context: InstanceContext) -> None:
     )
 
 
+def _is_applier_working(channel: Row) -> bool:
+    """A failed applier reports its error first, and counts as running until its last worker has exited."""
+    return bool(channel["Replica_SQL_Running"] == "Yes" and not channel["Last_SQL_Error"])
+
+
 async def _require_working_applier(session: Session, *, was_running: bool) -> None:
     """CHANGE REPLICATION SOURCE deletes the relay log unless the applier is running.
 
@@ -227,7 +230,7 @@ async def _require_working_applier(session: Session, *, was_running: bool) -> No
     """
     initial_set = None
     while (channel := await read_channel(session)) and (unapplied_set := get_unapplied_set(channel)):
-        if channel["Replica_SQL_Running"] == "No":
+        if not _is_applier_working(channel):
             raise EngineError(
                 f"cannot change the source: that would discard {unapplied_set}, which the applier "
                 f"failed to apply: {channel['Last_SQL_Error']}"
