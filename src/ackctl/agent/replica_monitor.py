@@ -20,6 +20,8 @@ CLOCK_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
 CLOCK_REQUEST_INTERVAL = 1.0
 MAX_UNVERIFIED_LAG = 0.5
 """A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
+MIN_UNORDERED_LAG = 10.0
+"""Seconds. Leaving commit order and returning to it restarts the applier twice, for up to 3 s each."""
 LOCK_PREEMPTION_DELAY = 3.0
 """Seconds for which a lock may block a fenced applier. A failover to a ready replica takes less."""
 
@@ -79,6 +81,9 @@ class ReplicaMonitor:
             # A long transaction would distort the rate, and delay the restart of the applier.
             self._worker_tuner = None
         elif status.is_relaxed:
+            if status.is_applier_ordered and (self.get_lag(status) or 0.0) < MIN_UNORDERED_LAG:
+                self._worker_tuner = None
+                return
             tuner = self._worker_tuner = self._worker_tuner or WorkerTuner(len(status.applied_set), now)
             tuner.add_sample(len(status.applied_set), now)
             await engine.set_applier_mode(

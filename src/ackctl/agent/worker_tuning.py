@@ -6,15 +6,17 @@ Few workers are faster on cached data, where wake-ups dominate. Many are faster 
 import math
 
 TRIAL_DURATION = 4.0
-FIRST_TRIAL_DELAY = 20.0
+FIRST_TRIAL_DELAY = 40.0
 """Seconds with few workers before many are tried. A shorter catch-up would gain nothing."""
-RESULT_LIFETIME = 120.0
+RESULT_LIFETIME = 300.0
 
 
 class WorkerTuner:
     def __init__(self, applied_count: int, now: float) -> None:
         self.is_limited = True
         self._window_start = (applied_count, now)
+        self._is_restarting = False
+        """The current window includes the restart of the applier, so it does not show the rate."""
         self._alternative_rate = -math.inf
         self._next_trial_at = now + FIRST_TRIAL_DELAY
 
@@ -24,8 +26,10 @@ class WorkerTuner:
             return
         self._window_start = (applied_count, now)
         rate = (applied_count - start_count) / (now - started_at)
-        if now >= self._next_trial_at:
-            self.is_limited, self._alternative_rate = not self.is_limited, rate
+        if self._is_restarting:
+            self._is_restarting = False
+        elif now >= self._next_trial_at:
+            self.is_limited, self._alternative_rate, self._is_restarting = not self.is_limited, rate, True
             self._next_trial_at = now + RESULT_LIFETIME
         else:
             self.is_limited ^= rate < self._alternative_rate
