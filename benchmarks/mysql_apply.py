@@ -6,11 +6,15 @@ A variant is a comma-separated list of NAME=VALUE, with the names of BASE_SETTIN
 import argparse
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict
+from unittest import mock
 
 import psutil
 
+from ackctl.engines.mysql import backlog_tuning
+from ackctl.engines.mysql.process import PID_FILE_NAME
 from ackctl.engines.mysql.sessions import Session
 from benchmarks.engine_cluster import Member, format_verdict, start_cluster
 
@@ -23,9 +27,12 @@ VARIABLE_NAMES = {
     "delay_count": "binlog_group_commit_sync_no_delay_count",
     "log_threads": "innodb_log_writer_threads",
 }
-BASE_SETTINGS = "workers=64,binlog=1,redo=1,ordered=1,delay=0,delay_count=0,log_threads=1,gtid_only=0"
+BASE_SETTINGS = "workers=64,binlog=1,redo=1,ordered=1,delay=0,delay_count=0,log_threads=1,gtid_only=0,batch=0"
 DEFAULT_VARIANTS = (
     *(f"workers={count}" for count in (16, 64, 256)),
+    "batch=1",
+    "log_threads=0",
+    "batch=1,log_threads=0",
     "gtid_only=1",
     "delay=2000,delay_count=48",
     *(f"binlog=0,workers={count}" for count in (16, 64)),
@@ -68,9 +75,8 @@ async def fill_backlog(primary: Member, replica: Member) -> None:
     await replica.wait_for_status(lambda status: position <= status.held_set)
 
 
-async def apply_variant(replica: Member, session: Session, variant: str) -> None:
+async def apply_settings(replica: Member, session: Session, settings: dict[str, str]) -> None:
     """Leave the applier stopped."""
-    settings = dict(item.split("=") for item in f"{BASE_SETTINGS},{variant}".split(","))
     gtid_only = int(settings.pop("gtid_only"))
     if gtid_only != await session.read_value("SELECT gtid_only FROM mysql.slave_master_info"):
         # The change deletes the relay log, which holds acknowledged writes.
@@ -87,14 +93,18 @@ async def apply_variant(replica: Member, session: Session, variant: str) -> None
 
 async def measure_variant(primary: Member, replica: Member, variant: str) -> tuple[float, float]:
     """Return the transactions applied in a second, and the machine's CPU seconds for each."""
+    settings = dict(item.split("=") for item in f"{BASE_SETTINGS},{variant}".split(","))
+    is_batch = settings.pop("batch") == "1"
     async with replica.open_root_session() as session:
-        await apply_variant(replica, session, variant)
+        await apply_settings(replica, session, settings)
         if (await replica.engine.read_status()).source_address is None:
             await replica.engine.set_source(primary.address, acking=True)
             await session.execute("STOP REPLICA SQL_THREAD")
         await fill_backlog(primary, replica)
         await session.execute("START REPLICA SQL_THREAD")
-    await asyncio.sleep(WARM_UP_DURATION)
+        await asyncio.sleep(WARM_UP_DURATION)
+        pid = int((replica.context.runtime_directory / PID_FILE_NAME).read_text())
+        await backlog_tuning.set_worker_policy(session, pid, is_batch=is_batch)
     initial_set, started_at = (await replica.engine.read_status()).applied_set, time.monotonic()
     psutil.cpu_percent(percpu=True)
     await asyncio.sleep(SAMPLE_DURATION)
@@ -127,4 +137,6 @@ if __name__ == "__main__":
     parser.add_argument("variants", nargs="*", default=list(DEFAULT_VARIANTS))
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
-    asyncio.run(measure_rates(options.variants, options.rounds))
+    # The driver's own tuning would override the variants.
+    with mock.patch.object(backlog_tuning, "MIN_BACKLOG_COUNT", math.inf):
+        asyncio.run(measure_rates(options.variants, options.rounds))

@@ -69,15 +69,15 @@ class BacklogTuner:
                 f"SET GLOBAL innodb_log_writer_threads = {'OFF' if is_tuned else 'DEFAULT'}"
             )
         if hasattr(os, "SCHED_BATCH") and (process := self._find_process()):
-            for row in await session.execute(_WORKERS_QUERY):
-                _set_batch_policy(process.pid, row["os_id"], is_batch=is_tuned)
+            await set_worker_policy(session, process.pid, is_batch=is_tuned)
         self._is_tuned = is_tuned
 
 
-def _set_batch_policy(pid: int, thread_id: int, *, is_batch: bool) -> None:
+async def set_worker_policy(session: Session, pid: int, *, is_batch: bool) -> None:
     """A woken batch thread does not preempt the thread that woke it, which may still hold their mutex."""
     old, new = (os.SCHED_OTHER, os.SCHED_BATCH) if is_batch else (os.SCHED_BATCH, os.SCHED_OTHER)
-    # The thread may have exited, or the server may have another user or PID namespace.
-    with contextlib.suppress(OSError):
-        if Path(f"/proc/{pid}/task/{thread_id}").exists() and os.sched_getscheduler(thread_id) == old:
-            os.sched_setscheduler(thread_id, new, os.sched_param(0))
+    for thread_id in (row["os_id"] for row in await session.execute(_WORKERS_QUERY)):
+        # The thread may have exited, or the server may have another user or PID namespace.
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/task/{thread_id}").exists() and os.sched_getscheduler(thread_id) == old:
+                os.sched_setscheduler(thread_id, new, os.sched_param(0))
