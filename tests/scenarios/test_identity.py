@@ -111,8 +111,10 @@ def test_cluster_that_earlier_files_omitted_is_not_created_while_its_hosts_are_u
             wait_for_reason(fleet, "awaiting_hosts", "ledger")
             wait_for_reason(fleet, "awaiting_hosts", "new")
             ledger_outage.heal()
-            fleet.wait_until_ready("new")
             wait_for_reason(fleet, "adoption_required", "ledger")
+            assert not wait_for_reason(fleet, "creation_unconfirmed", "new").instances
+            fleet.run_command("adopt", "new", "--create", "--wait")
+            assert fleet.get_status("ledger").reason_code == "adoption_required"
         assert {instance.host for instance in fleet.list_instances("ledger")} == set(hosts[1])
 
 
