@@ -51,3 +51,16 @@ the outage and caught up 0.19 s after the promotion. No write was lost or under-
 
 A promotion now starts at the last K that a barrier confirmed (planner.md). The check is unchanged, and at `e533923`
 300 of 300 simulator runs and 54 of 54 MySQL runs passed.
+
+## Campaigns before 0.3.0
+
+70 of 70 simulator runs, and 50 simulator and 15 MySQL recovery runs, passed. Four of 60 MySQL runs failed:
+
+- One stale read from a suspended primary that resumed after an ordered failover. The promotion had given its agent no new
+  configuration, so the agent did not kill it.
+- Two growths waited for `replace_after`. Another cluster's files had replaced a copy between its shutdown and its seal, and
+  the server refused the agent's password. That now counts as a failed start.
+- One fault timed out halfway and was never undone. The lab now undoes a failed injection.
+
+On a memory file system, MySQL copied a whole test server within the first 100 ms, before its limiter acts. Conformance
+tests that need a running clone therefore send it through a paced link.

@@ -111,3 +111,24 @@ The checks read what the modelled databases hold, not what agents report.
 | Network | Partitions between databases and between controllers and agents; held, late and repeated configurations and observations; late acks |
 | Control plane | Two controllers with their own observations and clocks, restarts, stopped agents, an empty store or any earlier backup, unregistered hosts, another cluster of the same name, no capacity or one spare host |
 | Operator | Resize, replace, drain, switchover, failover, cancel, pause, `apply`, `adopt` and the choice of a history, at any point |
+
+## What a million schedules with the features of 0.3.0 found
+
+The slice in `make test` passed throughout. The first 260,000 schedules had 6 violations and the next 560,000 had 4, so
+only the long campaigns find these. Each product fault has a directed test.
+
+| Finding | Cause | Change |
+|---|---|---|
+| With `cross_zone_acks`, a shrink waited forever | The surplus choice ranked a drain above the need for that acker | The planner ranks the need first |
+| With `cross_zone_acks`, a replacement waited forever and named only an unhealthy replica | It expected a switchover for which no eligible acker remained | It reports too few zones |
+| A recorded primary never took its role | A recovery continued an undelivered promotion of a member that had replicated since, and whose applier had stalled | That starts a failover |
+| A failover blocked with two intact ackers | They were marked as behind the purged log of the primary that had failed | A blocked failover clears that mark |
+| An operator kept a history that only lacked writes | A controller of the lost store delivered a promotion after the recovery | `--keep-history` refuses such a history. Fencing agents when the recovery reads them would prevent the second history, but needs another round trip and a stored promise on each agent. |
+| A clone never restarted after a recovery | The model's agent ignored a lower attempt number; the real one compares for equality | Model. My first fix, to the recovery, changed nothing and was dropped. |
+| A fork went unnoticed | The recovery that made it had reached none of those agents | Model: only agents that it reached can notice |
+| A write was dropped although the unreachable primary had it | K ackers had lost it, one by a rollback that its agent cannot see | The agent also compares with the last set that it observed. The model counts this as K + 1 failures. |
+
+My first version of that last exemption did not require the primary to have failed. A review found that it hid a real
+loss: an ordered failover of a healthy primary promoted a rolled-back acker. A second version counted the primary among
+the damaged ackers, and a mutant test refused it. Requiring that the same agent process had observed the predecessor
+was also tried, and dropped: it blocked every failover after a crash of an agent together with its server.

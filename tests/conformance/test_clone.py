@@ -8,8 +8,10 @@ from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
 from tests.support.engine_cluster import UNLIMITED_RATE, get_result, is_blocked
+from tests.support.paced_proxy import PacedProxy
 
 LOW_RATE = 1024**2
+LINK_RATE = 32 * LOW_RATE
 
 
 async def read_buffer_pool_size(instance):
@@ -25,7 +27,7 @@ async def test_16_and_17_clone_outlives_its_agent_follows_the_rate_and_ends_the_
     await donor.engine.set_gate(is_open=False)
     recipient = await cluster.start_recipient()
     assert await recipient.engine.read_clone_status() is None
-    await recipient.engine.start_clone(donor.address, LOW_RATE)
+    await recipient.engine.start_clone(await PacedProxy(donor, LINK_RATE).start_server(), LOW_RATE)
     await recipient.wait_for_clone(lambda status: 0 < status.copied_bytes < status.total_bytes)
 
     await recipient.engine.disconnect()
@@ -75,7 +77,7 @@ async def test_19_waiting_commit_blocks_a_clone_until_it_is_released(cluster):
 async def test_interrupted_clone_never_counts_as_complete(cluster):
     (donor,) = await cluster.start_copies(1)
     recipient = await cluster.start_recipient()
-    await recipient.engine.start_clone(donor.address, LOW_RATE)
+    await recipient.engine.start_clone(await PacedProxy(donor, LINK_RATE).start_server(), LOW_RATE)
     await recipient.wait_for_clone(lambda status: 0 < status.copied_bytes < status.total_bytes)
 
     await recipient.engine.stop()

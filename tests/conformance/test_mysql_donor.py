@@ -1,7 +1,6 @@
 """What prevents or blocks a clone on a MySQL donor."""
 
 import asyncio
-import contextlib
 import dataclasses
 import json
 import os
@@ -14,6 +13,7 @@ from ackctl.agent.program_version import MysqldVersion
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql import files
 from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until
+from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
 
@@ -32,31 +32,6 @@ async def wait_for_obstacle(instance, text):
     await wait_until(get_obstacle, lambda obstacle: text in obstacle)
 
 
-class PacedProxy:
-    """MySQL's own limit lets a fast disk copy a small server within its first interval."""
-
-    def __init__(self, donor):
-        self.rate = LOW_RATE
-        self._donor = donor
-
-    async def start_server(self):
-        server = await asyncio.start_server(self._serve_connection, "127.0.0.1", 0)
-        self._donor.start_task(server.serve_forever())
-        return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-
-    async def _serve_connection(self, reader, writer):
-        donor_reader, donor_writer = await asyncio.open_connection("127.0.0.1", self._donor.context.port)
-        self._donor.start_task(self._forward_bytes(reader, donor_writer))
-        self._donor.start_task(self._forward_bytes(donor_reader, writer))
-
-    async def _forward_bytes(self, reader, writer):
-        with contextlib.closing(writer), contextlib.suppress(OSError):
-            while chunk := await reader.read(128 * 1024):
-                writer.write(chunk)
-                await writer.drain()
-                await asyncio.sleep(len(chunk) / self.rate)
-
-
 async def test_deadlock_of_a_clone_with_the_applier_ends_and_an_abandoned_clone_leaves(mysql_cluster):
     (primary, donor), recipient = await asyncio.gather(
         mysql_cluster.start_members(1, ack_count=None), mysql_cluster.start_recipient()
@@ -66,7 +41,7 @@ async def test_deadlock_of_a_clone_with_the_applier_ends_and_an_abandoned_clone_
         "CREATE TABLE app.rebuilt (id INT PRIMARY KEY); INSERT INTO app.rebuilt VALUES (1)"
     )
     await donor.wait_until_applied(primary)
-    proxy = PacedProxy(donor)
+    proxy = PacedProxy(donor, LOW_RATE)
     await recipient.engine.start_clone(await proxy.start_server(), UNLIMITED_RATE)
     await recipient.wait_for_clone(lambda status: status.copied_bytes)
     # These pages make the page copy last long enough for the rebuild to meet it.
@@ -99,7 +74,7 @@ async def test_deadlock_of_a_clone_with_the_applier_ends_and_an_abandoned_clone_
         await replica.engine.set_gate(is_open=True)
         assert await replica.read_row("prepared") == "value"
 
-    await abandoned.engine.start_clone(await PacedProxy(donor).start_server(), UNLIMITED_RATE)
+    await abandoned.engine.start_clone(await PacedProxy(donor, LOW_RATE).start_server(), UNLIMITED_RATE)
     await abandoned.wait_for_clone(lambda status: status.copied_bytes)
     await abandoned.engine.stop()
     await donor.engine.abort_donor_sessions()
@@ -206,7 +181,7 @@ async def test_relay_logs_in_at_a_donor_that_resolves_host_names(mysql_cluster, 
 async def test_clone_outlasts_the_idle_timeout_of_its_donor(mysql_cluster):
     (donor,), recipient = await asyncio.gather(mysql_cluster.start_copies(1), mysql_cluster.start_recipient())
     await donor.execute_as_root("SET GLOBAL wait_timeout = 1")
-    await recipient.engine.start_clone(donor.address, 15 * LOW_RATE)
+    await recipient.engine.start_clone(await PacedProxy(donor, 15 * LOW_RATE).start_server(), UNLIMITED_RATE)
     assert (await recipient.finish_clone()).is_complete
 
 

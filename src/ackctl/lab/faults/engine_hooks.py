@@ -172,28 +172,31 @@ class MysqlHooks(EngineHooks):
 
         from ackctl.engines.mysql.sessions import connect_as_root
 
-        async def open_session() -> Any:
+        connections: list[Any] = []
+
+        async def run_statements(texts: tuple[str, ...]) -> None:
             async with asyncio.timeout(SESSION_TIMEOUT):
-                connection: Any = await connect_as_root(self.instance.runtime_directory)
-                for statement in statements:
-                    await connection.query(statement)
-                return connection
+                connections.append(await connect_as_root(self.instance.runtime_directory))
+                for text in texts:
+                    await connections[-1].query(text)
 
         # A thread of its own lets asynchronous callers, and any thread that heals, use the event loop.
         with ThreadPoolExecutor(1) as executor:
             loop = asyncio.new_event_loop()
             try:
                 try:
-                    connection = executor.submit(loop.run_until_complete, open_session()).result()
-                except (OSError, MySQLError) as error:
-                    raise LabError(f"cannot block the applier of {self.instance.name}: {error!r}") from error
-                try:
+                    try:
+                        executor.submit(loop.run_until_complete, run_statements(statements)).result()
+                    except (OSError, MySQLError) as error:
+                        message = f"cannot block the applier of {self.instance.name}: {error!r}"
+                        raise LabError(message) from error
                     yield
                 finally:
+                    # Also after a failed injection, whose first statements can be in effect.
                     with contextlib.suppress(OSError, MySQLError):  # The process may have ended.
-                        for statement in final_statements:
-                            executor.submit(loop.run_until_complete, connection.query(statement)).result()
-                    connection.close()
+                        executor.submit(loop.run_until_complete, run_statements(final_statements)).result()
+                    for connection in connections:
+                        connection.close()
             finally:
                 executor.submit(loop.run_until_complete, asyncio.sleep(0.01)).result()
                 loop.close()
