@@ -22,7 +22,7 @@ def read_clones(client: Client, since: float) -> Iterator[Clone]:
     request = api.EventsRequest(after=0, kinds=("start_clone", *CLONE_END_KINDS), limit=10_000)
     while (response := client.call(api.EVENTS, request)).events:
         for event in (event for event in response.events if event.time >= since):
-            instance = event.details.get("member", event.details)["instance"]
+            instance = event.details["member"][0] if "member" in event.details else event.details["instance"]
             if event.kind == "start_clone":
                 start_times[instance] = event.time
             elif instance in start_times:

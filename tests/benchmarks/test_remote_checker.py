@@ -9,6 +9,7 @@ from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.load import ClusterLoad, LoadGenerator, Outcome
 from ackctl.lab.waiting import wait_until
+from benchmarks.fleet.clone_log import describe_clones, read_clones
 from benchmarks.fleet.remote_checker import collect_evidence, find_violations
 from benchmarks.fleet.remote_load import InstanceDirectory
 
@@ -38,3 +39,10 @@ def test_detects_lost_write_and_missing_replica(tmp_path):
 
         without_replica = [location for location in locations if location.name != "orders-3"]
         assert find_violation_kinds(history, without_replica) == {"missing_copy"}
+
+
+def test_clones_are_read_from_the_event_log(tmp_path):
+    with LocalFleet.start(tmp_path / "fleet", FLEET) as fleet:
+        clones = list(read_clones(fleet.client, since=0))
+        assert list(read_clones(fleet.client, since=max(clone.ended_at for clone in clones))) == []
+    assert describe_clones(clones, budget=2).startswith("2 in ")
