@@ -3,13 +3,16 @@
 import asyncio
 import threading
 import time
+from unittest import mock
 
 import pytest
 
 from ackctl.agent import incarnation
-from ackctl.agent.gate_policy import LEASE_DURATION
+from ackctl.agent.gate_policy import LEASE_DURATION, Lease
+from ackctl.agent.lease_watchdog import LeaseWatchdog
 from ackctl.agent.leases import LeaseExchange
 from ackctl.agent.state_file import StateFile
+from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 
@@ -87,3 +90,22 @@ async def test_running_primary_is_not_reported_as_exited_when_its_monitor_fails(
     monkeypatch.setattr(agent.host.instances[PRIMARY].engine, "read_status", raise_parse_error)
     observation = await agent.wait_until(PRIMARY, lambda seen: seen.error == "unexpected status")
     assert observation.state is InstanceState.UNRESPONSIVE
+
+
+async def test_closure_is_reported_if_the_monitor_takes_over_before_it_ends():
+    instance, is_closing, may_return = mock.Mock(), asyncio.Event(), asyncio.Event()
+
+    async def set_gate(is_open):
+        is_closing.set()
+        await may_return.wait()
+
+    instance.engine.set_gate = set_gate
+    instance.host.leases.get_replica_progress.return_value = {}
+    watchdog = LeaseWatchdog(
+        instance, PrimaryRole(1, 1.0), Lease(overdue_seconds=10.0), mock.Mock(), "message"
+    )
+    await asyncio.wait_for(is_closing.wait(), WAIT_TIMEOUT)
+    watchdog.cancel()
+    may_return.set()
+
+    await poll_until(lambda: instance.add_notice.call_args_list == [mock.call("gate_closed", "message")])

@@ -44,13 +44,19 @@ class LeaseWatchdog:
     async def _enforce_lease(self, closure_message: str) -> None:
         await self._renew_until_lost()
         self.is_lease_lost = True
+        try:
+            await self._close_gate()
+        finally:
+            # The monitor's next decision cancels this task, but not the closure.
+            self._instance.add_notice("gate_closed", closure_message)
+        self._instance.amend_observation(is_gate_open=False)
+
+    async def _close_gate(self) -> None:
         while True:
             with contextlib.suppress(*OPERATION_ERRORS):
                 await shield_operation(self._instance.engine.set_gate(is_open=False))
-                break
+                return
             await asyncio.sleep(OVERDUE_LEASE_POLL_INTERVAL)
-        self._instance.add_notice("gate_closed", closure_message)
-        self._instance.amend_observation(is_gate_open=False)
 
     async def _renew_until_lost(self) -> None:
         instance = self._instance
