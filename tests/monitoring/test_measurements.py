@@ -15,8 +15,11 @@ from ackctl.controller.monitoring.writes import count_working_ackers, get_write_
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol import commands, steps
 from ackctl.protocol.commit_statistics import CommitStatistics, CommitTotals, create_histogram
+from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.lifecycle_commands import request_decommission
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.record import ReplacementCause
+from ackctl.protocol.status import get_instance_state
 from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import PlannedCluster
 
@@ -55,6 +58,17 @@ def create_view(cluster, changes, now=0.0):
 def test_writes_and_working_ackers(cluster, changes, expected):
     view = create_view(cluster, changes)
     assert (get_write_state(view), count_working_ackers(view)) == expected
+
+
+def test_deletion_is_no_outage():
+    cluster = PlannedCluster()
+    cluster.declare(removal_retention=HOUR)
+    cluster.record = request_decommission(cluster.record, Disposition.DELETION)
+    cluster.run_for(5)
+    assert get_write_state(create_view(cluster, {})) == "inactive"
+    assert get_write_state(create_view(cluster, {1: None})) == "unknown"
+    shutting_down = create_view(cluster, {2: {"state": InstanceState.DOWN}})
+    assert get_instance_state(cluster.record, "db-2", shutting_down.observations) == "stopping"
 
 
 def test_history_keeps_12_hours_with_their_peaks_in_bounded_memory(cluster):

@@ -7,6 +7,7 @@ import tempfile
 import urllib.request
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -37,6 +38,7 @@ def test_cancelled_deletion_loses_no_write(start_scenario):
 def release_cluster(scenario):
     scenario.fleet.run_command("release", CLUSTER, "--confirm", CLUSTER, "--wait")
     status = scenario.get_status()
+    assert status.commit_rate is msgspec.UNSET
     assert status.state == "released" and len(status.instances) == len(scenario.addresses)
     assert_health_checks_pass(status)
 

@@ -87,6 +87,8 @@ def get_instance_state(
         return "unverified"
     if observation.state is InstanceState.STOPPED:
         return "recovering" if instance.configuration.is_supervised else "stopped"
+    if not instance.configuration.is_supervised:
+        return "stopping"
     if (
         record.is_restarting(instance_name)
         and instance.configuration.role == FENCED_ROLE

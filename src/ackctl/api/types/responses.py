@@ -163,9 +163,9 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
         float | None,
         Meta(description="Of the commits of the last 10 to 15 seconds, as the engine measures them."),
     ] = None
-    commit_rate: Annotated[float | UnsetType, Meta(description="Omitted while `writes` is `unknown`.")] = (
-        UNSET
-    )
+    commit_rate: Annotated[
+        float | UnsetType, Meta(description="Omitted while `writes` is `unknown`, and after a release.")
+    ] = UNSET
     remaining_seconds: Annotated[
         float | None, Meta(description="The estimated time until every new replica has caught up.")
     ] = None

@@ -85,6 +85,9 @@ def create_cluster_status(
     writes = get_write_state(view)
     statistics = primary.commit_statistics if primary and writes == "accepted" else None
     is_progressing = not (stall_durations or is_held(cluster))
+    is_rate_known = writes != "unknown" and not (
+        view.primary and view.primary.configuration.lifecycle is Lifecycle.RELEASED
+    )
     return ClusterStatus(
         name=record.name,
         state=assessment.state,
@@ -102,7 +105,7 @@ def create_cluster_status(
         writes=writes,
         commit_latency=primary.commit_latency if primary and writes == "accepted" else None,
         commit_p99=statistics.recent_p99 if statistics else None,
-        commit_rate=UNSET if writes == "unknown" else primary.apply_rate if primary else 0.0,
+        commit_rate=(primary.apply_rate if primary else 0.0) if is_rate_known else UNSET,
         remaining_seconds=estimate_remaining_seconds(view, queued_clones) if is_progressing else None,
         discard_count=cluster.discard_count,
         queue_position=min(map(resources.get_position, cluster.queued_clones), default=None),

@@ -2,6 +2,7 @@
 
 from ackctl.api.types import WriteState
 from ackctl.protocol.activity import ActivityKind
+from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.view import ClusterView
 
 
@@ -18,6 +19,8 @@ def get_write_state(view: ClusterView) -> WriteState:
     if primary:
         return "refused"
     is_observed = view.primary is not None and view.primary.name in view.observations
+    if is_observed and record.disposition is Disposition.DELETION:
+        return "inactive"
     return "unavailable" if is_observed or record.failover else "unknown"
 
 

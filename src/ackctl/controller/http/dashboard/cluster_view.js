@@ -100,7 +100,7 @@ function createTopology(cluster) {
 }
 
 function createInstanceCard(instance) {
-  const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "warming_up", "withheld", "busy", "lagging", "draining", "removing", "restarting"].includes(instance.state);
+  const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "warming_up", "withheld", "busy", "lagging", "draining", "removing", "stopping", "restarting"].includes(instance.state);
   const state = { serving: "ready", held: "paused", stopped: "unknown", unverified: "unknown", released: "unknown" }[instance.state] ?? (isInTransition ? "resizing" : "outage");
   const facts = instance.role === "primary" ? ["primary"] : [instance.acking ? "acking" : "not acking"];
   if (instance.lag_seconds !== null) facts.push(`lag ${formatDuration(instance.lag_seconds)}`);
