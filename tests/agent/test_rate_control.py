@@ -132,10 +132,10 @@ def test_share_has_a_minimum_and_leaves_it_without_feedback():
 
 @pytest.mark.parametrize(
     ("baseline", "has_waiting_commits", "expected"),
-    [(0.38, True, "slow"), (0.39, True, "normal"), (0.38, False, "idle")],
+    [(0.33, True, "slow"), (0.34, True, "normal"), (0.33, False, "idle")],
 )
 def test_commit_that_waits_through_a_window_is_its_latency(baseline, has_waiting_commits, expected):
-    """The two baselines give thresholds of 0.494 and 0.507 s, around the window of 0.5 s."""
+    """The two baselines give thresholds of 0.495 and 0.51 s, around the window of 0.5 s."""
     history = AckWaitHistory()
     for index in range(10):
         history.add_sample(
@@ -148,5 +148,5 @@ def test_commit_that_waits_through_a_window_is_its_latency(baseline, has_waiting
 
 def test_threshold_needs_several_windows_and_covers_their_spread():
     assert compute_latency_threshold([0.001] * 3) == 0
-    assert compute_latency_threshold([0.002] * 20) == pytest.approx(0.0026)
+    assert compute_latency_threshold([0.002] * 20) == pytest.approx(0.003)
     assert compute_latency_threshold([0.002] * 15 + [0.01] * 5) > 0.01

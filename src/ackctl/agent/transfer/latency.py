@@ -21,7 +21,8 @@ WINDOW_DURATION = 0.09
 MAX_WINDOW_DURATION = 0.5
 MIN_WINDOW_WAIT_COUNT = 5
 BASELINE_WINDOW_COUNT = 30
-MEDIAN_FACTOR = 1.3
+MEDIAN_FACTOR = 1.5
+"""The mean ack wait is under half of the commits' p99, which then rises by under a quarter."""
 TAIL_FACTOR = 1.2
 MIN_LATENCY_MARGIN = 0.0006
 SURGE_FACTOR = 3.0

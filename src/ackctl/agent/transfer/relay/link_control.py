@@ -13,7 +13,8 @@ from typing import NamedTuple
 WINDOW_DURATION = 0.01
 """Only the lowest round-trip time of each window counts: a queue persists, a scheduling delay does not."""
 START_RATE = 2e6
-MIN_RATE = 128e3
+MIN_RATE = 512e3
+"""Five chunks in each window. The minimum of fewer filters no noise."""
 MAX_RATE_FACTOR = 1.25
 """The rate may exceed the cap by this factor, at which the sender makes up for its own delays."""
 QUEUE_MARGIN = 0.001
@@ -56,7 +57,7 @@ MIN_PROBED_CAPACITY_FACTOR = 0.97
 """The cruise before a probe built no queue, so a lower estimate from the probe is an error."""
 STEADY_DURATION = 0.3
 """A sudden queue at a rate that has been harmless for this long is noise, unless it returns."""
-SURGE_DELAY = 0.002
+SURGE_DELAY = 0.001
 STEP_DURATION = 0.001
 FULL_LINK_STEP_DURATION = 0.00025
 FULL_LINK_DURATION = 30.0
