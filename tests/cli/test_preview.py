@@ -13,7 +13,8 @@ from ackctl.protocol.planner import advance_record
 from tests.support.controller_records import create_resources
 
 CLONE_SECONDS = 10_000
-SPEC = ClusterSpec(engine="sim", replicas=2, ack_count=1, ack_floor=1, sim=SimSettings(data_size=2 * 10**12))
+SETTINGS = SimSettings(data_size=2 * 10**12, apply_rate=1000)
+SPEC = ClusterSpec(engine="sim", replicas=2, ack_count=1, ack_floor=1, sim=SETTINGS)
 HOSTS = " ".join(f"{zone}{number}" for zone in "abc" for number in range(4))
 NOW = 1e6
 
