@@ -9,6 +9,7 @@ from ackctl.protocol import commands, record_updates, steps
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log_retention import get_released_set
 from ackctl.protocol.planner import advance_record
+from ackctl.protocol.planner.relaxation import plan_relaxation
 from ackctl.protocol.planner.reuse import plan_fallback
 from ackctl.protocol.reasons import CatchingUp, Wait
 from ackctl.protocol.record import ReplacementCause, ReuseProgress
@@ -170,3 +171,18 @@ def test_successor_that_has_not_attached_is_no_degradation(cause, expected_state
     observations = cluster.get_observations()
     del observations["db-3"]
     assert get_cluster_state(record, observations, Wait(CatchingUp(("db-3",)))) == expected_state
+
+
+@pytest.mark.parametrize(
+    ("backlog_count", "age", "expected_type"),
+    [(2000, 1, "Timer"), (2000, 2, "RelaxSyncs"), (2001, 0, "RelaxSyncs")],
+)
+def test_only_a_small_backlog_is_first_applied_with_fsyncs(backlog_count, age, expected_type):
+    cluster = create_shrunk_cluster()
+    cluster.declare(replicas=2)
+    while not cluster.record.instances["db-3"].configuration.role.source:
+        cluster.run_for(0.01)
+    record = record_updates.update_instance(cluster.record, "db-3", reuse=ReuseProgress(100, backlog_count))
+    observations = cluster.get_observations()
+    observations["db-3"] = replace(observations["db-3"], lag_seconds=60)
+    assert type(next(plan_relaxation(ClusterView(record, observations, 100 + age)))).__name__ == expected_type

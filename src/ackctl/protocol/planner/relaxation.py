@@ -9,7 +9,8 @@ from ackctl.protocol.steps import ConfigureReplica, MarkDurable, RelaxSyncs
 from ackctl.protocol.view import ClusterView
 
 REUSE_DELAY = 2.0
-"""A reused copy keeps its fsyncs for this long, because the final flush would cancel a smaller gain."""
+MAX_SYNCED_BACKLOG_COUNT = 2000
+"""With this backlog a reused copy keeps its fsyncs for `REUSE_DELAY`: the flush would cancel the gain."""
 FINAL_LAG_SHARE = 0.25
 """The syncs return at this part of `max_replica_lag`, which leaves the rest for the flush and a barrier."""
 
@@ -23,7 +24,12 @@ def plan_relaxation(view: ClusterView) -> Decisions:
         if role.relaxed and (lag <= max_lag * FINAL_LAG_SHARE or not _is_dispensable(view, replica)):
             yield ConfigureReplica(replica.name, replace(role, relaxed=False))
         elif not role.relaxed and role.source and lag > max_lag and _is_dispensable(view, replica):
-            if replica.reuse and view.now < (deadline := replica.reuse.sampled_at + REUSE_DELAY):
+            reuse = replica.reuse
+            if (
+                reuse
+                and (reuse.backlog_count or 0) <= MAX_SYNCED_BACKLOG_COUNT
+                and view.now < (deadline := reuse.sampled_at + REUSE_DELAY)
+            ):
                 yield Timer(deadline)
             else:
                 yield RelaxSyncs(replica.name, replace(role, relaxed=True))
