@@ -60,3 +60,8 @@ the growth wrote, and the primary's log reached 4.35 GB, because a running clone
 suspends a recovering server for a chosen part of the time. Running for 7% of it gave 48 s.
 Running for 4% gave 76 s. In that run the two old replicas' logs reached 2.44 GB under a limit of 1.7 GB. The excess
 matches what is written during the recovery, so I suspect that a recovering recipient holds the whole log.
+
+The hold now covers only what a recipient lacks. With `--data-gb 2 --clone-mb-per-second 50 --update-rate 1500 --max-log-mb 2200
+--warm-up-seconds 220 --recovery-share 0.03 --min-recovery-seconds 60`, on a memory file system of a shared 32-core machine, one run grew
+from 2 to 4 replicas with first recoveries of 110 and 118 s and shrank again. It discarded no copy, none of 90,057 writes failed, and the
+largest log was 2.36 GB under a limit of 2.2 GB plus whole files. p99 was 13.9 ms against a baseline of 10.8 ms.
