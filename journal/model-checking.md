@@ -132,3 +132,12 @@ My first version of that last exemption did not require the primary to have fail
 loss: an ordered failover of a healthy primary promoted a rolled-back acker. A second version counted the primary among
 the damaged ackers, and a mutant test refused it. Requiring that the same agent process had observed the predecessor
 was also tried, and dropped: it blocked every failover after a crash of an agent together with its server.
+
+The third campaign, of 1,150,000 schedules, had 41 violations, 37 of them from one new change:
+
+| Finding | Change |
+|---|---|
+| A reused copy behind a long statement stored a sample every 2 s, for an hour | The measurement is suspended once |
+| A primary with an old disk resumed although an errant, newly cloned copy had a later write | Every running replica's set counts against a resumption |
+| `--keep-history` accepted a history of which no copy remained | The refusal no longer needs that history's primary |
+| The model did not count an isolation that ended with the primary's stop as a failure, and counted an orphan as a member | Model |

@@ -330,3 +330,17 @@ def test_acker_behind_the_purged_log_succeeds_a_primary_that_fails_for_good():
     assert all(world.record.instances[name].is_defective for name in ("db-2", "db-3"))
     faults.add_permanent_condition(world, "db-1", state.LOG_FAILED)
     assert liveness.check_completion(Execution(world)) == "ready"
+
+
+def test_primary_does_not_resume_without_a_write_that_an_errant_clone_holds():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    commands.replace_instance(world, "db-2")
+    run_until(world, lambda: "db-3" in world.nodes and world.nodes["db-3"].incarnation)
+    assert faults.write_errant_transaction(world, "db-3")
+    last_write = world.acknowledged_writes[-1].transaction
+    for name in ("db-1", "db-2"):
+        while world.nodes[name].held & last_write:
+            assert faults.restore_old_disk(world, name, 1)
+    liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)

@@ -1,5 +1,7 @@
 """A promotion that only a lost store had recorded, and that appears after the recovery."""
 
+from msgspec.structs import replace
+
 from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution
 from ackctl.protocol.recovery import histories
@@ -35,7 +37,7 @@ def test_recorded_primary_that_cannot_apply_its_backlog_is_replaced():
     run_until(world, lambda: database.get_connected_replicas(world, world.nodes["db-1"]))
     faults.add_permanent_condition(world, "db-2", state.APPLIER_STALLED)
     run_until(world, lambda: world.nodes["db-2"].held != world.nodes["db-2"].applied)
-    restore.restore_store(world, lost_record)
+    restore.restore_store(world, replace(lost_record, forced_epoch=1))
     restore.apply_fleet_file(world)
     faults.kill_process(world, "db-1")
     world.has_accepted_data_loss = True

@@ -186,3 +186,15 @@ def test_only_a_small_backlog_is_first_applied_with_fsyncs(backlog_count, age, e
     observations = cluster.get_observations()
     observations["db-3"] = replace(observations["db-3"], lag_seconds=60)
     assert type(next(plan_relaxation(ClusterView(record, observations, 100 + age)))).__name__ == expected_type
+
+
+def test_shared_delay_of_an_hour_is_stored_once():
+    cluster = PlannedCluster()
+    cluster.record = record_updates.detach_instance(cluster.record, "db-3", cluster.now)
+    observations = observe_backlog(cluster, 100, 1_000_000)
+    for name in ("db-2", "db-3"):
+        observations[name] = replace(observations[name], lag_seconds=3600)
+    view = ClusterView(cluster.record, observations, cluster.now)
+    replica = view.record.instances["db-3"]
+    (step,) = plan_fallback(view, replica, ReuseProgress(cluster.now - 10, 900_000))
+    assert not list(plan_fallback(view, replica, ReuseProgress(cluster.now - 3600, step.backlog_count)))

@@ -74,7 +74,7 @@ class RequestedRemoval(Struct, frozen=True, tag=True, forbid_unknown_fields=True
 class ReuseProgress(Struct, frozen=True, forbid_unknown_fields=True):
     sampled_at: float
     backlog_count: int | None = None
-    """None until the copy has started."""
+    """None until the copy has started, and during a delay that its donors share."""
 
 
 class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -17,6 +17,7 @@ from ackctl.lab.model.state import (
     ACKS_FAIL,
     AGENT_DOWN,
     APPLIER_STALLED,
+    ISOLATED,
     LOG_FAILED,
     PAUSED,
     START_FAILS,
@@ -155,6 +156,8 @@ def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
 
 def _apply_configuration(world: World, node: Node, configuration: Configuration) -> bool:
     if log_tail.needs_stop_for_demotion(node, configuration.tail_order):
+        # The isolation that has led to this stop is a failure of the primary.
+        world.failure_count += ISOLATED in node.conditions
         database.end_process(node)
         return True
     if configuration.incarnation not in (None, node.incarnation):

@@ -155,9 +155,9 @@ def _check_ready_cluster(execution: Execution) -> None:
     primary = world.nodes[record.primary.instance]
     replicas = database.get_connected_replicas(world, primary)
     # A recovery leaves out the instances on hosts that did not answer.
-    copies = [
-        name for name in (record.instances if world.is_recovered else world.nodes) if world.nodes[name].held
-    ]
+    orphan_hosts = {orphan.host for orphan in record.orphans}
+    names = [name for name in record.instances if name not in orphan_hosts]
+    copies = [name for name in (names if world.is_recovered else world.nodes) if world.nodes[name].held]
     ack_count = primary.role.ack_count if isinstance(primary.role, PrimaryRole) else None
     if (len(copies) - 1, len(replicas), ack_count) != (*[record.spec.replicas] * 2, record.spec.ack_count):
         raise ViolationError(
@@ -166,8 +166,9 @@ def _check_ready_cluster(execution: Execution) -> None:
         )
     if requested := [
         name
-        for name, instance in record.instances.items()
-        if world.nodes[name].held and (instance.replacement_cause or world.nodes[name].is_draining)
+        for name in names
+        if world.nodes[name].held
+        and (record.instances[name].replacement_cause or world.nodes[name].is_draining)
     ]:
         raise ViolationError("liveness", f"ready although {requested} await their replacement")
     success_count = len(world.acknowledged_writes)

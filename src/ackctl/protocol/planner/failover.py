@@ -178,7 +178,11 @@ class _Election:
         possible_holders = self.view.get_possible_holders()
         if any(replica.name not in self.fenced for replica in possible_holders):
             return None
-        candidates = self._get_primary_candidates(self._get_required_set(possible_holders))
+        required_set = self._get_required_set(possible_holders)
+        # An errant copy that never acked is not awaited, but it can prove that the primary's disk is old.
+        for observation in filter(None, map(self.view.get_live_observation, self.view.replicas)):
+            required_set |= observation.held_set - self.view.get_errant_set(observation)
+        candidates = self._get_primary_candidates(required_set)
         if not candidates:
             return None
         member, evidence = self._choose_candidate(candidates)

@@ -23,8 +23,6 @@ SAMPLE_INTERVAL_SHARE = 0.1
 """The part of a clone's duration over which a catch-up is measured, and so what a wrong estimate costs."""
 MIN_SAMPLE_INTERVAL = 15.0
 """It exceeds the age of reported positions, a reconnect and a failover."""
-SAMPLE_RESTART_INTERVAL = 2.0
-"""While a delay invalidates the measurement, it restarts at most this often, because each start is stored."""
 
 
 def plan_reuse(view: ClusterView, resources: Resources, requested_host: str | None) -> Decision | None:
@@ -76,12 +74,12 @@ def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReusePro
     estimate = estimate_reuse(view, primary, observation.applied_set)
     if math.isinf(estimate.clone_seconds):
         return
+    if _is_delayed_like_donors(view, replica, estimate.clone_seconds):
+        if progress.backlog_count is not None:
+            yield SampleBacklog(replica.name, None)
+        return
     if progress.backlog_count is None:
         yield SampleBacklog(replica.name, estimate.backlog_count)
-        return
-    if _is_delayed_like_donors(view, replica, estimate.clone_seconds):
-        if view.now >= progress.sampled_at + SAMPLE_RESTART_INTERVAL:
-            yield SampleBacklog(replica.name, estimate.backlog_count)
         return
     deadline = progress.sampled_at + max(MIN_SAMPLE_INTERVAL, SAMPLE_INTERVAL_SHARE * estimate.clone_seconds)
     if view.now < deadline:

@@ -44,16 +44,12 @@ class History(Struct, frozen=True):
     def contains(self, other: "History") -> bool:
         """Return whether keeping `other` could only lose writes, although no operator has accepted a loss."""
         manifest, other_manifest = self.manifest, other.manifest
-        if not (manifest and other_manifest and other_manifest.primary):
+        if not (manifest and other_manifest):
             return False
         applied_set, other_applied_set = self._collect_applied_set(), other._collect_applied_set()
         return (
             not (manifest.forced_epoch or other_manifest.forced_epoch)
             and self.cluster_id == other.cluster_id
-            and any(
-                item.name == other_manifest.primary[0] and item.observation.applied_set
-                for item in other.instances
-            )
             and other_applied_set <= applied_set
             and other_applied_set != applied_set
         )

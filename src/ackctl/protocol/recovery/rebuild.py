@@ -87,6 +87,11 @@ def recover_cluster(
     if not manifest.is_ended:
         recovery.require_highest_term()
     recovery.require_declared_engine()
+    if superset := next((other for other in histories if other.contains(history)), None):
+        raise CommandError(
+            f"{record.name}: history {superset.history_id} holds every transaction that remains of history "
+            f"{history.history_id}, and more; keep {superset.history_id}"
+        )
     if inventory.lacks_confirmation(record.mode):
         raise _create_error(record, CreationUnconfirmed(record.name))
     cluster_ids = {
@@ -109,11 +114,6 @@ def recover_cluster(
 def choose_history(record: ClusterRecord, histories: list[History], kept_history_id: str | None) -> History:
     matches = [history for history in histories if kept_history_id in (None, history.history_id)]
     if len(matches) == 1:
-        if superset := next((other for other in histories if other.contains(matches[0])), None):
-            raise CommandError(
-                f"{record.name}: history {superset.history_id} holds every transaction that history "
-                f"{kept_history_id} has committed, and more; keep {superset.history_id}"
-            )
         return matches[0]
     descriptions = tuple(history.create_summary().describe() for history in histories)
     if matches:

@@ -38,11 +38,14 @@ class ReuseInstance(Step, frozen=True):
 class SampleBacklog(Step, frozen=True):
     is_reported: ClassVar[bool] = False
     instance: str
-    backlog_count: int
+    backlog_count: int | None
+    """None suspends the measurement."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         progress = ReuseProgress(now, self.backlog_count)
         return record_updates.update_instance(record, self.instance, reuse=progress)
 
     def describe(self) -> str:
+        if self.backlog_count is None:
+            return f"{self.instance} has the same delay as its donors"
         return f"{self.instance} has a backlog of {self.backlog_count} transactions"
