@@ -199,6 +199,22 @@ def test_connections_renew_the_lease_only_while_the_workload_delays_markers(
     )
 
 
+def test_connections_do_not_renew_the_lease_for_a_wait_that_began_while_the_monitor_was_blocked():
+    primary = Primary(commit_timeout=120)
+    primary.grantors, primary.responsive_acker_count, granted_at = "", 2, primary.now
+    primary.set_log(11, 10)
+    sample = ActivitySample(unsynced_size=4 * 10**6)
+    primary.engine = replace(primary.engine, activities={ActivityKind.ACK: sample})
+    while primary.now < granted_at + 1.25:
+        primary.now += POLL_INTERVAL
+        lease = gate_policy.advance_lease(
+            primary.state.lease, primary.role, primary.replicas, None, primary.now
+        )
+        primary.state = replace(primary.state, lease=lease)
+    assert primary.run_until_closure()[0] == ClosureCause.LEASE_EXPIRED
+    assert primary.now - granted_at <= GRANT_DURATION - 0.2
+
+
 @pytest.mark.parametrize("is_isolated", [False, True])
 def test_commits_that_block_the_log_are_released_unless_no_replica_reports(is_isolated):
     primary = Primary()

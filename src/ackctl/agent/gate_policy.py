@@ -126,6 +126,8 @@ class AckWait(Struct, frozen=True, kw_only=True):
     """Commits wait for acks, and none has completed since `started_at`."""
 
     started_at: float
+    earliest_start: float
+    """The decision before `started_at`, which is long ago if the monitor was blocked."""
     held_set: GtidSet
     progressed_at: float
     received_positions: dict[str, int]
@@ -147,6 +149,7 @@ class GateState(Struct, frozen=True, kw_only=True):
     shortage_since: float | None = None
     unlogged_marker_since: float | None = None
     committed_at: float = -math.inf
+    decided_at: float = math.inf
     previous_status: EngineStatus | None = None
     isolated_at: float | None = None
     """The last time at which the agents of fewer than K ackers reported. None until the first report."""
@@ -232,13 +235,14 @@ def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now
     return GateState(
         phase=state.phase,
         lease=_renew_lease(state, role, status, now),
-        ack_wait=_track_ack_wait(None if has_committed else state.ack_wait, status, now),
+        ack_wait=_track_ack_wait(None if has_committed else state.ack_wait, status, state.decided_at, now),
         marker_schedule=MarkerSchedule() if has_committed or has_new_acker else state.marker_schedule,
         shortage_since=shortage_since if engine.connected_acker_count < role.ack_count else None,
         unlogged_marker_since=(
             state.unlogged_marker_since if engine.has_waiting_commits and not has_logged else None
         ),
         committed_at=now if has_committed else state.committed_at,
+        decided_at=now,
         previous_status=engine,
         isolated_at=_track_isolation(state.isolated_at, role, status, now),
     )
@@ -312,10 +316,12 @@ def is_marker_delayed_by_workload(state: GateState, status: GateStatus, now: flo
     if not status.engine.has_waiting_commits:
         return status.is_marker_pending
     wait = state.ack_wait
-    return wait is not None and now - wait.started_at < extend_stall_timeout(0.0, wait.unsynced_size)
+    return wait is not None and now - wait.earliest_start < extend_stall_timeout(0.0, wait.unsynced_size)
 
 
-def _track_ack_wait(wait: AckWait | None, status: GateStatus, now: float) -> AckWait | None:
+def _track_ack_wait(
+    wait: AckWait | None, status: GateStatus, previous_decision_at: float, now: float
+) -> AckWait | None:
     engine = status.engine
     if not engine.has_waiting_commits:
         return None
@@ -336,6 +342,7 @@ def _track_ack_wait(wait: AckWait | None, status: GateStatus, now: float) -> Ack
     )
     return AckWait(
         started_at=wait.started_at if wait else now,
+        earliest_start=wait.earliest_start if wait else min(previous_decision_at, now),
         held_set=held_set,
         progressed_at=wait.progressed_at if wait and is_unchanged else now,
         received_positions=positions,
