@@ -84,6 +84,8 @@ async def connect_as_root(runtime_directory: Path) -> asyncmy.Connection:
     """Open the same session as `mysql --defaults-file=RUNTIME_DIRECTORY/root.cnf`."""
     options = configparser.ConfigParser(interpolation=None)
     options.read_string((runtime_directory / ROOT_OPTION_FILE_NAME).read_text())
+    if not options.has_option("client", "password"):
+        raise OSError(f"{runtime_directory / ROOT_OPTION_FILE_NAME} has no password")
     return await _open_connection(runtime_directory, ROOT_USER, options["client"]["password"].strip('"'))
 
 
