@@ -93,7 +93,19 @@ class ScenarioGenerator:
         }
         if cluster["removal_retention"] == "1h":
             document["steps"] += self._generate_regrowth()
+        if self._random.random() < 0.25:
+            document["steps"] += self._generate_cut()
         return document
+
+    def _generate_cut(self) -> list[Table]:
+        """An isolated primary under load has a tail, unlike most that the other rounds depose."""
+        return [
+            {"resize": {"replicas": 2, "ack_count": 1, "ack_floor": 1}} | self._wait_for("ready"),
+            self._wait_for("writes"),
+            {"fault": {"kind": "crash_during_cut", "step": self._random.choice(get_args(CutStep))}},
+            {"fault": {"kind": "partition", "target": "primary"}, "duration": "6s", "wait": "healed"},
+            self._wait_for("ready"),
+        ]
 
     def _generate_regrowth(self) -> list[Table]:
         """The cluster shrinks, a retained copy is damaged, and a fault interrupts the regrowth."""
