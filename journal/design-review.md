@@ -75,6 +75,7 @@ the changes to existing fault tests. It did not read the relay, the dashboard or
 | Tail cut, stale reads | Only an order to cut the log made the agent kill a suspended primary. An ordered or forced failover can omit that order. | The agent reads the successor from the manifest. |
 | Manifests, orphans | A member's copy on another host counted as that member, and ran unreported. | It is an orphan. |
 | Rollouts, deletion and release | A rollout expected the record to disappear, but it stays. A deleted canary stopped the rollout without a halt, and a revert could shrink a later cluster of that name. | It skips such a cluster in every phase. |
+| `--keep-history`, slow starts | A copy in crash recovery reports an empty set. The refusal then claimed that the other history held all its transactions, and advised keeping that one. | A history with such a copy is not compared. |
 | Reader drain, `cross_zone_acks` | A shrink kept draining an acker that K needed, and never ended. A random schedule found it. | Such an acker ranks above the other preferences. |
 
 My first change for the suspended primary failed its test: the primary was fenced before the promotion, so its
@@ -108,7 +109,7 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | `test_random_schedules_with_restores` | Its new assertion also holds without any restore. | It requires a refusal for a missing host, and recoveries with and without a primary. |
 | Recovery of the secret | The assertion was dropped, and the fixture gave record and agents the same secret. | A test with different secrets. |
 | A second instance with a listed name | The test was deleted together with the behavior. | Both are back; the instance is now an orphan. |
-| The model's exemption for K unnoticed rollbacks | It also covers a healthy primary, and so hid the first fault above. | The guard refuses that promotion, and a directed schedule tests it. The exemption stays, because the model cannot tell what a controller has yet to observe. |
+| The model's exemption for K unnoticed rollbacks | It also covers a healthy primary, and so hid the first fault above. | The guard refuses that promotion, and a directed schedule tests it. The exemption now needs a failed primary. |
 | The mutant that trusts a backup's hosts | Its search took minutes. | A directed schedule. |
 | Scenario 12 | The primary recovers before the failover, so that its tail stays. The assertions are the same, and the rejoin tests cover the cut. | None |
 | Scenario 14 | Two clones need two declarations to get two donors. The assertions are the same. | None |

@@ -28,6 +28,11 @@ def test_history_whose_transactions_another_holds_cannot_be_kept():
     assert restore.review_hosts(world) and not apply_and_recover(world)
     newer, older = histories.find_histories(world.store.record, restore._read_inventory(world))
     assert not restore.recover_cluster(world, older.history_id)
+    # What a copy holds is unknown while it is down, so nothing shows that its history may be dropped.
+    crashed_world = state.copy_world(world)
+    faults.kill_process(crashed_world, "db-2")
+    found = histories.find_histories(world.store.record, restore._read_inventory(crashed_world))
+    assert newer.contains(older) and not found[0].contains(found[1])
     assert restore.recover_cluster(world, newer.history_id)
     assert liveness.check_completion(Execution(world)) == "ready"
 

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from ackctl.protocol.configuration import INITIAL_VERSION, Manifest, Version, derive_id
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.record import ClusterRecord, HistorySummary
 from ackctl.protocol.recovery.identity import create_manifest
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
@@ -44,7 +45,10 @@ class History(Struct, frozen=True):
     def contains(self, other: "History") -> bool:
         """Return whether keeping `other` could only lose writes, although no operator has accepted a loss."""
         manifest, other_manifest = self.manifest, other.manifest
-        if not (manifest and other_manifest):
+        # A copy that starts or hangs reports no current set, and may hold later writes.
+        unknown_states = (InstanceState.DOWN, InstanceState.UNRESPONSIVE)
+        is_unknown = any(item.observation.state in unknown_states for item in other.instances)
+        if is_unknown or not (manifest and other_manifest):
             return False
         applied_set, other_applied_set = self._collect_applied_set(), other._collect_applied_set()
         return (
