@@ -23,6 +23,14 @@ def test_agent_exits_before_its_instances_stop_and_never_signals_them():
     assert agent["Service"]["OOMPolicy"] == "continue"
 
 
+def test_agent_has_a_higher_priority_than_its_instances():
+    service = read_unit("systemd/ackctl-agent.service")["Service"]
+    assert service.getint("Nice") < 0
+    # systemd applies the flag only together with a policy.
+    assert service.getboolean("CPUSchedulingResetOnFork") and service["CPUSchedulingPolicy"] == "other"
+    assert "CPUWeight" in service
+
+
 def test_former_service_of_an_imported_server_stops_last_and_sends_no_sigterm():
     drop_in = read_unit("adoption/former-service.conf")
     assert "ackctl-instances.service" in drop_in["Unit"]["Before"].split()
