@@ -164,18 +164,21 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         start_resize(experiment, changes, clone_budget)
         inject_control_plane_faults(experiment)
         meter = UsageMeter(fleet)
-        wait_until_ready(fleet.client, RESIZE_TIMEOUT)
-        duration = time.monotonic() - started_at
-        experiment.begin_phase("after")
-        print_figure("resize after the faults", meter.describe_usage())
+        try:
+            wait_until_ready(fleet.client, RESIZE_TIMEOUT)
+            duration = time.monotonic() - started_at
+            experiment.begin_phase("after")
+        finally:
+            # These also explain a resize that did not finish.
+            print_figure("resize after the faults", meter.describe_usage())
+            clones = list(read_clones(fleet.client, unix_start_time))
+            print_figure("clones", describe_clones(clones, clone_budget or default_budget))
         print_figure(
             "resize",
             f"{duration:.1f} s for {clone_count} clones; {duration / bound:.2f} x the bound of {bound:.0f} s",
         )
         time.sleep(options.baseline_duration)
         experiment.begin_phase("check")
-        clones = list(read_clones(fleet.client, unix_start_time))
-        print_figure("clones", describe_clones(clones, clone_budget or default_budget))
         if orphans := find_orphans(fleet):
             experiment.problems.append(f"orphan processes: {sorted(orphans)}")
         verdict = experiment.finish()
