@@ -141,3 +141,5 @@ The third campaign, of 1,150,000 schedules, had 41 violations, 37 of them from o
 | A primary with an old disk resumed although an errant, newly cloned copy had a later write | Every running replica's set counts against a resumption |
 | `--keep-history` accepted a history of which no copy remained | The refusal no longer needs that history's primary |
 | The model did not count an isolation that ended with the primary's stop as a failure, and counted an orphan as a member | Model |
+
+The fourth, of 1,120,000, had one: keeping an older history forgot another cluster that the newer one had abandoned.

@@ -49,3 +49,17 @@ def test_recorded_primary_that_cannot_apply_its_backlog_is_replaced():
     assert restore.choose_history(world, 1) and world.record.primary.instance == "db-2"
     assert liveness.check_completion(Execution(world)).startswith("ready")
     assert world.record.primary.instance != "db-2"
+
+
+def test_abandoned_cluster_stays_abandoned_when_the_history_of_a_late_promotion_is_kept():
+    world = liveness.create_ready_world(1, 1, 1)
+    commands.order_failover(world, False)
+    run_until(world, lambda: world.record.primary.instance == "db-2")
+    lost_record = world.record
+    restore.reveal_foreign_cluster(world, 1)
+    restore.restore_store(world, None)
+    assert restore.apply_fleet_file(world) and restore.choose_history(world, 0)
+    assert controller.deliver_configurations(world, lost_record, ("db-1", "db-2"))
+    assert restore.review_hosts(world) and restore.choose_history(world, 1)
+    restore.review_hosts(world)
+    assert world.store is None

@@ -96,6 +96,7 @@ def recover_cluster(
         raise _create_error(record, CreationUnconfirmed(record.name))
     cluster_ids = {
         *manifest.abandoned_cluster_ids,
+        *(item for other in histories if other.manifest for item in other.manifest.abandoned_cluster_ids),
         *deleted_clusters,
         *(other.cluster_id for other in histories),
     }
