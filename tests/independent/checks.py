@@ -1,11 +1,11 @@
 """Checks of a history. Each yields one message per violation; PROMISES.md maps them to promises."""
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
-from tests.independent.history import History, is_subset
+from tests.independent.history import History, Read, Write, get_amounts, is_subset
 
 
 def get_lowest_floor(history: History, start: float, end: float) -> int:
@@ -80,11 +80,7 @@ def check_stale_reads(history: History) -> Iterator[str]:
         for event in history.events
         if event["kind"] == "add_instance"
     ]
-    writes = {write.key: write for write in history.writes if write.outcome == "acknowledged"}
-    for read in history.reads:
-        write = writes.get(read.key)
-        if write is None or read.value is not None or write.end > read.start:
-            continue
+    for read, write in list_missed_writes(history):
         has_started = any(name == read.instance and write.end < time < read.start for time, name in starts)
         if has_started or write.instance == read.instance:
             yield f"{read} missed {write}"
@@ -104,6 +100,73 @@ def check_deposed_primaries(history: History) -> Iterator[str]:
         for read in history.reads:
             if read.instance == instance and deposed_at < read.start and read.end <= isolation.end:
                 yield f"{read} was answered after a successor had committed at {deposed_at}"
+
+
+def list_missed_writes(history: History) -> Iterator[tuple[Read, Write]]:
+    """Yield each read that lacks a write which had succeeded before the read was sent."""
+    writes = {write.key: write for write in history.writes if write.outcome == "acknowledged"}
+    for read in history.reads:
+        if read.value is None and read.key in writes and writes[read.key].end <= read.start:
+            yield read, writes[read.key]
+
+
+def check_primary_reads(history: History) -> Iterator[str]:
+    """A writable instance returns every write that has succeeded, on whichever instance."""
+    for read, write in list_missed_writes(history):
+        if read.is_from_primary and not any(
+            name == read.instance and interval.contains(read.start, read.start)
+            for interval, name in history.lease_exemptions
+        ):
+            yield f"{read} missed {write}"
+
+
+def check_monotonic_reads(history: History) -> Iterator[str]:
+    """An instance that has returned an acknowledged write never answers without it again."""
+    first_read_times: dict[tuple[str, str], float] = {}
+    for read in history.reads:
+        if read.value is not None:
+            first_read_times.setdefault((read.instance, read.key), read.end)
+    for read, write in list_missed_writes(history):
+        if first_read_times.get((read.instance, read.key), read.start) < read.start:
+            yield f"{read} missed {write}, which that instance had returned"
+
+
+def check_read_outages(history: History) -> Iterator[str]:
+    for outage, instance in history.read_outages:
+        for read in history.reads:
+            if read.instance == instance and outage.contains(read.start, read.end):
+                yield f"{read} was answered during {outage}"
+
+
+def check_snapshots(history: History) -> Iterator[str]:
+    """A reader sees whole transfers, and never an instance that omits fsyncs."""
+    for snapshot in history.snapshots:
+        if snapshot.balance_sum != 0 or not snapshot.is_synced:
+            yield f"{snapshot} has a partial transfer or omits fsyncs"
+
+
+def check_transfers(history: History) -> Iterator[str]:
+    """The surviving transfers wrote each version of an account once, and explain its final row."""
+    for instance, accounts in history.final_accounts.items():
+        versions, balances = defaultdict(list), Counter()
+        for write in history.writes:
+            if write.key in history.final_rows.get(instance, {}):
+                balances.update(get_amounts(write))
+                for account, version in write.account_versions.items():
+                    versions[account].append(version)
+        for account, (version, balance) in accounts.items():
+            if sorted(versions[account]) != list(range(1, version + 1)) or balances[account] != balance:
+                yield (
+                    f"account {account} on {instance} has version={version} and balance={balance}, but "
+                    f"{len(versions[account])} transfers with the sum {balances[account]}"
+                )
+
+
+def check_known_outcomes(history: History) -> Iterator[str]:
+    for interval in history.planned_intervals:
+        for write in history.writes:
+            if write.outcome == "unknown" and interval.contains(write.start, write.start):
+                yield f"{write} has an unknown outcome during a planned change"
 
 
 def check_removal_proofs(history: History) -> Iterator[str]:
@@ -151,7 +214,7 @@ def check_statuses(history: History) -> Iterator[str]:
         hosts = [instance["host"] for instance in status["instances"]]
         if len(set(hosts)) != len(hosts) and status["state"] == "ready":
             yield f"two members share a host: {status}"
-        if status["state"] not in ("ready", "resizing", "degraded", "blocked", "paused"):
+        if status["state"] not in ("ready", "resizing", "degraded", "blocked", "paused", "deleted"):
             yield f"undocumented state: {status}"
         if not status["reason"] or status["reason_code"] == "planner_failed":
             yield f"missing reason or planner failure: {status}"
@@ -187,6 +250,12 @@ CHECKS = (
     check_error_messages,
     check_stale_reads,
     check_deposed_primaries,
+    check_primary_reads,
+    check_monotonic_reads,
+    check_read_outages,
+    check_snapshots,
+    check_transfers,
+    check_known_outcomes,
     check_removal_proofs,
     check_availability,
     check_ack_count_limits,

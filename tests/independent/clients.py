@@ -4,11 +4,12 @@ import asyncmy
 import redis.asyncio
 from redis.exceptions import ReadOnlyError, RedisError, ResponseError
 
-from tests.independent.history import GtidSet, Write, parse_gtid_set
+from tests.independent.history import GtidSet, Write, get_amounts, parse_gtid_set
 
 SESSION_ERRORS = (RedisError, asyncmy.errors.MySQLError, OSError, EOFError)
 ER_OPTION_PREVENTS_STATEMENT = 1290
 BATCH_SIZE = 2000
+ACCOUNT_COUNT = 200
 
 
 class SimSession:
@@ -48,6 +49,13 @@ class SimSession:
             rows.update(zip(batch, await self.call("MGET", *batch), strict=True))
         return {key: value for key, value in rows.items() if value is not None}
 
+    async def read_accounts(self) -> dict[int, tuple[int, int]]:
+        """The simulator has no transactions of several rows, and so no accounts."""
+        return {}
+
+    async def read_snapshot(self) -> None:
+        return None
+
     async def sample_primary(self) -> tuple[int, GtidSet] | None:
         info = dict(line.split(":", 1) for line in (await self.call("INFO")).splitlines() if ":" in line)
         if info["role"] != "primary" or info["gate_open"] != "1":
@@ -75,10 +83,41 @@ class MysqlSession:
 
     async def create_table(self) -> None:
         await self.query("CREATE TABLE IF NOT EXISTS writes (id VARCHAR(32) PRIMARY KEY, value TEXT)")
+        await self.query("CREATE TABLE accounts (id INT PRIMARY KEY, version INT, balance BIGINT)")
+        rows = ", ".join(f"({account}, 0, 0)" for account in range(ACCOUNT_COUNT))
+        await self.query(f"INSERT INTO accounts VALUES {rows}")
+
+    async def insert_row(self, write: Write) -> None:
+        await self.query("INSERT INTO writes VALUES (%s, %s)", (write.key, write.value))
+
+    async def send_transfer(self, write: Write) -> None:
+        write.outcome = "refused"  # Nothing can commit before COMMIT is sent.
+        await self.query("BEGIN")
+        for account, amount in sorted(get_amounts(write).items()):
+            cursor = self.connection.cursor()
+            await cursor.execute(
+                "UPDATE accounts SET version = LAST_INSERT_ID(version + 1), balance = balance + %s"
+                " WHERE id = %s",
+                (amount, account),
+            )
+            write.account_versions[account] = cursor.lastrowid
+        await self.insert_row(write)
+        write.outcome = "unknown"
+        await self.query("COMMIT")
+
+    async def read_accounts(self) -> dict[int, tuple[int, int]]:
+        rows = await self.query("SELECT id, version, balance FROM accounts")
+        return {account: (version, balance) for account, version, balance in rows}
+
+    async def read_snapshot(self) -> tuple[int, bool]:
+        ((balance_sum, is_synced),) = await self.query(
+            "SELECT SUM(balance), @@sync_binlog = 1 AND @@innodb_flush_log_at_trx_commit = 1 FROM accounts"
+        )
+        return int(balance_sum or 0), bool(is_synced)
 
     async def send_write(self, write: Write) -> None:
         try:
-            await self.query("INSERT INTO writes VALUES (%s, %s)", (write.key, write.value))
+            await (self.send_transfer if write.account_versions else self.insert_row)(write)
         except asyncmy.errors.MySQLError as error:
             if error.args[0] != ER_OPTION_PREVENTS_STATEMENT:
                 raise

@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from tests.independent.checks import find_violations
@@ -18,11 +19,11 @@ from tests.independent.load import Load
 
 
 class Experiment:
-    def __init__(self, fleet: Fleet, engine: str, seed: int) -> None:
+    def __init__(self, fleet: Fleet, engine: str, seed: int, load_type: type[Load]) -> None:
         self.engine = engine
         self.fleet = fleet
         self.history = History()
-        self.load = Load(self.history, self.create_session, seed)
+        self.load = load_type(self.history, self.create_session, seed)
         self.killed_daemons: list[str] = []
         self.expected_violations: set[str] = set()
 
@@ -49,20 +50,29 @@ class Experiment:
     @contextlib.contextmanager
     def watch_status(self) -> Iterator[None]:
         command = [ACKCTL, "status", CLUSTER, "--json", "--watch", "--config", str(self.fleet.config_file)]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as watcher:
+        start_watcher = partial(subprocess.Popen, command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        watchers, stop_event = [start_watcher()], threading.Event()
 
-            def record_statuses() -> None:
-                for line in watcher.stdout:
-                    if line.endswith(b"\n"):
-                        self.history.statuses += json.loads(line)["clusters"]
+        def record_statuses() -> None:
+            """The command exits while an empty store lacks the cluster."""
+            while True:
+                with watchers[-1] as watcher:
+                    for line in watcher.stdout:
+                        if line.endswith(b"\n"):
+                            self.history.statuses += json.loads(line).get("clusters", [])
+                if stop_event.wait(0.5):
+                    return
+                watchers.append(start_watcher())
 
-            thread = threading.Thread(target=record_statuses)
-            thread.start()
-            try:
-                yield
-            finally:
-                watcher.kill()
-                thread.join()
+        thread = threading.Thread(target=record_statuses)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop_event.set()
+            while thread.is_alive():
+                watchers[-1].kill()
+                thread.join(0.1)
 
     def get_status(self) -> dict:
         status = self.fleet.get_status()
@@ -168,17 +178,28 @@ class Experiment:
                 instance["name"]: self.call_instance(instance["name"], read_after_last_write)
                 for instance in status["instances"]
             }
+            self.history.final_accounts = {
+                name: self.call_instance(name, lambda session: session.read_accounts())
+                for name in self.history.final_rows
+            }
         except SESSION_ERRORS:
             return False
         self.history.final_status = status
         return True
+
+    def record_events(self) -> None:
+        """Keep the events that a loss of the store has removed since the last call."""
+        events = {
+            (item["time"], item["message"]): item for item in self.history.events + self.fleet.get_events()
+        }
+        self.history.events = sorted(events.values(), key=lambda event: event["time"])
 
     def verify(self) -> None:
         self.heal()
         self.wait_until_ready()
         self.load.stop()
         wait_until(self.read_final_rows, "every instance serves the last write")
-        self.history.events = self.fleet.get_events()
+        self.record_events()
         assert self.history.primary_samples and self.history.reads
         violations = find_violations(self.history)
         assert violations.keys() <= self.expected_violations, json.dumps(violations, indent=2)
@@ -204,9 +225,10 @@ def run_experiment(
     controller_count: int = 1,
     seed: int = 0,
     fleet_type: type[Fleet] = Fleet,
+    load_type: type[Load] = Load,
 ) -> Iterator[Experiment]:
     """Yield a loaded cluster. On exit, heal every fault, check the history and stop the fleet."""
-    experiment = Experiment(fleet_type(directory), engine, seed)
+    experiment = Experiment(fleet_type(directory), engine, seed, load_type)
     spec = {"replicas": replicas, "ack_count": ack_count, "ack_floor": ack_floor}
     spec_text = "".join(f"{key} = {value}\n" for key, value in spec.items())
     experiment.history.declared_spec = spec

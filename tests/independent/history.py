@@ -12,22 +12,35 @@ class Write:
     """One attempt to insert a key that is never used again."""
 
     key: str
-    value: str
+    value: str = field(repr=False)
     instance: str
     start: float
     end: float = float("inf")
     outcome: Outcome = "unknown"
     error: str = ""
     ack_count: int | None = None  # Only the simulator reports it.
+    # A transfer also changes these accounts. The values are the versions that it wrote.
+    account_versions: dict[int, int] = field(default_factory=dict)
 
 
 @dataclass
 class Read:
     key: str
-    value: str | None
+    value: str | None = field(repr=False)
     instance: str
     start: float
     end: float
+    is_from_primary: bool = False  # The instance was writable before and after the read.
+
+
+@dataclass
+class Snapshot:
+    """What one statement read on a MySQL instance that served an application."""
+
+    instance: str
+    start: float
+    balance_sum: int
+    is_synced: bool  # Each commit syncs the binary log and the redo log.
 
 
 @dataclass
@@ -71,9 +84,26 @@ class History:
     healthy_intervals: list[Interval] = field(default_factory=list)
     # (interval, K): only K replicas can have caught up.
     ack_count_limits: list[tuple[Interval, int]] = field(default_factory=list)
+    # (interval, instance): limits.md allows this primary a stale read.
+    lease_exemptions: list[tuple[Interval, str]] = field(default_factory=list)
+    # (interval, instance): the replica must have stopped serving.
+    read_outages: list[tuple[Interval, str]] = field(default_factory=list)
+    # Planned changes without faults, so every write has a known outcome.
+    planned_intervals: list[Interval] = field(default_factory=list)
+    snapshots: list[Snapshot] = field(default_factory=list)
+    # By instance and account: (version, balance).
+    final_accounts: dict[str, dict[int, tuple[int, int]]] = field(default_factory=dict)
     declared_spec: dict[str, int] = field(default_factory=dict)
     final_status: dict[str, Any] = field(default_factory=dict)
     final_rows: dict[str, dict[str, str]] = field(default_factory=dict)
+
+
+def get_amounts(write: Write) -> dict[int, int]:
+    """The first account pays each other one the size of the value, so the sum is 0."""
+    accounts, amount = list(write.account_versions), len(write.value)
+    return {
+        account: amount if index else amount * (1 - len(accounts)) for index, account in enumerate(accounts)
+    }
 
 
 def parse_gtid_set(text: str) -> GtidSet:

@@ -3,15 +3,14 @@
 The lab causes the faults. Its load generator, evidence files and checker are not used.
 """
 
-from typing import Literal
-
 import msgspec
 
 from ackctl.lab.faults import ActiveFault, AnyFault, FaultInjector
+from ackctl.lab.faults.targets import NoTargetError
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from tests.independent.fleet import HOST_COUNT, Fleet
 
-FaultKind = Literal["partition", "hold", "half_open", "reset", "delay", "power_loss", "fail_provisioning"]
+__all__ = ["InstrumentedFleet", "NoTargetError"]
 
 
 class InstrumentedFleet(Fleet):
@@ -21,7 +20,7 @@ class InstrumentedFleet(Fleet):
         options = FleetOptions(host_count=HOST_COUNT, controller_count=controller_count, injects_faults=True)
         self.injector = FaultInjector(LocalFleet.start(self.directory, self.fleet_file.read_text(), options))
 
-    def inject(self, kind: FaultKind, *names: str, **options: object) -> ActiveFault:
+    def inject(self, kind: str, *names: str, **options: object) -> ActiveFault:
         """`kind` and `options` are those of docs/development/lab.md. The fault lasts until `heal`."""
         document = {"kind": kind, "target": names, **options}
         return self.injector.inject(msgspec.convert(document, AnyFault))

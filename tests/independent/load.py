@@ -16,11 +16,12 @@ from tests.independent.clients import SESSION_ERRORS
 from tests.independent.history import History, PrimarySample, Read, Write
 
 WRITERS_PER_INSTANCE = 6
-WRITE_INTERVAL = 0.003
 RETRY_INTERVAL = 0.15
 
 
 class Load:
+    write_interval = 0.003
+
     def __init__(self, history: History, create_session: Callable, seed: int) -> None:
         self.history = history
         self.create_session = create_session
@@ -90,9 +91,12 @@ class Load:
                         await session.close()
             await asyncio.sleep(RETRY_INTERVAL)
 
-    async def write_key(self, instance: str, session) -> None:
+    def create_write(self, instance: str, session) -> Write:
         value = self.random.randbytes(self.random.choice((4, 4, 4, 200))).hex()
-        write = Write(f"key-{len(self.history.writes)}", value, instance, time.time())
+        return Write(f"key-{len(self.history.writes)}", value, instance, time.time())
+
+    async def write_key(self, instance: str, session) -> None:
+        write = self.create_write(instance, session)
         self.history.writes.append(write)
         try:
             await session.send_write(write)
@@ -103,7 +107,7 @@ class Load:
             write.end = time.time()
         if write.outcome == "acknowledged":
             self.acknowledged_writes.append(write)
-        await asyncio.sleep(WRITE_INTERVAL if write.outcome == "acknowledged" else RETRY_INTERVAL)
+        await asyncio.sleep(self.write_interval if write.outcome == "acknowledged" else RETRY_INTERVAL)
 
     def select_keys(self, instance: str) -> list[str]:
         """Select pending writes, the newest commit, a random one and the last before each crash."""

@@ -5,7 +5,7 @@ import copy
 import pytest
 
 from tests.independent.checks import CHECKS, find_violations
-from tests.independent.history import History, Interval, PrimarySample, Read, Write, parse_gtid_set
+from tests.independent.history import History, Interval, PrimarySample, Read, Snapshot, Write, parse_gtid_set
 
 
 def build_history() -> History:
@@ -24,8 +24,18 @@ def build_history() -> History:
     proof = {"barrier": [[["uuid", [[1, 9]]]]], "holders": ["p", "a"]}
     return History(
         writes=[
-            Write("committed", "1", "p", 1, 2, "acknowledged", ack_count=1),
-            Write("pending", "2", "p", 11, 12, "unknown", "UNKNOWN requires 1 ack, 0 available"),
+            Write("committed", "1", "p", 1, 2, "acknowledged", ack_count=1, account_versions={0: 1, 1: 1}),
+            Write(
+                "pending",
+                "2",
+                "p",
+                11,
+                12,
+                "unknown",
+                "UNKNOWN requires 1 ack, 0 available",
+                None,
+                {0: 2, 1: 2},
+            ),
             Write("refused", "3", "p", 13, 14, "refused", "NOREPLICAS requires 1 ack, 0 available"),
         ],
         reads=[Read("committed", None, "a", 3, 4), Read("pending", None, "p", 15, 16)],
@@ -43,6 +53,9 @@ def build_history() -> History:
         healthy_intervals=[Interval(0, 9)],
         ack_count_limits=[(Interval(0, 9), 1)],
         declared_spec={"replicas": 1},
+        planned_intervals=[Interval(0, 9)],
+        snapshots=[Snapshot("a", 3, 0, True)],
+        final_accounts={"a": {0: (2, -2), 1: (2, 2)}},
         final_status=status,
         final_rows={name: {"committed": "1", "pending": "2"} for name in ("p", "a")},
     )
@@ -70,6 +83,15 @@ DEFECTS = [
     ("check_stale_reads", lambda history: history.events[0].update(time=2.5)),
     ("check_stale_reads", lambda history: setattr(history.reads[0], "instance", "p")),
     ("check_deposed_primaries", lambda history: history.reads.append(Read("committed", None, "b", 3, 4))),
+    ("check_primary_reads", lambda history: setattr(history.reads[0], "is_from_primary", True)),
+    ("check_monotonic_reads", lambda history: history.reads.insert(0, Read("committed", "1", "a", 2, 2.5))),
+    ("check_read_outages", lambda history: history.read_outages.append((Interval(0, 9), "a"))),
+    ("check_snapshots", lambda history: history.snapshots.append(Snapshot("a", 3, 1, True))),
+    ("check_snapshots", lambda history: history.snapshots.append(Snapshot("a", 3, 0, False))),
+    ("check_transfers", lambda history: history.writes[1].account_versions.update({0: 1})),
+    ("check_transfers", lambda history: history.final_accounts["a"].update({1: (2, 1)})),
+    ("check_transfers", lambda history: history.final_accounts["a"].update({0: (1, -1), 1: (1, 1)})),
+    ("check_known_outcomes", lambda history: history.planned_intervals.append(Interval(10, 20))),
     ("check_removal_proofs", lambda history: history.events[2]["details"].pop("proof")),
     ("check_removal_proofs", lambda history: get_proof(history).update(holders=["p", "b"])),
     ("check_removal_proofs", lambda history: get_proof(history).update(barrier=[[["uuid", [[1, 4]]]]])),

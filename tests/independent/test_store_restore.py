@@ -1,21 +1,17 @@
 """Losses of the store, restores of an outdated backup, and `adopt`, under load."""
 
-import json
-import subprocess
-
 import pytest
 
 from tests.independent.experiment import Experiment, run_experiment
-from tests.independent.fleet import ACKCTL, CLUSTER, TIMEOUT, wait_until
+from tests.independent.fleet import CLUSTER
 from tests.independent.instrumented_fleet import InstrumentedFleet
 from tests.independent.scenarios import get_host
-
-
-def run_store_command(experiment: Experiment, action: str, *options: str) -> None:
-    directory = experiment.fleet.directory
-    controller_config = directory / "nodes" / "controller-1" / "settings.toml"
-    command = [ACKCTL, "store", action, directory.parent / "backup", "--config", controller_config, *options]
-    subprocess.run(command, check=True, timeout=TIMEOUT)
+from tests.independent.store_commands import (
+    apply_fleet_file,
+    list_hosts,
+    run_store_command,
+    wait_until_adopted,
+)
 
 
 def restore_store(experiment: Experiment) -> None:
@@ -23,24 +19,6 @@ def restore_store(experiment: Experiment) -> None:
     run_store_command(experiment, "restore", "--overwrite")
     experiment.start_daemon("controller-1")
     experiment.wait_for_status(lambda status: status["reason_code"] == "adoption_required", "blocked")
-
-
-def list_hosts(experiment: Experiment) -> list[dict]:
-    return json.loads(experiment.fleet.run_command("hosts", "--json").stdout)["hosts"]
-
-
-def apply_fleet_file(experiment: Experiment, hosts: list[dict], **spec_overrides: int) -> None:
-    """Declare `hosts`, from `list_hosts`, and the cluster's last declared spec."""
-    tables = {
-        f"hosts.{host['name']}": {key: host[key] for key in ("address", "zone", "slots")} for host in hosts
-    }
-    spec = experiment.history.declared_spec | spec_overrides
-    tables[f"clusters.{CLUSTER}"] = {"engine": experiment.engine, **spec}
-    lines = []
-    for name, table in tables.items():
-        lines += [f"[{name}]", *(f"{key} = {json.dumps(value)}" for key, value in table.items())]
-    experiment.fleet.fleet_file.write_text("\n".join(lines))
-    experiment.fleet.run_command("apply", str(experiment.fleet.fleet_file))
 
 
 def assert_adoption_is_refused(experiment: Experiment, *expected_texts: str) -> None:
@@ -65,12 +43,6 @@ def depose_primary_and_restore_store(experiment: Experiment) -> None:
     fleet.inject("reset", old_host, peers="controller-1")  # Discards the undelivered configurations.
     fleet.resume(old_host, old_primary)
     restore_store(experiment)
-
-
-def wait_until_adopted(experiment: Experiment) -> None:
-    """`adopt` is refused until the restarted instances and the reconnected hosts answer."""
-    command = [ACKCTL, "adopt", CLUSTER, "--config", experiment.fleet.config_file]
-    wait_until(lambda: subprocess.run(command, timeout=TIMEOUT).returncode == 0, "adopt succeeds")
 
 
 @pytest.mark.parametrize("is_fleet_file_applied", [True, False])

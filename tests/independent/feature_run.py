@@ -1,0 +1,169 @@
+"""An experiment under the production load, with the steps that the scenarios of `features.py` share."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+from tests.independent.clients import SESSION_ERRORS
+from tests.independent.experiment import Experiment, run_experiment
+from tests.independent.fleet import TIMEOUT, wait_until
+from tests.independent.history import Interval
+from tests.independent.instrumented_fleet import InstrumentedFleet, NoTargetError
+from tests.independent.production_load import ProductionLoad
+
+CLONE_SETTINGS = {
+    "sim": 'max_clone_rate = "8MiB/s"\nsim.data_size = "24MiB"\nsim.sync_before_ack = false\n',
+    "mysql": 'max_clone_rate = "24MiB/s"\n',
+}
+RECOVERY_TIMEOUT = 300  # A clone can be paced down to 1/64 of its cap.
+PROCESS_FAULTS = ["kill", "pause", "kill_agent", "pause_agent", "pause_host", "power_loss"]
+NETWORK_FAULTS = ["partition", "partition_inbound", "partition_outbound", "reset", "half_open"]
+CONTROLLER_FAULTS = ["kill_controller", "pause_controller"]
+
+
+class FeatureRun:
+    def __init__(self, experiment: Experiment, seed: int) -> None:
+        self.experiment = experiment
+        self.fleet = experiment.fleet
+        self.history = experiment.history
+        self.random = random.Random(seed)
+        self.has_random_faults = False
+        self.counts: Counter[str] = Counter()
+        self.open_exemptions: list[Interval] = []
+
+    def log(self, message: str) -> None:
+        print(f"{time.time():.3f} {message}", flush=True)
+
+    def count(self, name: str) -> None:
+        """Record that the run has reached a case, for the report of its coverage."""
+        self.counts[name] += 1
+        self.log(name)
+
+    def list_instances(self) -> dict[str, dict]:
+        return {instance["name"]: instance for instance in self.history.statuses[-1]["instances"]}
+
+    def get_instance_directory(self, name: str, host: str | None = None) -> Path:
+        host = host or self.list_instances()[name]["host"]
+        return self.fleet.directory / "nodes" / host / "state" / "instances" / name
+
+    def list_events(self, kind: str, start: float) -> list[dict]:
+        return [
+            event for event in self.fleet.get_events() if event["kind"] == kind and event["time"] >= start
+        ]
+
+    def inject(self, fault: str, name: str) -> None:
+        """Inject a fault of the lists above into the instance `name`, its host or its controller."""
+        if name not in (instances := self.list_instances()):
+            return
+        host, controller = instances[name]["host"], self.history.statuses[-1]["controller"] or "controller-1"
+        kind, targets, options = {
+            "kill_agent": ("kill", [host], {}),
+            "pause_agent": ("pause", [host], {}),
+            "pause_host": ("pause", [host, name], {}),
+            "power_loss": ("power_loss", [host], {}),
+            "partition_inbound": ("partition", [host], {"direction": "inbound"}),
+            "partition_outbound": ("partition", [host], {"direction": "outbound"}),
+            "kill_controller": ("kill", [controller], {}),
+            "pause_controller": ("pause", [controller], {}),
+        }.get(fault, (fault, [name], {}))
+        self.log(f"inject {fault} into {name} on {host}")
+        if fault in ("pause", "pause_host", "pause_agent", "kill_agent"):
+            self.open_exemptions.append(Interval(time.time(), float("inf")))
+            self.history.lease_exemptions.append((self.open_exemptions[-1], name))
+        try:
+            self.fleet.inject(kind, *targets, **options)
+        except NoTargetError:
+            return  # The instance has no process yet.
+        self.counts["faults"] += 1
+        if fault in ("kill", "power_loss", "wipe"):
+            self.history.crashes.append((time.time(), name))
+
+    def inject_random_faults(self, *names: str, allows_power_loss: bool = True) -> None:
+        """Inject one to three faults near `names` and the primary. At most one of them loses data."""
+        if not self.has_random_faults:
+            return
+        faults = PROCESS_FAULTS + NETWORK_FAULTS + CONTROLLER_FAULTS + ["kill"]
+        if not allows_power_loss:
+            faults.remove("power_loss")
+        for fault in self.random.sample(faults, self.random.randint(1, 3)):
+            time.sleep(self.random.choice([0, 0.05, 0.3, 1]))
+            self.inject(fault, self.random.choice([*names, self.history.statuses[-1]["primary"]]))
+        time.sleep(self.random.choice([0.3, 2, 5, 8]))
+
+    def heal(self) -> None:
+        self.log("heal")
+        self.experiment.heal()
+        while self.open_exemptions:
+            self.open_exemptions.pop().end = time.time() + 1
+
+    def recover(self) -> dict:
+        self.heal()
+        self.experiment.wait_for_commits()
+        wait_until(lambda: self.history.statuses[-1]["state"] == "ready", "state is ready", RECOVERY_TIMEOUT)
+        return self.experiment.wait_until_ready()
+
+    @contextlib.contextmanager
+    def expect_known_outcomes(self) -> Iterator[None]:
+        with self.experiment.record_interval(
+            (lambda interval: None) if self.has_random_faults else self.history.planned_intervals.append
+        ):
+            yield
+
+    def leave_only_holder(self, name: str) -> None:
+        """Commit on exactly K replicas, one of them `name`, and wipe every other copy of those commits."""
+        primary, replicas = self.experiment.get_members()
+        if not self.has_random_faults or name not in replicas or self.random.random() < 0.4:
+            return
+        self.count("only holder")
+        others = [replica for replica in self.random.sample(replicas, len(replicas)) if replica != name]
+        acker_count = self.history.declared_spec["ack_count"] - 1
+        self.fleet.inject("partition", *others[acker_count:], peers=primary)
+        self.experiment.wait_for_commits(30)
+        wiped_names = [primary, *others[:acker_count]]
+        self.fleet.inject("wipe", *wiped_names)
+        self.history.crashes += [(time.time(), wiped_name) for wiped_name in wiped_names]
+        self.fleet.inject("reset", *others[acker_count:], peers=primary)
+        self.recover()
+
+    def audit_copies(self, *names: str) -> None:
+        """Compare whole copies with the acknowledged writes, because a later step may remove them."""
+        commits, start = self.experiment.load.acknowledged_writes, time.time()
+        writes = list(commits)
+        marker = wait_until(lambda: commits[-1].start > start and commits[-1], "a later write commits")
+
+        async def read_after_marker(session):
+            while not await session.read_rows([marker.key]):
+                await asyncio.sleep(0.05)
+            return await session.read_rows([write.key for write in writes])
+
+        for name in names:
+            deadline = time.monotonic() + TIMEOUT
+            while name in self.list_instances():
+                try:
+                    rows = self.experiment.call_instance(name, read_after_marker)
+                except SESSION_ERRORS:
+                    assert time.monotonic() < deadline, f"{name} served no audit for {TIMEOUT} s"
+                    time.sleep(0.2)
+                    continue
+                missing_writes = [write for write in writes if rows.get(write.key) != write.value]
+                assert not missing_writes, f"{name} lacks {len(missing_writes)} writes: {missing_writes[:3]}"
+                self.counts["audited rows"] += len(writes)
+                break
+
+
+@contextlib.contextmanager
+def start_feature_run(directory: Path, engine: str, *, seed: int = 0, **options) -> Iterator[FeatureRun]:
+    with run_experiment(
+        directory,
+        engine,
+        seed=seed,
+        settings=CLONE_SETTINGS[engine],
+        fleet_type=InstrumentedFleet,
+        load_type=ProductionLoad,
+        **options,
+    ) as experiment:
+        yield FeatureRun(experiment, seed)
