@@ -184,16 +184,16 @@ def lose_power_during_catch_up(run: FeatureRun) -> None:
         while time.time() < deadline:
             is_omitting_fsyncs(run, name)
             time.sleep(0.05)
-    is_unsynced, start = is_omitting_fsyncs(run, name), time.time()
+    is_unsynced = is_omitting_fsyncs(run, name)
     run.count(f"catch-up: {fault}")
     run.inject(*(("power_loss", primary) if fault == "primary" else (fault, name)))
     limit.heal()
     run.inject_random_faults(name, allows_power_loss=False)
     run.recover()
-    is_cloned = bool(run.list_events("start_clone", start))
-    run.count(f"catch-up: {fault}, {'a' if is_cloned else 'no'} clone")
+    is_kept = name in run.list_instances()
+    run.count(f"catch-up: {fault}, {'kept' if is_kept else 'replaced'}")
     if fault == "power_loss" and is_unsynced:
-        assert is_cloned, f"{name} was kept after a power loss without fsyncs"
+        assert not is_kept, f"{name} was kept after a power loss without fsyncs"
     run.audit_copies(*run.list_instances())
     run.leave_only_holder(name)
 
