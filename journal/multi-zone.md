@@ -94,10 +94,93 @@ six clones. Two ways to free those claims earlier were considered, and neither w
 Repairs were ordered by age alone. In run 1 one cluster's gate was closed for 21 s while the rebuild that it
 needed had not started. Such clones now go first (planner.md).
 
+## Runs with the relay, leases and the production workload
+
+These runs had 3 machines of 4 cores for a controller and an etcd member each, 4 of 4 cores for the load, 7 of 2 cores for the hot cluster,
+and 39 of 2 cores and 8 GiB for the other 2,441 instances; 38 from run 5 on. All are virtual, on AMD EPYC, and their network is tunnelled
+through their own cores. Round trips between the zones were 4, 6 and 8 ms, and each machine could send 100 Mbit/s to each other zone.
+The hot cluster took 2,000 transfers/s. A power loss drops unsynced writes but does not reboot, so each agent got a new boot ID through a bind mount.
+
+| Seconds after the first request | Fault |
+|---|---|
+| 11 to 19 | Controller A is killed. |
+| 30 to 90 | Zone C is partitioned from A and B. Clients reach both sides. |
+| 115 to 136 | Zone B loses power. |
+| 158 to 165 | It loses power again. From run 5 on, each of its MySQL replicas that has begun to catch up without fsyncs is suspended 0.7 s later, so that it is still in that state. |
+| 195 to 203 | Controller C is killed. |
+| 211 | A host in zone A is lost for good. |
+
+Run 4 (95549f0) had 2,000 transfers/s on the other simulator clusters and 150 on each MySQL cluster, which left most hosts without idle CPU.
+It lost no write, but did not finish. It showed the faults below. Run 5 (6749905) and the later ones had 1,000 and 50.
+
+| | Run 4 | Run 5 |
+|---|---|---|
+| Clones finished in the first 160 s | 40 | 132 |
+| Failovers in the partition; instances that were errant after it | 123; 128 | 50; 22 |
+| Deposed primaries that could not cut their tail | 82 | 0 |
+| Returning replicas scheduled for replacement at the heal | 33 | 0 |
+| MySQL replicas that lost power in catch-up, and were rebuilt | | 10 |
+| Acknowledged writes checked; violations | not comparable | 2,173,130; 0 |
+| All 408 clusters ready | never | 496 s |
+
+### Latency noise drove clones to their minimum rate
+
+Most clones ran at 1/64 of their cap, although a simulator clone of 210 kB/s cannot slow a disk. Traces of both ends showed four causes:
+
+- Every episode of back-offs lowered the remembered limit by 15% and cut the growth rate, also if a neighbor had caused it.
+- Each end took the rate that the other had just lowered, or paused, for the congested one. One back-off could thus divide the share by 11.
+- Back-offs at the minimum share kept the growth rate at its minimum.
+- After pauses that confirmed the baseline, the next one was up to 60 s away.
+
+The table is from a fluid model with both ends and five clusters, whose ack waits have correlated noise and bursts. It gives the mean share
+of four seeds over 120 s, and the 99th percentile of the queue where the disk has a limit.
+
+| Law | Noise | Heavy noise | Limit of 0.4 | Limit drops to 0.33 | Limit of 0.4 and noise |
+|---|---|---|---|---|---|
+| Before | 0.45 | 0.28 | 0.36; 2.3 ms | 0.41; 2.6 ms | 0.16; 16 ms |
+| The last three causes removed | 0.62 | 0.59 | 0.36; 2.3 ms | 0.41; 2.6 ms | 0.23; 24 ms |
+| And a minimum growth of 5% instead of 1% | 0.64 | 0.60 | 0.36; 3.6 ms | 0.41; 3.8 ms | 0.24; 25 ms |
+| Instead, a limit needs a second episode after a jump back to its share | 0.82 | 0.79 | 0.36; 3.1 ms | 0.41; 17.8 ms | 0.29; 31 ms |
+| The same with a ramp instead of the jump (chosen) | 0.71 | 0.68 | 0.36; 3.5 ms | 0.41; 4.7 ms | 0.25; 31 ms |
+
+The price is a longer queue when a real limit and noise coincide. An absolute minimum of 1 MB/s would have cured this benchmark and nothing else,
+since 1/64 of the default cap is already 3 MB/s. It was not built.
+
+### Each restart of the applier cost memory
+
+Two hosts ran out of memory. A replica with a buffer pool of 64 MiB had 3.2 GB resident after 30 starts of its applier, of which
+`performance_schema` knew 250 MB. The agent restarts the applier to change its mode, and this replica alternated between relaxed and durable.
+I expected a leak in the server. But a stop does free the workers' memory: glibc keeps it, in the arena of whichever thread started them.
+
+| Environment | Resident MiB after 1 and 14 starts with up to 32 workers |
+|---|---|
+| Default | 777; 1,067 |
+| A fixed mmap threshold of 1 MiB | 504; 509 |
+| 4 MiB, with a trim threshold of 8 MiB (chosen, since it leaves sort and join buffers on the heap) | 506; 512 |
+
+One of the two hosts stood still for 33 s and then resumed. Its deposed MySQL primary answered 6 stale reads before the agent had closed its gate.
+No lease covers that: it is the fencing gap of a suspended agent.
+
+### A busy host starved its agent
+
+In run 5, MySQL primaries that committed in 5 ms closed their gates because "the lease expired". Their hosts had no idle CPU, and the agent was one
+of about 65 equal scheduling groups. On one such host it ran for 1.8 s and waited for 6.9 s, and `/healthz` took 1.2 to 2.2 s. `renice` changed
+nothing, because nice values have no effect between autogroups. With its autogroup at -10 it ran for 1.5 s and waited for 1.0 s, and `/healthz` took
+0.1 to 0.2 s. The systemd unit now asks for the same through `Nice=` and `CPUWeight=`. The later runs set the autogroup; the unit itself has not run under load.
+
+### Smaller faults
+
+- A deposed primary released its commits after 32 markers as soon as any replica's agent reached it, and one in its own zone always did. It now waits for K ackers.
+- The rebuild hold now covers every host on a controller that was isolated, and a controller that starts waits `replace_after`, at most 2 minutes.
+- A source relay outlived an abandoned clone by 30 minutes. The donor's agent now stops it.
+- uvloop raises `RuntimeError` for a write to a closed transport, which caused two kinds of traceback.
+- A closure by the lease watchdog had no event if the monitor resumed while the gate was closing.
+- A restart of 13 saturated hosts' agents at once took them over 9 s in run 4, and 28 clusters failed over. That was before the higher priority, and was not repeated.
+
 ## Open
 
-- The hold on rebuilds should not depend on which controller owns a cluster. Storing it, or restarting the wait for
-  `replace_after` when a controller takes over a cluster, would cover the isolated controller. Neither is built.
 - Placement prefers a reachable zone at once, and nothing restores the spread afterward. A planned replacement for
   each cluster whose zones differ by more than one member would.
 - While a lost replica's replacement is queued, the status still says that it "is replaced after replace_after".
+- Placement counts slots, so several MySQL primaries can share a host while others have only idle simulator instances.
+- An agent's cost grows with the number of other hosts that it shares a cluster with: it exchanges leases with each four times a second.
