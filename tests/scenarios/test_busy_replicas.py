@@ -99,7 +99,9 @@ def test_long_statement_on_all_replicas_costs_no_copy_and_leaves_a_reader(start_
             scenario.run_as_root(scenario.primary, "CALL app.migrate()")
         for name in scenario.replicas:
             instance = wait_for_instance(scenario, name, lambda item: (item.lag_seconds or 0) > 7)
-            assert instance.state == "busy" and "migration" in instance.busy_with
+            assert instance.state == "busy"
+            # Between two statements of the function, MySQL shows only the transaction.
+            wait_for_instance(scenario, name, lambda item: "migration" in (item.busy_with or ""))
         assert any(read() for read in readers)
         scenario.wait_until_ready()
         assert not scenario.get_events("schedule_replacement")

@@ -113,6 +113,8 @@ class ForeignServer:
         )
 
     def start(self) -> None:
+        # mysqld refuses to start while the PID in this file exists, as that of an unreaped process does.
+        Path(f"{self.socket_path}.lock").unlink(missing_ok=True)
         command = [self.mysqld_path, f"--defaults-file={self.option_file}"]
         self._children.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
 
@@ -122,7 +124,11 @@ class ForeignServer:
                 return bool(self.execute("SELECT 1"))
             return False
 
-        wait_until(is_running, f"the server in {self.directory} to answer", TIMEOUT)
+        def describe_wait() -> str:
+            log_lines = (self.directory / "logs" / "server.err").read_text().splitlines()
+            return f"the server in {self.directory} to answer; its log ends with {log_lines[-5:]}"
+
+        wait_until(is_running, describe_wait, TIMEOUT)
 
     def find_process(self) -> psutil.Process | None:
         return find_server_process(self.data_directory)
