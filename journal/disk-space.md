@@ -37,10 +37,16 @@ disk. Three runs on an otherwise idle 32-core virtual machine, with no failed wr
 The unpaced intervals last 2 to 3 s and the others about 10 s, so their p99 values are only roughly comparable.
 
 The guess that a large purge stalls commits by itself was wrong. It holds the lock on the log index, which a commit needs
-only when the log rotates. At peak that happens every 22 s, so the benchmark now rotates once during each purge. That
-version has had one run, with 24 files, on a machine so overloaded (load average 180) that writes also failed without any
-purge. The longest stall was 1,586 ms for one statement, 218 ms paced and 128 ms for nothing. It needs an idle machine
-before it is quoted.
+only when the log rotates. At peak that happens every 22 s, so the benchmark now rotates once during each purge. Three runs of
+that version on 8-core virtual machines that ran nothing else, with no failed write:
+
+| Method | p99, ms | Longest stall, ms |
+|---|---|---|
+| Nothing | 133, 70, 35 | 64, 61, 39 |
+| One `PURGE` on the primary | 1,209, 1,528, 1,476 | 1,207, 1,513, 1,428 |
+| Paced purge on both members | 95, 79, 44 | 53, 47, 48 |
+| Unlink one file of the same total size | 240, 297, 406 | 58, 210, 180 |
+| Paced deletion of that file | 26, 47, 45 | 35, 55, 59 |
 
 The agent keeps a log file open during the `PURGE`, so the blocks are freed after MySQL has released its lock. The gain of
 that alone was not measured. Purged files are not truncated, since a backup that still reads one would get a short copy.

@@ -54,11 +54,30 @@ fails together with the primary.
   again. The replica measured its round trip and sent the lower of two samples, which arrived too late.
 - With one sample, a link that was up for 0.3 s between outages of 4 s still rejoined. The primary's agent now measures
   how overdue each report is. A decay by elapsed time let a constant delay dip below the limit, so it decays by reports.
+- A wait for acks was dated from the decision that first saw it. After a refused demotion had blocked the monitor for 1.25 s,
+  a transaction of 1 MiB therefore seemed to explain the delay, and the lab's proxy renewed the lease of a partitioned primary.
+  It served 16 stale reads, for up to 0.35 s after the promotion, in 1 of 24 simulator runs. For the lease, a wait now dates from the decision before.
 - Random schedules needed about 100 s on a loaded machine to expose the lease mutant, and had not exposed the continuity
   mutant after 2 minutes. Both have directed schedules.
 - A MySQL transaction of 400 MB committed in 5.7 s at a load average above 100 on 32 cores. The gate stayed open, and
   none of the 8,478 writes from its commit on failed. Before that, 9,146 writes expired in the load generator's queue
   while the starved server ran the inserts.
+
+## Outages on a quiet machine
+
+`python -m benchmarks.outages --repeats 3` at 200 writes/s, on an 8-core virtual machine that ran nothing else. Every run met
+its target and passed the checker. At most 8 writes failed in each.
+
+| Case | Target, s | Simulator, s | MySQL 8.4, s |
+|---|---|---|---|
+| `primary-disk-hangs` | 15 | 8.27, 8.18, 8.19 | 8.55, 8.42, 8.75 |
+| `primary-agent-exits` | 15 | 12.74, 13.01, 13.02 | 13.12, 13.05, 13.02 |
+| `primary-host-pauses` | 3 | 2.08, 2.44, 2.13 | 2.64, 2.66, 2.76 |
+| `acker-host-exits` | 3 | 1.85, 1.86, 1.88 | 1.50, 1.97, 1.92 |
+| `acker-host-pauses` | 3 | 1.14, 1.16, 1.11 | 1.22, 1.19, 1.20 |
+| `acker-disk-hangs` | 10 | 1.10, 1.10, 1.12 | 1.19, 1.23, 1.19 |
+| `acker-link-flaps` | 10 | 1.10, 1.15, 1.08 | 1.36, 1.19, 1.18 |
+| `acker-link-is-slow` | 10 | 1.13, 1.14, 1.08 | 1.27, 1.15, 1.22 |
 
 ## Constants
 

@@ -28,7 +28,24 @@ failures ended without a clone, and no isolation or pause did. One heartbeat was
 | Markers that a replica on the minority side has applied | Cut them | Impossible, because an applier commits without acks. |
 | | Make them no-ops | Chosen. A marker now deletes its row in the same transaction. Before, its auto-increment ID would have collided with the successor's next marker. |
 
+## Measurements
+
+`python -m benchmarks.rejoin --engine ENGINE --clusters 2` fails the primary 100 times at 300 writes/s, on an 8-core virtual
+machine that ran nothing else. A time runs from the promotion and the end of the fault until `ready`. On both engines all 100
+primaries rejoined without a clone within 10 s plus crash recovery, and the checksums of all copies agreed each time.
+
+| Failure, 25 of each | MySQL 8.4: median, s | Maximum, s | Maximum without recovery, s | Cuts | Simulator: median, s | Maximum, s | Cuts |
+|---|---|---|---|---|---|---|---|
+| Process crash | 5.1 | 7.6 | 5.4 | 15 | 1.2 | 1.7 | 11 |
+| Isolation | 5.8 | 8.7 | 6.5 | 25 | 1.5 | 1.9 | 25 |
+| Power loss | 7.1 | 10.0 | 7.8 | 14 | 2.5 | 3.0 | 1 |
+| Host pause | 6.0 | 8.8 | 6.7 | 25 | 1.4 | 2.1 | 25 |
+
 ## Wrong guesses
+
+- The campaigns enabled a crash point in half of the rounds that depose a primary, which was taken for coverage. Only 8 of 41 such
+  points were reached, and `stopped` never was. A quarter of the runs now end with an isolated primary under load, and
+  the log names each crash. All 30 such runs on the simulator and all 20 on MySQL had a crash and passed.
 
 - The first design ignored that the agent releases commits after 32 unacknowledged markers, about a minute into an
   isolation. Deferring that while no replica's agent reports was not enough: after an isolation of 100 s, on both engines,

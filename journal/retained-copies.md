@@ -41,8 +41,37 @@ The files are synced before the seal, since a power loss changes content without
 - On the simulator, a regrowth 3 s after the shrink took 3.8 s, of which 3.0 s lay between the catch-up and the first ack.
   The primary's agent had counted the downtime as a late report. It now starts afresh for each incarnation.
 
+Later changes, with `--data-mb 300 --repeats 1` on MySQL 8.4:
+
+| Change | Machine | Before, s | After, s |
+|---|---|---|---|
+| No fsyncs from the start if the backlog exceeds 2,000 transactions. Regrowth after 20 s, alternating runs | 32 cores | 4.07, 3.84, 3.90 | 3.29, 3.06, 3.16 |
+| The same for any backlog, which was rejected. Regrowth at once | 8 cores | 4.61, 4.55 | 5.49, 4.84 |
+| Idle sessions end before the shutdown. Time until the last copy is sealed | 8 cores | 2.98, 2.36, 3.27, 3.40, 2.81 | 1.19, 0.94, 1.29, 0.99, 1.01, 1.03 |
+| No pacing of the catch-up, which was rejected. Regrowth after 20 s | 8 cores | 5.84, 6.15 | 6.17, 6.49 |
+
+## Data size and backlog
+
+`python -m benchmarks.regrowth`, 20 s after the shrink, at 200 writes/s. Each line ran on an 8-core virtual machine, on which six
+MySQL servers compete for the CPUs. No run needed a clone, and the checker passed.
+
+| Engine | Data, MB | T, s | Regrowth, s |
+|---|---|---|---|
+| Simulator | 120 | 120 | 0.91, 1.02, 0.88 |
+| | 1,200 | 1,200 | 0.85, 0.83, 0.83 |
+| MySQL, first machine | 239 | 120 | 7.72, 7.53, 6.63 |
+| | 2,627 | 1,313 | 4.37, 4.73, 8.58 |
+| | 512 | 128 | 9.44, 12.30, 10.71 |
+| MySQL, second machine | 242 | 121 | 9.65, 8.19, 9.59 |
+| | 2,638 | 1,319 | 9.25, 9.91, 9.83 |
+
+With `--data-mb 50 --clone-mb-per-second 200 --write-rate 500 --gap-seconds 120`, MySQL cloned all three replicas, in 18.1 and 21.8 s.
+The reason of the first run was "a clone takes about 20.9s, applying its backlog of 60,200 transactions about 1m48s".
+
 ## Wrong guesses
 
+- The simulator had MySQL's default apply rate. A backlog that it applies in 0.2 s was estimated at 20 s, and at T = 20 s one of three
+  regrowths cloned, which took 40.8 s. It now has its own default.
 - InnoDB was expected to refuse to start on damaged table files. It does in a crash recovery, but after a clean shutdown
   it logs an error and skips them. The test for damage below the file system showed this. Such an error now ends the reuse.
 - The first estimate took a clone's restart time for the start. That includes the redo of the copy, and so predicted 29 hours
