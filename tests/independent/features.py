@@ -95,6 +95,8 @@ def regrow_from_retained_copy(run: FeatureRun, damage: str | None = None) -> Non
         run.count("retained copy: failover before the growth")
         run.inject("kill", run.history.statuses[-1]["primary"])
         run.recover()
+    # The zone of a copy can rule out its reuse, and the status then says so.
+    is_reusable = any(copy["is_reusable"] for copy in experiment.get_status()["retained_copies"])
     start, old_names = time.time(), set(run.list_instances())
     run.history.crashes.append((start, name))
     experiment.resize(replicas=replica_count)
@@ -104,7 +106,7 @@ def regrow_from_retained_copy(run: FeatureRun, damage: str | None = None) -> Non
     is_reused = new_name in run.list_instances() and not run.list_events("start_clone", start)
     run.count("regrowth without a clone" if is_reused else "regrowth with a clone")
     assert not (damage and name in run.list_instances() and is_reused), f"{name} was reused after {damage}"
-    assert run.has_random_faults or damage or is_reused, f"{name} was not reused"
+    assert run.has_random_faults or damage or is_reused or not is_reusable, "no copy was reused"
     run.audit_copies(*run.list_instances().keys() - old_names)
     run.leave_only_holder(new_name)
 
