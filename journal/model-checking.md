@@ -143,3 +143,5 @@ The third campaign, of 1,150,000 schedules, had 41 violations, 37 of them from o
 | The model did not count an isolation that ended with the primary's stop as a failure, and counted an orphan as a member | Model |
 
 The fourth, of 1,120,000, had one: keeping an older history forgot another cluster that the newer one had abandoned.
+
+The fifth, of 520,000, had one, in the model's operator, who did not give up a wiped host whose copy had been deleted.

@@ -189,12 +189,14 @@ def _read_inventory(world: World) -> Inventory:
         entries = {FOREIGN_HOST: [world.foreign_entry]} | entries
         placements[FOREIGN_HOST] = Placement(FOREIGN_HOST, "a", FOREIGN_HOST)
     # The operator gives up no host before the fleet file is applied.
-    lost_hosts = [
-        node.name
-        for node in nodes
-        if (node.is_destroyed or (node.lost and not node.held)) and not world.unregistered_hosts
-    ]
+    lost_hosts = [node.name for node in nodes if _is_lost(node) and not world.unregistered_hosts]
     return Inventory(placements, entries, lost_hosts)
+
+
+def _is_lost(node: Node) -> bool:
+    """A host that is wiped after its copy's deletion has lost the tombstone."""
+    has_lost_state = node.ever_held and node.configuration is None
+    return node.is_destroyed or bool((node.lost or has_lost_state) and not node.held)
 
 
 def _list_entries(world: World, node: Node) -> list[InventoryEntry]:
