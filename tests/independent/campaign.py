@@ -31,7 +31,16 @@ FAULT_FREE_SHARE = 0.2
 def summarize_run(run: FeatureRun) -> dict[str, int]:
     history = run.history
     outcomes = Counter(f"{write.outcome} writes" for write in history.writes)
-    return {**run.counts, **outcomes} | {"reads": len(history.reads), "snapshots": len(history.snapshots)}
+    return {
+        **run.counts,
+        **outcomes,
+        "transfers": sum(
+            write.outcome == "acknowledged" for write in history.writes if write.account_versions
+        ),
+        "reads": len(history.reads),
+        "reads from a primary": sum(read.is_from_primary for read in history.reads),
+        "snapshots": len(history.snapshots),
+    }
 
 
 def run_campaign(engine: str, seed: int, output_directory: Path, names: list[str]) -> None:
