@@ -115,6 +115,9 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | Scenario 14 | Two clones need two declarations to get two donors. The assertions are the same. | None |
 | Loss of the primary's agent | It now causes a failover by design. The replacement waits longer, and a planner test covers a restart of the agent. | None |
 | Scenario 4; stalled clones; first recovery; a write to a deposed primary after the heal | They follow the new behavior, and are as strict or stricter. | None |
+| Paced links in the clone tests; waits for a stopped applier and for a statement's text; the small disk on MySQL | Each removes a race or sizes a fixture, and keeps its assertions. | None |
+| The throttle's threshold in `test_rate_control.py` | The expected values follow the product's factor, which rose from 1.3 to 1.5. | None |
+| The model's checks of forks, failure counts and orphans | They exempt only schedules with an accepted data loss, or concern liveness. | None |
 
 ## Structure
 
