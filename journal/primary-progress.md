@@ -65,7 +65,7 @@ fails together with the primary.
 
 ## Outages on a quiet machine
 
-`python -m benchmarks.outages --repeats 3` at 200 writes/s, on an 8-core virtual machine that ran nothing else. Every run met
+Three runs of `python -m benchmarks.outages` at 200 writes/s, on an 8-core virtual machine that ran nothing else. Every run met
 its target and passed the checker. At most 8 writes failed in each.
 
 | Case | Target, s | Simulator, s | MySQL 8.4, s |
@@ -78,6 +78,8 @@ its target and passed the checker. At most 8 writes failed in each.
 | `acker-disk-hangs` | 10 | 1.10, 1.10, 1.12 | 1.19, 1.23, 1.19 |
 | `acker-link-flaps` | 10 | 1.10, 1.15, 1.08 | 1.36, 1.19, 1.18 |
 | `acker-link-is-slow` | 10 | 1.13, 1.14, 1.08 | 1.27, 1.15, 1.22 |
+
+A fourth run, after the change to the lease above, also met every target. Its paused primary cost 2.60 and 2.48 s.
 
 ## Constants
 

@@ -41,12 +41,14 @@ primaries rejoined without a clone within 10 s plus crash recovery, and the chec
 | Power loss | 7.1 | 10.0 | 7.8 | 14 | 2.5 | 3.0 | 1 |
 | Host pause | 6.0 | 8.8 | 6.7 | 25 | 1.4 | 2.1 | 25 |
 
+A second run on MySQL also had 100 of 100, with medians of 4.0 to 6.0 s and at most 6.7 s without recovery.
+
 ## Wrong guesses
 
 - The campaigns enabled a crash point in half of the rounds that depose a primary, which was taken for coverage. Only 8 of 41 such
   points were reached, and `stopped` never was. A quarter of the runs now end with an isolated primary under load, and
-  the log names each crash. All 30 such runs on the simulator and all 20 on MySQL had a crash and passed.
-
+  the log names each crash. All 30 such runs on the simulator and all 24 on MySQL had a crash and passed,
+  with each of the five steps on each engine.
 - The first design ignored that the agent releases commits after 32 unacknowledged markers, about a minute into an
   isolation. Deferring that while no replica's agent reports was not enough: after an isolation of 100 s, on both engines,
   the healed network delivered an old report, and the agent released the commits just before the order arrived. Reports must now

@@ -50,6 +50,18 @@ Later changes, with `--data-mb 300 --repeats 1` on MySQL 8.4:
 | Idle sessions end before the shutdown. Time until the last copy is sealed | 8 cores | 2.98, 2.36, 3.27, 3.40, 2.81 | 1.19, 0.94, 1.29, 0.99, 1.01, 1.03 |
 | No pacing of the catch-up, which was rejected. Regrowth after 20 s | 8 cores | 5.84, 6.15 | 6.17, 6.49 |
 
+## Results
+
+`python -m benchmarks.regrowth --data-mb 300 --repeats 1`: MySQL 8.4 with about 500 MB at 200 writes/s, T = 25 s, on an idle
+32-core virtual machine. No run needed a clone or failed a write. The target is 5 s and the goal 3 s.
+
+| `--gap-seconds` | Shrink, s | Regrowth, s | p99 before, ms | p99 during the regrowth, ms |
+|---|---|---|---|---|
+| 0 | 0.44, 0.39, 0.55 | 2.83, 2.14, 3.06 | 5.7, 6.0, 24.9 | **40.3**, **15.9**, 29.8 |
+| 20 | 0.56, 0.44, 0.50 | 3.80, 3.33, 2.72 | 21.7, 6.0, 7.3 | 27.7, 9.0, 12.1 |
+
+Each p99 is of 400 to 830 writes, and all six servers share one disk.
+
 ## Data size and backlog
 
 `python -m benchmarks.regrowth`, 20 s after the shrink, at 200 writes/s. Each line ran on an 8-core virtual machine, on which six
@@ -61,6 +73,7 @@ MySQL servers compete for the CPUs. No run needed a clone, and the checker passe
 | | 1,200 | 1,200 | 0.85, 0.83, 0.83 |
 | MySQL, first machine | 239 | 120 | 7.72, 7.53, 6.63 |
 | | 2,627 | 1,313 | 4.37, 4.73, 8.58 |
+| | 238 | 119 | 4.48, 5.51, 5.05 |
 | | 512 | 128 | 9.44, 12.30, 10.71 |
 | MySQL, second machine | 242 | 121 | 9.65, 8.19, 9.59 |
 | | 2,638 | 1,319 | 9.25, 9.91, 9.83 |

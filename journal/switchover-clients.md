@@ -31,19 +31,66 @@ target is 100 ms. The changes were measured only together:
 - The former primary is admitted after the gate opens. Its admission was a second version, which took 82 ms in that trace.
 - The agent answers a waiting health check at once. A check every 100 ms would add 50 ms on average.
 
-A later trace, of the slowest of six switchovers on a busy machine, shows what remains:
+### Overlapping the promotion and the attachment
 
-| Phase | ms | Largest parts |
+Traces of every statement showed that the target's promotion and the replica's change of source ran in sequence, with a store
+write between them, because a refused receiver retries only after 1 s.
+
+| Option | Outcome |
+|---|---|
+| The replica gets its source in the promotion's record, and its agent waits for the admission at the target's agent | Chosen. The engine still decides the login, so no rule changes. |
+| Attach a replica to the target before the stall | Not built. It takes an acker from the primary, and needs an allow list on a replica. |
+| Open the gate before the first marker has its acks | Not built. It would hide about 25 ms, but needs a second rule for the lease, and turns refusals into unknown outcomes if no replica attaches. |
+
+| Traced runs on an 8-core virtual machine | Median, ms |
+|---|---|
+| Before, untraced | 232, 222 |
+| The overlap alone | 157 |
+| Also: the target unlocks its accounts before it stops its receiver, reports the last transaction without a watch, and lists old sessions less often | 130 |
+
+The overlap alone made one write take 1,036 ms. `SET GLOBAL rpl_semi_sync_source_enabled = OFF` holds the lock on the global
+variables, and so blocks logins, until the ack receiver leaves a poll of 1 s. Earlier the replica's late disconnection had woken it
+by chance. The driver now sends that thread SIGALRM, whose handler in mysqld is empty, and the statement takes 3 to 4 ms.
+
+### What remains
+
+Medians of 10 traced switchovers on an idle 32-core virtual machine, from `super_read_only = ON`:
+
+| Point | Before, ms | After, ms |
 |---|---|---|
-| Read-only, and the target's evidence | 39 | Three status reads and one store write |
-| The target becomes the primary | 72 | State fsync 12, `STOP REPLICA` 19, `ALTER USER` 6 |
-| The controller stores the replicas' source | 30 | |
-| A replica attaches | 87 | State fsync 26, `STOP REPLICA` 15, `CHANGE REPLICATION SOURCE` 20 |
-| The marker commits, and the gate opens | 58 | Commit 45 |
+| The old primary reports that it is read-only | 10 | 10 |
+| The promotion is stored | 28 | 17 |
+| The target has unlocked the replica's account | 53 | 40 |
+| The replica starts its receiver | 91 | 47 |
+| The target begins to commit its marker | 117 | 71 |
+| The target reports an open gate | 127 | 81 |
+| The whole stall | 133 | 90 |
 
-The second and fourth phases could overlap, which would remove about 40% of the stall. That is not built: a receiver that is
-refused retries only after 1 s, so its agent would need a signal from the target's agent. A stall of 30 ms would also need the
-agents to hand over without the store.
+The lower bound of this protocol is about 35 ms there: 0.5 for read-only, 2.8 for the store, 2.9 for the agent's fsyncs, 5.5 to stop,
+change and start the receiver, about 16 for its login and relay log rotation, 2.6 for the marker, and about 5 for HAProxy and the client's login.
+The last figure and the login are estimates from the gaps in the trace. The rest is mostly status reads of 2.3 ms, polls and single statements.
+The goal of 30 ms would need replicas that stay connected to the target, and a handover without the store.
+
+### Results
+
+`python -m benchmarks.clients switchover`: 20 switchovers through HAProxy at 300 writes/s, with 2 replicas at K=1. No write failed or had an
+unknown outcome in any run. The median meets the target of 100 ms on 32 cores, but **7 of the 60 stalls there exceeded it**.
+
+| Machine | Version | Median, ms | Maximum, ms |
+|---|---|---|---|
+| 32 cores | After | 87, 88.5, 78.5 | 102, 122, 96 |
+| 8 cores, alternating runs | Before | 161.5, 151.5, 154 | 183, 196, 181 |
+| | After | 90, 105.5, 100 | 134, 150, 148 |
+| 8 cores, another machine | After | 114, 121, 137 | 153, 154, 180 |
+| 8 cores, K=2 (`switchover-without-spare`) | After | 186.5, 154 | 221, 197 |
+
+At K=2 the old primary must be demoted and admitted before a write succeeds. The other cases ran on 8 cores:
+
+| Case | Result |
+|---|---|
+| `refresh`, three runs | No write failed and no query was ended, of 114, 126 and 30 queries of 5 s. Change data capture got all 27,472, 30,583 and 7,404 rows once. |
+| `warm-up`, six new replicas | p99 of 4.19, 4.96, 4.53, 3.91, 3.27 and 2.40 ms, which is at most 1.32 times a peer's |
+| `cold`, three new replicas | 9.56, 7.89 and 6.73 ms, which is 2.4 to 4.2 times a peer's |
 
 ## Waits
 
