@@ -1,79 +1,146 @@
-# The clone throttle's control law
+# The clone's control laws
 
 ## Problem
 
-A donor's acks share a FIFO link with its clone. Below the link's capacity the clone adds almost no delay. Above
-it the queue fills within a second, and at 20,000 writes/s clients time out. The capacity is unknown and changes.
-The only signal that MySQL offers is the primary's cumulative ack wait, and fsync and CPU jitter move it as much
-as a short queue does.
+A donor's acks share a FIFO link with its clone. Below the link's capacity the clone adds almost no delay. Above it the queue fills
+within a second, and clients time out. The capacity is unknown and changes.
 
-## Options
+Release 0.2 watched the primary's mean ack wait and set `clone_max_data_bandwidth`. MySQL exceeds that limit in bursts, the mean shows a
+queue only after hundreds of milliseconds, and the law raised its threshold until its own queue was the baseline.
 
-`python -m benchmarks.throttle`: add one replica to two, 20,000 writes/s, cap 20 MiB/s, T = 20 s, 8-core VMs that
-also run the load, commit 1246d95's law. Each cell has three runs on three VMs, with the laws in rotated order:
-resize time over T, then the worst 5 s p99 in ms. Baseline p99 was 6 to 22 ms. The checker passed in all 60 runs.
+## Design
 
-| Scenario | Fixed | AIMD | Proportional | Chosen |
-|---|---|---|---|---|
-| Spare acker, link 40 | 1.03-1.04; 12-16 | 1.54-4.80; 14-21 | 1.09-1.12; 11-14 | 1.09-1.36; 10-16 |
-| K = replicas, link 40 | 1.03-1.04; 13-16 | 1.69-3.24; 15-20 | 1.11-4.69; 14-18 | 1.09-1.22; 14-15 |
-| Link 20 | 1.04-1.08; 121-3,125 | 1.71-2.16; 15-19 | 1.24-1.61; 14-22 | 1.19-1.26; 14-29 |
-| Link 14 | 1.47-1.48; writes fail | 2.21-2.38; 14-17 | 1.66-1.77; 13-17 | 1.64-1.66; 15-34 |
-| Link drops from 40 to 14 | 1.36-1.40; writes fail | 2.39-2.94; 13-28 | 1.62-1.79; 21-46 | 1.57-1.61; 39-101 |
+| Part | Release 0.2 | Now |
+|---|---|---|
+| Actuator | The engine's limiter | The source relay sends in steps of 1 ms, or 0.25 ms on a full link |
+| Signal for the link | The mean ack wait over 100 ms | The lowest round-trip time of the relay's own data in each 10 ms |
+| Law for the link | Cubic probing below the last congested rate | Measure the capacity during one short queue, cruise at 90%, and probe at most every 6.4 s once confirmed |
+| Disks and CPUs | The same signal and law | The ack wait, with a baseline that is taken only while all transfers pause |
 
-- **Fixed** is the fastest and is harmless with headroom. Without headroom it is an outage.
-- **AIMD** has the best latency, but each noisy sample halves the rate, so it takes 1.5 to 4.8 T with a half-idle link.
-- **Proportional** (LEDBAT) is good while its baseline is right, and has lower latency than the chosen law on a
-  link below the cap. It has no way to learn that latency rose for another reason: one run took 4.69 T. A clone
-  of three hours always outlives its baseline.
-- **Chosen:** remember the congested rate, stay 8% below it, probe cubically, and raise the threshold on evidence
-  that the clone is not the cause. It has the lowest worst-case time of the feedback laws in four of the five
-  scenarios. The price is the worst window when the link is, or suddenly becomes, much slower than the cap: up to
-  2.9 and 4.7 times the baseline, which misses the bound of 2.
+## What each part gains
 
-The alternatives share the product's threshold and sampling but not its noise handling, so the table compares
-whole laws. They remain in `benchmarks/throttle/laws.py`.
+```
+python -m benchmarks.relay control high-cap full-link --set write_rate=1000 \
+    --laws product fixed ack-wait-only round-trip-only aimd proportional
+```
 
-## What failed
+The simulator grows from 2 to 4 replicas at K=2, over links of 40 MiB/s, with T = 20 s. One 8-core virtual machine on shared hardware ran
+everything, three times in turn. It is short of CPU: the baseline p99 was 2.5 to 8.1 ms, and the control's ratio 0.84 to 1.08. So the table ranks
+the laws, and [Results](#results) has the product's figures. Every variant uses the relay as its actuator. The checker passed in all runs.
 
-The fluid model in `tests/agent/test_rate_control.py` gave the model figures.
+| Signal | Law | Cap = link: p99 ratio | Share of the link, % | Cap = 5 links: p99 ratio | Share of the link, % |
+|---|---|---|---|---|---|
+| None | `fixed` | 1,341, 2,416, 2,366 | 100 | 6,300 writes fail | 99 |
+| Ack wait | `ack-wait-only` | 1.46, 3.39, 1.60 | 68, 82, 81 | 42, 106, 85 | 65, 80, 67 |
+| Round trip | `aimd` (Reno) | 1.42, 2.12, 1.66 | 81, 82, 79 | 1.79, 1.79, 1.41 | 76, 77, 75 |
+| Round trip | `proportional` (LEDBAT) | 2.29, 1.62, 2.00 | 93, 95, 97 | 2.13, 2.67, 2.12 | 84, 87, 84 |
+| Round trip | `round-trip-only` (chosen) | 1.16, 1.40, 1.28 | 87, 90, 90 | 1.03, 1.41, 0.99 | 87, 88, 88 |
+| Both | `product` | 2.53, 1.14, 1.35 | 71, 90, 90 | 1.23, 1.57, 1.39 | 74, 86, 81 |
 
-1. The first version (25de9b0) lowered the remembered rate in every slow window and took a new baseline only at the
-   minimum rate. I assumed that noise was rare. With other work on the machine it took 1.64 T, and 5.7 T on tmpfs,
-   where the baseline is lowest. Requiring two slow windows, lowering the remembered rate once for each episode and
-   adapting the threshold gave 1.09 T on tmpfs (on a quieter machine, so the gain is not isolated).
-2. Raising the threshold in every slow window was unsafe. In the model it overtook the link's bounded queue of 100 ms,
-   and the clone then ran at its cap through full congestion. The threshold now rises only at the minimum rate,
-   after an alarm at a rate known to be safe, or after the remembered rate is exceeded without harm.
-3. Waiting for the second slow window cost 43 ms of queue when the link dropped. Backing off at once at three times
-   the threshold halved that to 21 ms in the model. Under heavy noise without a baseline it cut the mean rate from
-   0.56 to 0.22 of the cap; undoing the back-off when the next window is fast brought that to 0.38.
-4. Adding the proportional law's response to every slow window was worse in the model on both axes (9 ms of queue
-   instead of 2 ms, and 0.60 of the cap instead of 0.64). Small dips hide the congestion, so the rate is never
-   remembered. I did not run it on real processes.
+- **The actuator alone** keeps the cap, to at most 1.03 times it over any second, but protects nothing once the cap reaches the link.
+- **The signal** is the largest gain. With a high cap, the ack wait reports a queue only when it is full. Any law on the round trip cuts the ratio from over 40 to under 3.
+- **The law** gains 0.3 to 0.5 of the median ratio and 10 points of the link against AIMD, which halves its rate and then overshoots again.
+  The proportional law is the fastest with the cap at the link, but it holds a queue by design.
+- **The ack-wait law costs up to 16 points of the link** on this machine, and gains no latency in these scenarios. It stays because the round trip cannot see
+  a disk or the hosts of other clusters. No run here shows that gain alone.
 
-## Catch-up
+`benchmarks/relay/laws.py` has the alternatives. This file at commit f8b3790 compares the laws on the old signal and actuator.
 
-The measured intervals include catch-up from the primary. With a fixed rate and headroom, the worst window was 1.1 to
-1.3 times the baseline at K = replicas, so at first catch-up was not paced. That did not hold for a long
-backlog on a narrow link, or on MySQL: see journal/catch-up.md.
+## What failed on real machines
 
-## Spikes raised the threshold too far
+The link law of commit c74ebb5 used 90% of the link on one machine and in the fluid model of `tests/agent/test_link_control.py`. Between
+4-core virtual machines it used 29% of a 40 MB/s link and 66% of a 30 MB/s link, and on hosts with busy CPUs it stayed at its minimum
+rate. Traces of each window showed these causes. Each gain is from one run, on machines whose noise changes by the minute.
 
-With the cap equal to the link, the worst window was 2.53, 1.70 and 2.63 times the baseline. A fluid model with two
-clones and random latency spikes reproduced it: each back-off that a spike caused was later refuted, which
-multiplied the tolerance by 1.5 and erased the known capacity.
+1. **A delay spike looks like a queue at a lower capacity,** and the law believed it two or three times a second. Now a queue at a rate
+   that was harmless only slows the sender briefly and raises the noise estimate. A second one within 0.3 s lowers the capacity.
+2. **The probe caused its own alarm.** Past 115% of the capacity the step went from 0.25 to 1 ms. At a fixed 24 MB/s the median round trip
+   is 2.7 ms with the short step and 4.1 ms with the long one, because each hop stores and forwards a chunk. The step now stays short
+   for 30 s after a queue. The model has no such delay, so it could not show this. Changes 1 and 2 together gave 72% of the 40 MB/s link.
+3. **The link law learned its own queue as noise.** With the cap at the link, a queue grew too slowly for its threshold. The ack-wait law
+   emptied it, and that decrease raised the noise estimate. Decreases after any slowdown are now ignored, and a lower threshold over
+   eight windows finds a slow queue. Without the ack-wait law, the shares were then 81% and 78%.
+4. **The ack-wait law was stricter than the promise.** At 85% of the link the round trip rises from 2 to 3 ms without a queue, while the
+   commits' p99 is 15 to 25 ms. The law backed off at +30%, and in one run it stayed at 1/64 of the cap for a minute. Commit 11bbe7a made it retry a rate before it
+   counts as a limit, and the threshold is now +50%. With both laws the shares were then 82% and 86%.
 
-| Model, two clones, 8 seeds | Link 0.9 of the cap: time, mean worst queue | Link 0.6 | Heavy spikes with headroom |
+Wrong guesses:
+
+- Raising the noise estimate after every queue that no probe built ran away. A higher threshold allows deeper queues, which take longer to
+  empty and so count again. The threshold reached its limit of 23 ms within 20 s, and the median round trip was 7 ms instead of 3.
+- Resuming at 90% after a slow queue did not empty it, so the next windows took it for noise. The restart rate now falls with the queue's length.
+- Counting a probe's queue as the first of two made a limit cycle with periodic spikes, at 66% of the link in the model.
+- Cruising at 92% gains two points of the link, but fails the model's bound on the queue after a drop in capacity.
+- A noise limit of 20 or 30 ms instead of 10 gained two points under heavy noise in the model, and raised the p99 of the queue from 16 ms to 33 or
+  50 ms. So on hosts with saturated CPUs a clone still runs at only 15 to 25% of its cap.
+- A replay of the traces in the model gave the old law 85 to 90% where the machines gave 29%. Noise that does not depend on the sender
+  misses causes 2 and 3, so the model is good only for regressions.
+
+## Results
+
+The commit is fbfade2, and the load is the production workload. **Bold** values miss a target: a p99 ratio of 1.25 and 80% of the link
+with the cap at or above it, and a worst 5 s window under twice the baseline. No write failed under ackctl, and no stall exceeded 88 ms.
+
+### One machine, against the runbook and release 0.2
+
+```
+python -m benchmarks.relay full-link high-cap --laws product runbook
+python -m benchmarks.relay full-link high-cap --release RELEASE/src
+unshare -rn python -m benchmarks.relay full-link --laws product runbook --set engine=mysql write_rate=500
+unshare -rn python -m benchmarks.relay high-cap --laws product runbook --congestion-control bbr --set engine=mysql write_rate=500
+```
+
+The cluster grows from 2 to 4 replicas at K=2, with links of 40 MiB/s and 800 MiB of data on tmpfs. T is 20 s, the time of one copy at the link's rate. The simulator
+takes 2,000 writes/s and MySQL 8.4 takes 500. Each run had 8 (simulator) or 10 (MySQL) reserved cores of a 32-core AMD EPYC virtual machine for all its processes,
+the load included, beside other runs. The release ran at the same time as ackctl, and the runbook 10 minutes later. The runbook clones one replica at a time from a replica at
+the cap, and lets it ack after its catch-up. On MySQL the links are kernel queues of 100 ms.
+
+| Case | System | p99 before, ms | p99 ratio | Worst 5 s ratio | Share of the link, % | Time / T | Failed writes |
+|---|---|---|---|---|---|---|---|
+| Simulator, cap = link | ackctl | 7.5, 3.2, 3.4 | 1.23, 1.08, 1.10 | 1.41, 1.23, 1.13 | 90, 90, 89 | 1.20, 1.17, 1.19 | 0 |
+| | Release 0.2 | 6.8, 3.2, 3.2 | 1.24, 2.29, 1.68 | 1.61, 2.58, 1.90 | 78, 84, 76 | 1.39, 1.35, 1.35 | 0 |
+| | Runbook | 56\*, 3.4, 3.2 | 2.48\*, 4.56, 5.10 | 2.96\*, 4.90, 5.45 | 78\*, 100, 100 | 2.44\*, 2.06, 2.06 | 0 |
+| MySQL, cap = link, CUBIC | ackctl | 4.7, 5.5, 5.5 | 1.25, 1.12, 1.19 | 1.71, 1.46, 1.52 | 89, 90, 89 | 1.63, 1.57, 1.61 | 0 |
+| | Runbook | 6.7\*, 4.7, 5.0 | infinite | infinite | 75\*, 80, 77 | 3.51\*, 3.08, 3.12 | 2,560, 2,793, 2,650 |
+| Simulator, cap = 5 links | ackctl | 5.9, 3.2, 3.4 | **1.50**, 1.14, 1.14 | 1.74, 1.21, 1.24 | 86, 91, 89 | 1.25, 1.16, 1.19 | 0 |
+| | Release 0.2 | 6.6, 3.2, 3.2 | 1.49, 1.67, 1.46 | 2.03, 2.74, 1.67 | 68, 62, 79 | 1.49, 1.60, 1.28 | 0 |
+| | Runbook | 55\*, 3.7, 3.2 | infinite | infinite | 98\*, 100, 100 | 2.09\*, 2.06, 2.06 | 12,060, 12,065, 12,016 |
+| MySQL, cap = 5 links, BBR | ackctl | 5.1, 5.5, 5.4 | **1.37**, **1.31**, **1.30** | 1.71, 1.50, 1.67 | 81, 81, 90 | 1.77, 1.67, 1.66 | 0 |
+| | Runbook | 7.3\*, 4.8, 4.8 | 2.37\*, 1.98, 2.14 | 4.64\*, 4.24, 3.34 | 77\*, 78, 77 | 3.35\*, 3.09, 3.09 | 0 |
+
+\* The hypervisor withheld 120 to 610 CPU-seconds during these runs, and at most 18 during the others. The runbook's share is the
+data over the duration of its first `CLONE` statement, so on MySQL it includes the stages without a transfer. MySQL needs about 9 s to initialize, recover and start,
+which is 0.45 T at this size. Control runs on the same machine type, without a resize, gave ratios of 1.07, 1.24 and 2.76, with 13 to 145 CPU-seconds withheld.
+
+| Disturbance, simulator | p99 ratio | Worst 5 s ratio | Share of the link, % |
 |---|---|---|---|
-| Before | 1.55 T, 12.4 ms | 2.28 T, 17.6 ms | 1.56 T |
-| Remember the highest safe share | 1.55 T, 10.8 ms | 2.24 T, 12.4 ms | 1.54 T |
-| Limit the threshold to 5 times the recent median | 1.59 T, 11.0 ms | 2.24 T, 12.7 ms | 1.77 T |
-| Both (chosen) | 1.54 T, 7.4 ms | 2.11 T, 9.2 ms | 1.83 T |
-| Limit it to 3 times the median | 1.85 T, 9.0 ms | 2.43 T, 7.4 ms | 3.58 T |
-| Grow by 0.5% a window near the highest safe share | 1.93 T, 5.4 ms | 2.44 T, 7.5 ms | 2.19 T |
+| `link-drops` to a third (T = 12 s) | 0.96\*, 1.24, 1.22 | 1.86\*, 1.44, 1.43 | |
+| `burst` from 500 to 2,000 writes/s, against that burst alone | 0.06\*, 1.07, 1.04 | 0.12\*, 1.18, 1.10 | 87\*, 89, 90 |
+| `six-catch-ups` | 2.95\*, 2.25, 1.63 | **4.01**\*, **8.14**, **2.20** | 69\*, 87, 84 |
 
-Separately, the simulator's donor made up for 10 ms of delay in one burst, which drains slowly near the link's
-capacity. Limiting that to 3 ms of the link changed the worst window from 1.67 and 1.58 to 1.31 and 1.25, in
-concurrent runs with a noisy baseline. With both changes it is 2.02, 1.28 and 1.98 on a quiet machine. The law's gain
-alone was measured only in the model.
+`six-catch-ups` ran on 12 cores. Before the changes above it gave 2.98, 1.38 and 1.90, with the peak in the last second in two of those runs, when six processes start and fetch their backlog at once. Only MySQL's
+catch-up is paced, so that is the next thing to try. On MySQL, `link-drops` gave a worst window of **2.52** on a quiet machine at commit 2346cd7. The send window is smaller since, and that case was not repeated.
+
+### MySQL on separate machines
+
+```
+python -m benchmarks.start_host agent DIR --host db-01 --controller-host ctl-01    # On each machine; one is the controller
+python -m benchmarks.mysql_hosts db-0{1..4}:7400 --config DIR/client.toml --workload production --rate 500 --connections 100 \
+    --replicas 2 3 --ack-counts 2 2 --preload 3800 --clone-rate 38 --max-log-size 1024 --server-option innodb_buffer_pool_size 2G \
+    --rounds 1 --warm-up-duration 5 --baseline-duration 20 --control-duration 30 --timeout 420
+```
+
+Each instance of MySQL 8.4.2 had a 4-core virtual machine on shared hardware (8 cores in the disk case), behind a tunnel with a round trip of 2 ms. Other tenants moved the
+baseline p99 between 13 and 64 ms within minutes, which a control of 30 s understates. The release alternated with ackctl on the same machines, and was measured for at most 180 or 200 s
+of its copy. Every acknowledged row was read back from every instance.
+
+| Case | System | Control ratio | p99 before, ms | p99 ratio | Worst 5 s ratio | Share of the limit, % | Longest stall, ms |
+|---|---|---|---|---|---|---|---|
+| Cap = link of 40 MB/s, CUBIC, T = 162 to 169 s | ackctl | 0.78, 1.00, 0.93 | 31, 17, 30 | **1.36**, **2.19**, 1.22 | **3.31**, **3.58**, 1.79 | **50**, 85, 82 | 88, 38, 69 |
+| | Release 0.2 (two runs) | 0.82, 1.33 | 40, 64 | 3.12, 2.52 | 8.94, 7.53 | 45, 66 | 130, 137 |
+| Cap = 5 links of 30 MB/s, BBR, T = 146 to 154 s | ackctl | 1.01, 0.99, 1.12 | 23, 19, 36 | 0.93, **1.27**, 1.03 | 1.33, **4.67**, 1.30 | 83, **78**, 84 | 55, 79, 42 |
+| | Release 0.2 | 1.32, 1.14, 1.25 | 23, 14, 56 | 3.06, 4.61, 20.3 | 5.90, 10.4, 41.7 | 48, 49, 73 | 87, 86, 882 |
+| Replicas' disks limited to 50 MiB/s, cap 190 MiB/s | ackctl | 0.93, 1.27, 0.95 | 16, 21, 13 | 0.99, 1.02, 1.04 | 1.05, **2.42**, **5.71** | 103, 102, 75 | 21, 57, 87 |
+
+The second run at 40 MB/s stayed at 14 to 22 ms for 180 s, and then rose to 57 ms, mostly after the copy had ended. I did not find the cause. The windows of 4.67, 2.42 and 5.71 are each one stall of 57 to 87 ms. The last two came
+after the copy, and a baseline without a resize had one of 89 ms. The release could not load its data under the disk limit, so that case has no comparison.
