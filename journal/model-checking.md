@@ -145,3 +145,10 @@ The third campaign, of 1,150,000 schedules, had 41 violations, 37 of them from o
 The fourth, of 1,120,000, had one: keeping an older history forgot another cluster that the newer one had abandoned.
 
 The fifth, of 520,000, had one, in the model's operator, who did not give up a wiped host whose copy had been deleted.
+
+The sixth, of a million with restores, had two:
+
+| Finding | Change |
+|---|---|
+| A controller of the lost store delivered a switchover between the recovery's reading and its configurations, and that primary committed | An agent that has answered a recovery rejects a promotion in its old epoch. This ends after 30 s, because a duplicate `adopt` can close the new epoch. The model omits that end. |
+| A primary with an old disk resumed without a clone that the recovery could not reach | Such a member counts as a possible holder until it reports |

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import Version
+from ackctl.protocol.configuration import Bootstrap, PrimaryRole, Version
 from ackctl.protocol.messages import Configure
 from ackctl.protocol.recovery.identity import create_manifest
 from tests.support.agent_harness import PRIMARY
@@ -38,3 +38,17 @@ async def test_configuration_of_another_history_is_rejected_also_after_a_restart
     )
     observation = await agent.confirm_configuration(PRIMARY)
     assert (observation.accepted_version.epoch, observation.instance_id) == (1, "own")
+
+
+async def test_promotion_in_the_epoch_that_a_recovery_has_read_is_rejected(agent):
+    observation = await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
+    promotion = replace(
+        agent.configurations[PRIMARY], incarnation=observation.incarnation, role=PrimaryRole(1, 1.0)
+    )
+    async with agent.session.post(f"{agent.base_url}/v1/inventory", json=[promotion.cluster]) as response:
+        assert response.ok
+
+    await agent.send_message(Configure(replace(promotion, version=Version(1, 100))))
+    assert (await agent.confirm_configuration(PRIMARY)).accepted_version < Version(1, 100)
+    await agent.send_message(Configure(replace(promotion, version=Version(2, 1))))
+    await agent.wait_until(PRIMARY, lambda seen: seen.confirmed_version == Version(2, 1))

@@ -202,3 +202,18 @@ def test_recovery_is_refused_after_the_permanent_loss_of_every_copy():
     for name in world.nodes:
         faults.wipe_host(world, name)
     assert liveness.check_completion(Execution(world)) == "recovery refused without a copy"
+
+
+def test_primary_does_not_resume_without_a_clone_that_the_recovery_could_not_reach():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world)
+    last_write = world.acknowledged_writes[-1].transaction
+    commands.replace_instance(world, "db-2")
+    run_until(world, lambda: "db-3" in world.nodes and world.nodes["db-3"].held)
+    restore.restore_store(world, world.record, ("db-3",))
+    assert apply_and_recover(world)
+    for name in ("db-1", "db-2"):
+        while world.nodes[name].held & last_write:
+            assert faults.restore_old_disk(world, name, 1)
+    run_until_idle(world)
+    assert "db-3" in world.controllers[0].outcome.reason.instances

@@ -21,6 +21,8 @@ def recover_without_the_promotion():
 
 def test_history_whose_transactions_another_holds_cannot_be_kept():
     world, lost_record = recover_without_the_promotion()
+    assert not controller.deliver_configurations(world, lost_record, ("db-2",))
+    world.nodes["db-2"].closed_epoch = None  # It has expired.
     assert controller.deliver_configurations(world, lost_record, ("db-2",))
     assert agent.supervise_instance(world, "db-2")
     run_rounds(world)
@@ -59,6 +61,7 @@ def test_abandoned_cluster_stays_abandoned_when_the_history_of_a_late_promotion_
     restore.reveal_foreign_cluster(world, 1)
     restore.restore_store(world, None)
     assert restore.apply_fleet_file(world) and restore.choose_history(world, 0)
+    world.nodes["db-2"].closed_epoch = None
     assert controller.deliver_configurations(world, lost_record, ("db-1", "db-2"))
     assert restore.review_hosts(world) and restore.choose_history(world, 1)
     restore.review_hosts(world)

@@ -5,7 +5,7 @@ import fcntl
 import re
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
@@ -29,7 +29,7 @@ from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.messages import Watch
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.recovery.identity import find_identity_conflict
+from ackctl.protocol.recovery.identity import find_identity_conflict, is_promotion_in_epoch
 from ackctl.transport.client import create_session
 from ackctl.transport.files import write_private_file
 from ackctl.transport.settings import SettingsError
@@ -39,6 +39,8 @@ INSTANCE_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
 TRASH_DIRECTORY_NAME = ".trash"
 ANSWER_DELAY = 0.05
 """A configuration that takes longer to apply is first reported as accepted only."""
+CLOSED_EPOCH_DURATION = 30.0
+"""It is bounded because a duplicate `adopt` can close the epoch that the first one has just opened."""
 FLUSH_RETRY_DELAY = 1.0
 SHUTDOWN_GATE_TIMEOUT = 2.0
 
@@ -56,6 +58,7 @@ class Host:
         self.settings = settings
         self.listeners: set[Callable[[Observation], None]] = set()
         self.controller_count = 0
+        self._closed_epochs: dict[str, tuple[int, float]] = {}
         self._directory = Path(settings.state_directory).absolute() / "instances"
         self._directory.mkdir(exist_ok=True)
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
@@ -144,10 +147,26 @@ class Host:
         elif conflict := find_identity_conflict(instance.state_file.current.configuration, configuration):
             instance.log.warning("configuration_rejected", detail=conflict)
             instance.push_observation()
+        elif is_promotion_in_epoch(instance.configuration, configuration, self._get_closed_epoch(name)):
+            instance.log.warning("configuration_rejected", detail="a recovery has ended its epoch")
         elif instance.accept_configuration(configuration):
             self._start_task(self._store_configuration(instance))
         elif instance.observation and instance.observation.accepted_version >= configuration.version:
             instance.push_observation()
+
+    def close_epochs(self, clusters: Collection[str]) -> None:
+        """Keep a recovery's reading true until its configurations arrive."""
+        expires_at = time.monotonic() + CLOSED_EPOCH_DURATION
+        for name, instance in self.instances.items():
+            if instance.cluster in clusters:
+                self._closed_epochs[name] = (
+                    instance.state_file.current.configuration.version.epoch,
+                    expires_at,
+                )
+
+    def _get_closed_epoch(self, name: str) -> int | None:
+        epoch, expires_at = self._closed_epochs.get(name, (None, 0.0))
+        return epoch if time.monotonic() < expires_at else None
 
     def add_watch(self, watch: Watch) -> None:
         if instance := self.instances.get(watch.instance):

@@ -40,6 +40,8 @@ class AgentRoutes:
 
     async def read_inventory(self, request: web.Request) -> web.Response:
         """A POST route, because configurations hold secrets that the read-only role must not get."""
+        if body := await request.read():
+            self._host.close_epochs(msgspec.json.decode(body, type=frozenset[str]))
         entries = [
             InventoryEntry(instance.configuration, instance.observation)
             for instance in self._host.instances.values()

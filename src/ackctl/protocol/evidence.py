@@ -227,9 +227,10 @@ class ClusterEvidence:
 
     def may_clone_exceed_donor(self, recipient: InstanceRecord) -> bool:
         """Return whether the clone has not failed, and its donor may have restarted with an older disk."""
-        if (order := recipient.clone_order) is None:
-            return False
         observation = self.observations.get(recipient.name)
+        if (order := recipient.clone_order) is None:
+            # A recovery does not know the order of a recipient whose host did not answer.
+            return bool(recipient.clone_started_at) and not recipient.has_data and observation is None
         progress = observation.clone if observation else None
         donor = self.record.instances.get(order.donor.instance)
         has_failed = progress is not None and progress.attempt == order.attempt and progress.error is not None

@@ -109,31 +109,41 @@ class AgentClient:
             timeout=aiohttp.ClientWSTimeout(ws_close=SOCKET_CLOSE_TIMEOUT),
         )
 
-    async def read_inventory(self, hosts: Mapping[str, StoredHost], timeout: float) -> FleetInventory:
+    async def read_inventory(
+        self, hosts: Mapping[str, StoredHost], timeout: float, recovered_clusters: Collection[str] = ()
+    ) -> FleetInventory:
+        """From their answer on, the agents reject a promotion in the old epoch of `recovered_clusters`."""
+        body = msgspec.json.encode(list(recovered_clusters))
         answers = await asyncio.gather(
-            *(self._read_host_inventory(host.spec.address, timeout) for host in hosts.values())
+            *(self._read_host_inventory(host.spec.address, body, timeout) for host in hosts.values())
         )
         return FleetInventory(
             hosts, {name: answer for name, answer in zip(hosts, answers, strict=True) if answer}
         )
 
     async def wait_for_inventory(
-        self, hosts: Mapping[str, StoredHost], clusters: Collection[str], lost_hosts: Collection[str]
+        self,
+        hosts: Mapping[str, StoredHost],
+        clusters: Collection[str],
+        lost_hosts: Collection[str],
+        recovered_clusters: Collection[str] = (),
     ) -> FleetInventory:
         """Give instances without a manifest time to start, because a recovery needs their GTID sets."""
         deadline = time.monotonic() + INSTANCE_START_TIMEOUT
         while True:
-            inventory = await self.read_inventory(hosts, INVENTORY_TIMEOUT)
+            inventory = await self.read_inventory(hosts, INVENTORY_TIMEOUT, recovered_clusters)
             if time.monotonic() >= deadline or not inventory.has_starting_instance(clusters, lost_hosts):
                 return inventory
             await asyncio.sleep(INSTANCE_START_POLL_INTERVAL)
 
-    async def _read_host_inventory(self, address: str, timeout: float) -> HostInventory | None:
+    async def _read_host_inventory(
+        self, address: str, request_body: bytes, timeout: float
+    ) -> HostInventory | None:
         try:
             # The entries hold secrets, and only a POST requires the operator role.
             async with (
                 asyncio.timeout(timeout),
-                self._session.post(self._get_url(address, "/v1/inventory")) as response,
+                self._session.post(self._get_url(address, "/v1/inventory"), data=request_body) as response,
             ):
                 response.raise_for_status()
                 body = await response.read()

@@ -57,6 +57,8 @@ def accept_configuration(node: Node, configuration: Configuration) -> bool:
         return False
     if previous is not None and identity.find_identity_conflict(previous, configuration):
         return False
+    if previous is not None and identity.is_promotion_in_epoch(previous, configuration, node.closed_epoch):
+        return False
     if previous is not None and previous.lifecycle is Lifecycle.DELETED:
         configuration = replace(previous, version=configuration.version)
     node.configuration = configuration

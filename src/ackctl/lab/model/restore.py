@@ -104,6 +104,9 @@ def recover_cluster(world: World, kept_history_id: str | None = None) -> bool:
     except CommandError:
         return False
     check_transition(world.store.record, record, Rebuild(inventory, kept_history_id is not None))
+    for instance in inventory.list_instances():
+        if node := world.nodes.get(instance.placement.host):
+            node.closed_epoch = instance.configuration.version.epoch
     world.has_chosen_history |= kept_history_id is not None
     _resume_management(world, record)
     return True

@@ -88,6 +88,7 @@ class Node(Struct):
 
     # The agent's durable state
     configuration: Configuration | None = None
+    closed_epoch: int | None = None
     has_had_data: bool = False
     exposure: Exposure | None = None
     released_at: Version | None = None

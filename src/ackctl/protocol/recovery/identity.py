@@ -2,7 +2,14 @@
 
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import Configuration, Disposition, Lifecycle, Manifest, ManifestMember
+from ackctl.protocol.configuration import (
+    Configuration,
+    Disposition,
+    Lifecycle,
+    Manifest,
+    ManifestMember,
+    PrimaryRole,
+)
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
 
@@ -50,6 +57,12 @@ def attach_manifest(record: ClusterRecord, name: str) -> Configuration:
 def is_same_instance(instance_id: str, other_instance_id: str) -> bool:
     """Compare the IDs of two instances that have the same name. An empty ID equals any."""
     return instance_id == other_instance_id or not (instance_id and other_instance_id)
+
+
+def is_promotion_in_epoch(stored: Configuration, received: Configuration, epoch: int | None) -> bool:
+    """An agent that has answered a recovery in `epoch` rejects these, which only a lost store can order."""
+    is_promotion = isinstance(received.role, PrimaryRole) and not isinstance(stored.role, PrimaryRole)
+    return is_promotion and received.version.epoch == epoch
 
 
 def find_identity_conflict(stored: Configuration, received: Configuration) -> str | None:

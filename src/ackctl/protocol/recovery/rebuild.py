@@ -286,7 +286,12 @@ class _Recovery:
         )
         if (found := self.found_members.get(name)) is None:
             is_wiped = member.has_data and member.host in self.inventory.entries
-            return replace(instance, detected_cause=ReplacementCause.WIPED if is_wiped else None)
+            may_be_cloning = not (member.has_data or member.is_removed)
+            return replace(
+                instance,
+                detected_cause=ReplacementCause.WIPED if is_wiped else None,
+                clone_started_at=self.now if may_be_cloning else 0.0,
+            )
         has_data = member.has_data or found.configuration.incarnation is not None
         order = None if has_data or member.is_removed else found.configuration.provisioning
         errant_set = found.configuration.errant_set - self.manifest.checkpoint

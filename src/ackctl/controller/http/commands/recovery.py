@@ -25,7 +25,10 @@ async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> li
     """A lost host need not be registered, because a manifest can name one that was retired."""
     cache = context.cache
     names = select_clusters(cache.clusters.values, request.clusters, request.labels)
-    inventory = await context.agents.wait_for_inventory(dict(cache.hosts.values), names, request.lost_hosts)
+    recovered_names = [name for name in names if not cache.clusters.values[name].record.is_managed]
+    inventory = await context.agents.wait_for_inventory(
+        dict(cache.hosts.values), names, request.lost_hosts, recovered_names
+    )
     _require_known_lost_hosts(cache, inventory, request.lost_hosts)
 
     def get_inventory(name: str) -> Inventory:
