@@ -76,6 +76,8 @@ def test_xa_transaction_cannot_commit_on_the_former_primary(start_scenario):
                 await session.execute(
                     "XA START 'a'; INSERT INTO app.single_write VALUES ('xa'); XA END 'a'; XA PREPARE 'a'"
                 )
+            # After 1 s the preparing session would count as a long write, for which a switchover waits.
+            with contextlib.closing(await open_application_session(scenario)) as session:
                 await asyncio.to_thread(
                     scenario.fleet.run_command, "switchover", CLUSTER, "--to", target, "--wait"
                 )
