@@ -94,6 +94,8 @@ async def test_21_open_sessions_work_while_an_account_statement_blocks_logins(my
 async def start_replica_with_partial_transaction(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)
+    assert await primary.write_row("first")
+    await replica.wait_until_applied(primary)
     replica.send_signal(signal.SIGSTOP)
     # 40 MB exceed the socket buffers, so the replica gets only a part of the transaction.
     await primary.execute_as_root(
@@ -101,6 +103,12 @@ async def start_replica_with_partial_transaction(mysql_cluster):
         "(SELECT 1 UNION ALL SELECT number + 1 FROM numbers WHERE number < 1000) "
         "SELECT number, REPEAT('x', 40000) FROM numbers"
     )
+    sent_size_query = (
+        "SELECT MAX(variable_value + 0) FROM performance_schema.status_by_thread "
+        "JOIN performance_schema.threads USING (thread_id) "
+        "WHERE variable_name = 'Bytes_sent' AND processlist_command LIKE 'Binlog Dump%'"
+    )
+    await wait_until(lambda: primary.execute_as_root(sent_size_query), lambda size: (size or 0) > 100_000)
     await primary.engine.stop()
     replica.send_signal(signal.SIGCONT)
     await wait_until(lambda: replica.execute_as_root("SELECT @@global.gtid_owned"))

@@ -162,10 +162,23 @@ def check_transfers(history: History) -> Iterator[str]:
                 )
 
 
+def is_sent_to_restarting_replica(history: History, write: Write) -> bool:
+    """These clients also write to replicas, whose shutdown can end a connection before the refusal."""
+    kinds = [
+        event["kind"]
+        for event in history.events
+        if event["kind"] in ("detach_for_restart", "finish_restart")
+        and event["details"]["instance"] == write.instance
+        and event["time"] <= (write.end or write.start)
+    ]
+    return kinds[-1:] == ["detach_for_restart"]
+
+
 def check_known_outcomes(history: History) -> Iterator[str]:
     for interval in history.planned_intervals:
         for write in history.writes:
-            if write.outcome == "unknown" and interval.contains(write.start, write.start):
+            is_unknown = write.outcome == "unknown" and interval.contains(write.start, write.start)
+            if is_unknown and not is_sent_to_restarting_replica(history, write):
                 yield f"{write} has an unknown outcome during a planned change"
 
 

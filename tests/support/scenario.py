@@ -38,6 +38,8 @@ class Scenario:
         self.first_sequence = self.fleet.get_events(CLUSTER)[-1].sequence + 1
         if engine == "mysql":
             self.run_as_root(self.primary, "CREATE TABLE app.single_write (id CHAR(32) PRIMARY KEY)")
+            query = "SHOW TABLES FROM app LIKE 'single_write'"
+            wait_until(lambda: all(self.run_as_root(name, query) for name in self.replicas), "the table")
         # Scenarios expect failed writes, so a client that cannot write at all would pass them.
         wait_until(lambda: self.write(self.primary) == SUCCESS, "a write to succeed before any fault")
 

@@ -122,14 +122,21 @@ async def disconnect_other_replicas(session: Session, allowed_users: Collection[
     foreign_ackers = (await read_replica_threads(session)).foreign_ackers
     await session.kill_threads(denied_ids | foreign_ackers.keys())
     if foreign_ackers and not await session.read_value("SELECT @@global.read_only"):
-        await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
+        users = await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
+        # A receiver reconnects at once, and a session keeps the privileges that it had at its login.
+        await _end_pending_logins(session)
+        await session.kill_threads(
+            await session.list_threads("user IN %s AND id > %s", ("", *users), max(foreign_ackers))
+        )
 
 
-async def _revoke_log_access(session: Session, users: Set[str]) -> None:
-    """MySQL counts the acks of any reader from its login on, so each reconnect would close the gate again."""
-    for row in await session.execute(
+async def _revoke_log_access(session: Session, users: Set[str]) -> set[str]:
+    """Return the revoked users. MySQL counts any reader's acks, so each reconnect would close the gate."""
+    rows = await session.execute(
         "SELECT user AS user, host AS host FROM mysql.user "
         f"WHERE user IN %s AND repl_slave_priv = 'Y' AND NOT {IS_OWN_USER}",
         tuple(users),
-    ):
+    )
+    for row in rows:
         await session.execute("REVOKE REPLICATION SLAVE ON *.* FROM %s@%s", row["user"], row["host"])
+    return {row["user"] for row in rows}
