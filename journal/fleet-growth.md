@@ -30,3 +30,19 @@ With three equal zones, 200 clusters took 118 s before and after.
 
 I first expected fragmentation, since a chain of two needs both budgets of its middle host. Only 6 to 10% of the recipients
 are in such a chain, and a chain uses as many budgets as two single clones, so that costs nothing.
+
+## On real processes
+
+`python -m benchmarks.fleet.resize --grow-all` ran on one idle 32-core AMD EPYC virtual machine, with the production workload, 10 reserved cores and
+the faults of the control plane. **The target is missed**, and the dry run is too optimistic. Release 0.2.0 was not run, and each row is a single run.
+
+| Commit | Transfers/s on the other clusters | Cores of the 40 agents before the resize | Result |
+|---|---|---|---|
+| 21ff227 | 2,000 (the default) | 11.7 | Not finished when the whole command had run for 540 s. |
+| 2ad376a | 500 | 7.2 | 410 s, **2.05** times the bound. |
+
+In the second run the mean clone took 12.5 s, which explains 1.25. The rest is unused budget: 61% was in use, and between 18 and 32 of 40 clones ran for
+most of the time. The cause is not known. Unlike the dry run, three controllers place the recipients at once, each without the others' latest
+placements, and a queued clone is woken only for the budgets of its first donor. The 22 shared cores were also nearly all busy.
+
+That run reached its time limit before the history check and the latency report, so **the hot cluster's p99 ratio was not measured**.

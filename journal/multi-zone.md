@@ -111,7 +111,7 @@ The hot cluster took 2,000 transfers/s. A power loss drops unsynced writes but d
 | 211 | A host in zone A is lost for good. |
 
 Run 4 (95549f0) had 2,000 transfers/s on the other simulator clusters and 150 on each MySQL cluster, which left most hosts without idle CPU.
-It lost no write, but did not finish. It showed the faults below. Run 5 (6749905) and the later ones had 1,000 and 50.
+It lost no write, but did not finish. It showed the faults below. Run 5 (6749905) had 1,000 and 50.
 
 | | Run 4 | Run 5 |
 |---|---|---|
@@ -177,8 +177,58 @@ nothing, because nice values have no effect between autogroups. With its autogro
 - A closure by the lease watchdog had no event if the monitor resumed while the gate was closing.
 - A restart of 13 saturated hosts' agents at once took them over 9 s in run 4, and 28 clusters failed over. That was before the higher priority, and was not repeated.
 
+### Final runs
+
+Two runs of 400 clusters without zone faults (240f018) were abandoned after about 200 s. In both, MySQL replicas on hosts with 3 to 5 servers beside
+about 60 simulators fell 30 s behind, at 50 and at 30 transfers/s. In the second a machine also disappeared, while the others' memory was stable.
+The final runs therefore have **240** simulator clusters and 8 MySQL 8.4 clusters, 1,488 instances, at commit 2ad376a. The load is 2,000 transfers/s on the hot
+cluster, 1,000 on the other simulator clusters and 30 on each MySQL cluster. Each ran once, on a new fleet, and controller A is killed in both.
+
+```sh
+$benchmark --clusters 10 create && $benchmark --clusters 240 create   # The first spreads MySQL over empty hosts.
+$benchmark --clusters 240 load --other-rate 1000 --mysql-rate 30 ...
+$benchmark --clusters 240 resize --fault-duration 215
+```
+
+| | Without zone faults | With zone faults |
+|---|---|---|
+| Machines; database hosts | 50; 43 | 51; 44 |
+| Clusters ready | 248 | 248 |
+| Acknowledged writes checked; violations | 640,732; 0 | 1,360,653; 0 |
+| Orphan processes, relays or data directories; tracebacks | 0; 0 | 0; 0, without the destroyed host |
+| `apply` request | 0.55 s | 0.99 s |
+| Clones; their median duration, against 10 s at the cap | 150; 14.5 s | 277; 15.3 s |
+| Last resize complete; the bound of `clones_per_fleet = 24` | 131 s; 63 s | 353 s; 115 s |
+| Time over the bound (target 1.3) | **2.1** | **3.1**, with the last fault at 213 s |
+| Failed writes | 0 | 1,453, none on the hot cluster |
+| Hot cluster's p99 before; during the resize | 23.7; 26.1 ms | 57.5; 57.5 ms until the partition |
+| Its worst 5 s p99; longest stall | 29.6 ms; 24 ms | 82.9 ms; 62 ms |
+| Promotions | 0 | 196 |
+| Blocked with `failover_unsafe`: partition; each power loss | | 7; 7 and 6 |
+| After the partition: deposed primaries that rejoined by a cut; errant replicas | | 83 of 83; 55 |
+| Returning replicas scheduled for replacement at the heal | | 0 |
+| MySQL replicas that lost power in catch-up, and were rebuilt | | 13 |
+
+The hot cluster's primary was in no failed zone. A failed write of the other 247 clusters got an error, or no reply within 10 s:
+
+| Phase | Clusters stalled for over 1 s | Longest stall | Failed writes |
+|---|---|---|---|
+| Resize until the partition | 0 | | 0 of 37,324 |
+| Partition | 79 | 6.1 s | 258 of 75,193 |
+| Healed | 2 | 10.4 s | 34 of 31,545 |
+| Power loss | 113 | 30.3 s | 514 of 54,299 |
+| Second power loss | 10 | 11.4 s | 17 of 46,781 |
+| Controller C killed | 0 | | 0 of 20,385 |
+| Host destroyed | 18 | 6.0 s | 630 of 177,407 |
+
+The resize is slower than with release 0.2.0, which took 1.18 times its bound on similar machines with single-row writes and uncapped links. Without
+zone faults, 80% of the budget was in use and the mean clone took 16.8 s. Pacing and the start of two relay processes on busy hosts are the likely causes; they were not separated.
+
 ## Open
 
+- **A corrupted relay log costs a clone.** After the two power losses, one MySQL replica's applier failed with "corrupted data in log event". Its syncs were
+  relaxed and restored about 65 times in a minute, and `mysqld` exited twice. The agent refused to discard the relay log, although the primary held all of it,
+  and the replica was rebuilt after `replace_after`. Its error log was deleted with it, so the cause of the corruption is not confirmed.
 - Placement prefers a reachable zone at once, and nothing restores the spread afterward. A planned replacement for
   each cluster whose zones differ by more than one member would.
 - While a lost replica's replacement is queued, the status still says that it "is replaced after replace_after".
