@@ -152,3 +152,12 @@ The sixth, of a million with restores, had two:
 |---|---|
 | A controller of the lost store delivered a switchover between the recovery's reading and its configurations, and that primary committed | An agent that has answered a recovery rejects a promotion in its old epoch. This ends after 30 s, because a duplicate `adopt` can close the new epoch. The model omits that end. |
 | A primary with an old disk resumed without a clone that the recovery could not reach | Such a member counts as a possible holder until it reports |
+
+A review then found that such a member blocked a resumption even after its host was given up, which is corrected.
+
+Of 80,000 schedules with the durations of 2 TB, two still fail the liveness check, and neither loses a write:
+
+- Seed 1517001868 replaces a recipient after its fifth failed attempt, whose donor had just been found errant, while the
+  recipient's last report still shows that attempt.
+- Seed 1517079864 blocks at K=1 after a partition of the primary, its stop by its own agent, and the permanent pause of an acker.
+  The model counts only one of those as a failure. An operator must force that failover.

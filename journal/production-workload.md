@@ -30,3 +30,10 @@ write and 830 µs for a transfer with its reads. The server was the limit in bot
 **The latency verdict** said "kept" whenever no limit was given. Judging until the next declaration was wrong too, because a
 long quiet period after a slow scale-up dilutes its p99. The interval now ends when the new replicas have caught up. Failing
 every run that misses the bound was rejected: on that loaded machine the baseline's own p99 was 154 ms, against 22 ms just before.
+
+## The maintenance run before 0.3.0
+
+`python -m benchmarks.mysql_maintenance` ran for 30 minutes on a memory file system, on 32 cores that it shared with the test suite (load
+average up to 140). It grew, replaced and shrank. None of 360,316 writes failed, no replica was rebuilt, and all checksums agreed. The
+ALTER took 682 s on the primary. The growth coincided with a 500 MB transaction, and its p99 was 2.1 s against a baseline of 4.4 ms, so the
+latency bound was missed. The longest stall was 5.2 s, in the phase of the second such transaction.

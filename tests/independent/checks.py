@@ -167,9 +167,9 @@ def is_sent_to_restarting_replica(history: History, write: Write) -> bool:
     kinds = [
         event["kind"]
         for event in history.events
-        if event["kind"] in ("detach_for_restart", "finish_restart")
+        if event["kind"] in ("detach_for_restart", "postpone_restart", "finish_restart")
         and event["details"]["instance"] == write.instance
-        and event["time"] <= (write.end or write.start)
+        and event["time"] <= write.start
     ]
     return kinds[-1:] == ["detach_for_restart"]
 

@@ -217,3 +217,15 @@ def test_primary_does_not_resume_without_a_clone_that_the_recovery_could_not_rea
             assert faults.restore_old_disk(world, name, 1)
     run_until_idle(world)
     assert "db-3" in world.controllers[0].outcome.reason.instances
+
+
+def test_primary_resumes_without_a_clone_whose_host_was_given_up():
+    world = liveness.create_ready_world(1, 1, 1)
+    commands.replace_instance(world, "db-2")
+    run_until(world, lambda: "db-3" in world.nodes and world.nodes["db-3"].held)
+    faults.destroy_host(world, "db-3")
+    restore.restore_store(world, world.record)
+    assert apply_and_recover(world)
+    faults.cut_all_power(world)
+    run_until_idle(world)
+    assert world.record.failover is None

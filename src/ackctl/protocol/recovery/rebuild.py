@@ -286,7 +286,9 @@ class _Recovery:
         )
         if (found := self.found_members.get(name)) is None:
             is_wiped = member.has_data and member.host in self.inventory.entries
-            may_be_cloning = not (member.has_data or member.is_removed)
+            may_be_cloning = not (
+                member.has_data or member.is_removed or member.host in self.inventory.lost_hosts
+            )
             return replace(
                 instance,
                 detected_cause=ReplacementCause.WIPED if is_wiped else None,
