@@ -119,7 +119,18 @@ which is 0.45 T at this size. Control runs on the same machine type, without a r
 | `six-catch-ups` | 2.95\*, 2.25, 1.63 | **4.01**\*, **8.14**, **2.20** | 69\*, 87, 84 |
 
 `six-catch-ups` ran on 12 cores. Before the changes above it gave 2.98, 1.38 and 1.90, with the peak in the last second in two of those runs, when six processes start and fetch their backlog at once. Only MySQL's
-catch-up is paced, so that is the next thing to try. On MySQL, `link-drops` gave a worst window of **2.52** on a quiet machine at commit 2346cd7. The send window is smaller since, and that case was not repeated.
+catch-up is paced, so that is the next thing to try.
+
+These cases ran on one 8-core virtual machine on shared hardware, where even a control's worst window reached 3.3. No link size or rate in the first three rows was used for tuning.
+
+| Case | p99 before, ms | p99 ratio | Worst 5 s ratio | Share of the link, % |
+|---|---|---|---|---|
+| Simulator, cap = link of 7 MB/s, 500 writes/s, 2 to 3 | 3.5, 3.2, 14 | 1.05, 1.14, 1.22 | 1.15, 1.20, 1.37 | 90, 90, 80 |
+| Simulator, cap = 5 links of 110 MB/s, 700 writes/s, 2 to 5 | 3.7, 4.5, 14 | **1.46**, **1.46**, 1.18 | **2.13**, 1.80, 1.34 | 82, 81, **57** |
+| Simulator, cap = link of 6 MiB/s, 1,000 writes/s, 3 to 6 at K=3 (release 0.2: 2.8 to 3.2) | 4.5, 3.8, 3.4 | **1.6**, **1.9**, **1.9** | | |
+| MySQL, 300 writes/s, `link-drops` (T = 10 s) | 4.3, 3.8, 4.0 | 1.60, 1.77, 1.63 | **2.26**, **2.67**, **2.12** | |
+| MySQL, `burst` to 300 writes/s (two runs) | 11, 7.7 | 1.70, 2.39 | **2.42**, **4.12** | 74, 82 |
+| MySQL, 300 writes/s, `six-catch-ups` (T = 15 s), nine servers on the 8 cores | 9.5, 8.4, 8.5 | 30, 11, 17 | **34**, **13**, **20** | 74, 74, 77 |
 
 ### MySQL on separate machines
 

@@ -37,7 +37,7 @@ platform and integrity.
 **Bold** values miss a target. No write failed, and the checker passed in every run on one machine. It compares each copy's checksums with the primary's.
 
 `python -m benchmarks.relay 2-to-8 1-to-8 --set workload=single_row write_rate=20000`, at commit fbfade2, on 12 reserved cores of a 32-core AMD EPYC virtual machine. The cap is
-20 MiB/s on links of 40 MiB/s, and T is 20 s. Release 0.2 took 2.14 T for 2 to 8.
+20 MiB/s on links of 40 MiB/s, and T is 20 s.
 
 | Simulator, 20,000 writes/s | Time / T (target 1.1) | p99 before, ms | p99 ratio | Worst 5 s ratio | Longest stall, ms | Highest second / cap |
 |---|---|---|---|---|---|---|
@@ -45,3 +45,44 @@ platform and integrity.
 | 1 to 8 | 1.07, 1.07, 1.08 | 44\*, 3.9, 3.6 | 0.14\*, 1.11, 1.22 | 0.30\*, 1.93, **2.69** | 6, 6, 6 | 1.00 |
 
 \* The hypervisor withheld the CPUs during this baseline.
+
+Alternating with release 0.2 on an 8-core virtual machine on shared hardware, at 300 production writes/s, 2 to 8 took 1.07, **1.18** and 1.08 T against 2.14, 2.41 and 2.20 T.
+
+### MySQL on nine machines
+
+The method is that of [clone-throttle.md](clone-throttle.md#mysql-on-separate-machines), with `--replicas 2 8 --ack-counts 1 1 --clone-rate 34`, links of 80 MB/s and the commit
+ce2ac4d, whose relay is that of fbfade2. One run of the release came between the first two of ackctl. An earlier one, at a cap of 28 MiB/s, took 2.41 T.
+
+| System | T, s | Copied / T | Caught up / T | Serving / T (target 1.3) | p99 before, ms | p99 ratio | Worst 5 s ratio | Longest stall, ms |
+|---|---|---|---|---|---|---|---|---|
+| ackctl | 131, 135, 138 | 1.15, 1.09, 1.14 | 1.25, 1.20, 1.20 | **1.49**, **1.41**, **1.47** | 13, 32, 24 | 2.22, 1.03, 1.21 | **3.66**, 1.48, **2.02** | 43, 49, 41 |
+| Release 0.2 | 118 | 2.84 | 2.86 | 2.86 | 32 | 2.65 | 7.41 | 159 |
+
+The miss is the warm-up of the 2 GiB buffer pool, which the release lacks. It takes 28 to 37 s, because the pool is loaded twice. It does not grow with T.
+In the first run p99 doubled after 70 s and stayed there after the copy had ended.
+
+### Faults
+
+```
+python -m benchmarks.relay 2-to-8 dead-recipient slow-recipient chain-faults --set write_rate=300 clone_duration=120 link_bandwidth=12000000
+unshare -rn python -m benchmarks.relay ... --set engine=mysql write_rate=50 clone_duration=120 link_bandwidth=12000000
+```
+
+All nine instances share one 8-core virtual machine on shared hardware, so only the times mean something. The table gives the time at which the first recipient had its copy, over T = 120 s. The others in
+the chain are at most one buffer behind it. The target is a delay of 0.1 T against the row without a fault, here its median.
+
+| Fault at a quarter of the copy | Simulator | MySQL 8.4 | Copies that restart |
+|---|---|---|---|
+| None | 1.03, 1.02, 1.02 | 1.22, 1.19, 1.36 | 0 |
+| The second recipient's host dies | **1.22**, 1.08, 1.08 | **1.37**, 1.30, **1.35** | 1 |
+| Its link runs at a quarter of the cap | **1.14**, 1.11, 1.05 | **1.35**, 1.22, 1.19 | 1 |
+| Controllers and the chain's agents are killed, one relay is killed, and two pause for 2 s | 1.05, 1.04, 1.04 | 1.23, 1.26, 1.30 | 1 |
+
+A dead host costs 0.06 T by design: 1 s until it is bypassed, and its delay of 5%. The rest is the machine: MySQL's runs without a fault differ by 0.17 T, and in the two slowest simulator runs p99 rose by
+1.7 and 5.5 times, which slows the clone. With the ack-wait law off and T = 60 s, where the limit of 5 s applies, the simulator's delays were 0.10 T for the dead host and 0.05 T for the slow link, twice each.
+The donor never sent more than 1.03 times its cap over a second.
+
+### What remains
+
+With a cap above every link, and links that vary between 30 and 80 MB/s, the second of two recipients left the chain in four of six growths of 1 GB, and started again. The rule is right to fire
+when one hop is a third slower, but in so short a clone the restart costs more than it saves.
