@@ -1,7 +1,7 @@
 # The independent promise check
 
 The first independent check predated clone chains, retained copies, rejoins, catch-up without fsyncs and restarts, and its load was
-single small rows. This one was written from the brief and `docs/`. Of the source, only the lab's fault injection was read. The clients, the
+single small rows. This one was written from the promises and `docs/`. Of the source, only the lab's fault injection was read. The clients, the
 history and the checker are those of `tests/independent/`, where [PROMISES.md](../tests/independent/PROMISES.md) lists each promise with its check.
 
 **It found no lost write, no wrong answer and no stale read from a primary.**
