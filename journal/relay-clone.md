@@ -59,7 +59,8 @@ ce2ac4d, whose relay is that of fbfade2. One run of the release came between the
 | Release 0.2 | 118 | 2.84 | 2.86 | 2.86 | 32 | 2.65 | 7.41 | 159 |
 
 The miss is the warm-up of the 2 GiB buffer pool, which the release lacks. It takes 28 to 37 s, because the pool is loaded twice. It does not grow with T.
-In the first run p99 doubled after 70 s and stayed there after the copy had ended.
+In the first run p99 doubled after 70 s and stayed there after the copy had ended. These machines move that much by themselves:
+in a control of 220 s without a resize, p99 fell from 32 to 14 ms.
 
 ### Faults
 
