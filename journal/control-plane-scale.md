@@ -107,3 +107,20 @@ The busy profile is flat: planner 27%, receiving reports 20%, commits 7%, status
 - A longer periodic pass, which is 60% of the remaining idle cost. It is the fallback for a missed wake-up.
 - Keeping events and idempotency keys out of the watch, and watching only owned records. Both need new keys.
 - Forwarding each part of a large request to the clusters' owners.
+
+## With leases
+
+`python -m benchmarks.fleet.control_plane --rounds 1 --idle-seconds 3` ran once at 935a402, on an idle 32-core AMD EPYC virtual machine. Its check passed.
+
+| Controllers | Resizes/s | With release 0.2.0 | Request | Cores of all controllers, busy; idle | Cores of the 48 agents, busy; idle |
+|---|---|---|---|---|---|
+| 1 | 88 | 113 to 128 | 3.4 s | 1.0; 0.6 | 16.7; 15.4 |
+| 2 | 164 | 197 to 233 | 3.0 s | 1.8; 0.7 | 17.9; 16.1 |
+| 4 | 304 | 388 to 396 | 2.9 s | 3.4; 0.9 | 18.2; 16.9 |
+| 8 | 295 | 566 to 582 | 5.1 s | 4.7; 1.1 | 18.8; 16.4 |
+
+Eight controllers created the 4,000 clusters in 59 s. A status request took at most 1.2 s, and a controller needed 205 to 354 MiB. A restarted one served
+after 1.7 s and had every cluster ready after 6.2 s.
+
+Throughput is lower than before, and no longer rises from four controllers to eight. The idle agents take half of the machine, which was 86% busy with eight.
+Their exchange of leases is the likely cause, but was not measured alone.

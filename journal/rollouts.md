@@ -51,3 +51,14 @@ has confirmed that this is the cause.
 
 A test that failed once in three runs showed a real gap: a command did not take a cluster out of the rollout once that
 cluster was done. A canary that an operator had undone therefore still counted as passed.
+
+## 400 clusters at 935a402
+
+`python -m benchmarks.fleet.rollout` ran once on an idle 32-core AMD EPYC virtual machine. The checker found no violation in 435,584 successful writes.
+
+| Rollout | Result |
+|---|---|
+| The replicas of the canary are paused | It halted and changed no other cluster. |
+| With a deadline and a revert, while controllers are killed 23 times | It was ready 39 s before the deadline, after 112 s against an estimate of 86 s. The revert took 16 s. No write failed. |
+
+Eight writes failed outside the second rollout, presumably on the paused canary.
