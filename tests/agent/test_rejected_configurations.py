@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import Bootstrap, PrimaryRole, Version
+from ackctl.protocol.configuration import FENCED_ROLE, Bootstrap, PrimaryRole, Version
 from ackctl.protocol.messages import Configure
 from ackctl.protocol.recovery.identity import create_manifest
 from tests.support.agent_harness import PRIMARY
@@ -52,3 +52,13 @@ async def test_promotion_in_the_epoch_that_a_recovery_has_read_is_rejected(agent
     assert (await agent.confirm_configuration(PRIMARY)).accepted_version < Version(1, 100)
     await agent.send_message(Configure(replace(promotion, version=Version(2, 1))))
     await agent.wait_until(PRIMARY, lambda seen: seen.confirmed_version == Version(2, 1))
+
+
+async def test_second_configuration_is_accepted_before_the_first_is_stored(agent):
+    await agent.bootstrap_primary()
+    first = replace(
+        agent.configurations[PRIMARY], instance="new", incarnation=None, provisioning=None, role=FENCED_ROLE
+    )
+    agent.host.configure_instance(first)
+    agent.host.configure_instance(replace(first, version=Version(1, 100)))
+    assert agent.host.instances["new"].state_file.current.configuration.version == Version(1, 100)

@@ -344,3 +344,17 @@ def test_primary_does_not_resume_without_a_write_that_an_errant_clone_holds():
             assert faults.restore_old_disk(world, name, 1)
     liveness.run_until_idle(Execution(world))
     assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+
+
+def test_shrink_discards_no_new_copy_while_the_only_replica_is_lost():
+    world = liveness.create_ready_world(1, 1, 1)
+    commands.resize_cluster(world, 2, 1, 1)
+    run_until(world, lambda: "db-3" in world.nodes and world.nodes["db-3"].held)
+    faults.destroy_host(world, "db-2")
+    agent.enforce_write_policy(world, "db-1")
+    for name in ("db-1", "db-2"):
+        controller.send_report(world, name, 0)
+    commands.resize_cluster(world, 1, 1, 1)
+    controller.run_planner(world, 0)
+    assert liveness.check_completion(Execution(world)) == "ready"
+    assert "db-3" in world.record.instances

@@ -147,7 +147,9 @@ class Host:
         elif conflict := find_identity_conflict(instance.state_file.current.configuration, configuration):
             instance.log.warning("configuration_rejected", detail=conflict)
             instance.push_observation()
-        elif is_promotion_in_epoch(instance.configuration, configuration, self._get_closed_epoch(name)):
+        elif is_promotion_in_epoch(
+            instance.state_file.current.configuration, configuration, self._get_closed_epoch(name)
+        ):
             instance.log.warning("configuration_rejected", detail="a recovery has ended its epoch")
         elif instance.accept_configuration(configuration):
             self._start_task(self._store_configuration(instance))

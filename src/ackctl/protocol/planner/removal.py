@@ -33,7 +33,11 @@ from ackctl.protocol.view import ClusterView
 
 def plan_surplus_discard(view: ClusterView) -> Decisions:
     """Drop a surplus instance that has no data before a clone starts for it."""
-    if (surplus := _choose_surplus_replica(view)) and not surplus.has_data:
+    if (surplus := _choose_surplus_replica(view)) is None or surplus.has_data:
+        return
+    # Without a quorum, a running clone can be the only other copy, and is the fastest repair.
+    has_copy = surplus.clone_order is not None or view.is_in_first_recovery(surplus)
+    if view.count_available_ackers() >= view.record.ack_count or not has_copy:
         yield DiscardInstance(surplus.name)
 
 
