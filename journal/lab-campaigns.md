@@ -64,3 +64,16 @@ A promotion now starts at the last K that a barrier confirmed (planner.md). The 
 
 On a memory file system, MySQL copied a whole test server within the first 100 ms, before its limiter acts. Conformance
 tests that need a running clone therefore send it through a paced link.
+
+After 100 of 100 simulator and 64 of 64 MySQL runs had passed, 3 of 60 further simulator runs failed. Two logged a traceback from a new check
+that read a configuration before it was stored. In the third, a shrink discarded finished clones just after the only replica was destroyed,
+which left the writes on the primary alone. Both are fixed, and the same 60 seeds then passed, as did 27 more on MySQL.
+
+## Open: MySQL's ack receiver can spin after a KILL
+
+`test_rolling_upgrade_from_8_4_to_9` failed once with a closed gate. From the moment at which the primary killed the dump thread of a detached
+acker, it logged "Got an error reading communication packets" about 170,000 times a second for at least 3.9 s. No commit got the ack of the other,
+connected replica, and the gate closed after 1.2 s. The cluster recovered without an operator and finished the upgrade.
+
+The likely cause, not yet checked against the source, is that the ack receiver keeps reading a failed TLS connection that still has
+buffered data. Stopping the receiver of a reachable replica before the primary denies it should avoid this in planned changes. That is not built.
