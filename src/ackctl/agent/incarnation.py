@@ -18,13 +18,13 @@ from ackctl.agent.predecessor import PredecessorFence, find_predecessor
 from ackctl.agent.provisioning import abort_abandoned_clones
 from ackctl.agent.received_log import track_received_log
 from ackctl.agent.replica_monitor import ReplicaMonitor
+from ackctl.agent.replication_repair import ReplicationRepair
 from ackctl.agent.roles import (
     DemotionBlockedError,
     apply_role,
     close_gate,
     find_differences,
     find_guarantee_violation,
-    get_source_address,
 )
 from ackctl.agent.timing import MIN_POLL_INTERVAL, Backoff, RateMeter, get_wait_poll_interval
 from ackctl.agent.transfer.catch_up import CatchUpPacer
@@ -46,7 +46,6 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState
 
 UNRESPONSIVE_TIMEOUT = 2.0
-MAX_REPAIR_DELAY = 5.0
 BUSY_APPLY_RATE = 2.0
 """Above this many transactions per second, the instance has more than heartbeats to process."""
 BUSY_PRIMARY_POLL_INTERVAL = 0.1
@@ -76,8 +75,7 @@ class IncarnationMonitor:
         self._flush_error: str | None = None
         self._unresponsive_timer: asyncio.TimerHandle | None = None
         self._stop_task: asyncio.Task[None] | None = None
-        self._has_paused_receiver = False
-        self._replication_backoff = Backoff(0.5, MAX_REPAIR_DELAY)
+        self._repair = ReplicationRepair(instance)
         self._activity_tracker = ActivityTracker()
         self._activities: dict[ActivityKind, Activity] = {}
         self._read_at = time.monotonic()
@@ -187,11 +185,7 @@ class IncarnationMonitor:
             state_file.update(incarnation=status.incarnation, released_at=None)
         track_semi_sync(self._instance, status)
         await track_received_log(self._instance, status)
-        self._has_paused_receiver &= self._is_receiver_missing(self._role, status)
-        if self._has_paused_receiver:
-            error = "the disk is full; receiving resumes when the applier has freed space"
-            return replace(status, replication_error=status.replication_error or error)
-        return status
+        return self._repair.add_pause_error(self._role, status)
 
     def _track_activities(self, status: EngineStatus, read_at: float) -> EngineStatus:
         """Return `status`, in which a stalled log counts as failed."""
@@ -234,7 +228,8 @@ class IncarnationMonitor:
             status = await self._enforce_gate_policy(self._role, status)
             self._no_op_writer.start_missing_commits(self._role, status)
         else:
-            status = await self._repair_replication(self._role, status)
+            if await self._repair.enforce_policy(self._role, status):
+                status = await self._read_status()
             await self._replica_monitor.enforce_policy(
                 self._role, status, is_source_leased=self._is_source_leased()
             )
@@ -282,7 +277,7 @@ class IncarnationMonitor:
             status = await self._read_status()
         await abort_abandoned_clones(self._instance, configuration)
         role = await self._catch_up_pacer.route_role(role)
-        if find_differences(self._settings, role, status) or self._is_receiver_missing(role, status):
+        if find_differences(self._settings, role, status) or self._repair.is_receiver_missing(role, status):
             await apply_role(self._instance, role, status)
             status = await self._read_status()
             if differences := find_differences(self._settings, role, status):
@@ -298,38 +293,7 @@ class IncarnationMonitor:
         self._applied_configuration, self._role = configuration, role
         self._predecessor_fence.set_predecessor(find_predecessor(configuration))
         self._role_changed_at = time.monotonic()
-        self._replication_backoff.reset()
-        return status
-
-    def _is_held(self, role: ReplicaRole) -> bool:
-        """A failover fences the replica, and may need all that it has received."""
-        return self._instance.configuration.is_held and role.source is not None
-
-    def _is_receiver_missing(self, role: Role, status: EngineStatus) -> bool:
-        return status.source_address is None and get_source_address(self._settings, role) is not None
-
-    async def _repair_replication(self, role: ReplicaRole, status: EngineStatus) -> EngineStatus:
-        if self._instance.is_receiver_paused:
-            role = FENCED_ROLE
-            if status.source_address is not None:
-                self._has_paused_receiver = True
-                await self._instance.engine.set_source(None, acking=False)
-                return await self._read_status()
-        now = time.monotonic()
-        needs_applier = role.source is not None or status.held_set != status.applied_set
-        needs_applier &= not self._is_held(role)
-        if self._is_receiver_missing(role, status) or (needs_applier and not status.is_applier_running):
-            if now >= self._replication_backoff.retry_at:
-                self._replication_backoff.schedule_retry(now)
-                if status.source_address and not status.is_applier_running and not status.replication_error:
-                    self._instance.add_notice(
-                        "applier_restarted", "restarting the stopped applier; `ackctl hold` leaves it stopped"
-                    )
-                source_address = get_source_address(self._settings, role)
-                await self._instance.engine.set_source(source_address, acking=role.acking)
-                return await self._read_status()
-        elif now > self._replication_backoff.retry_at + MAX_REPAIR_DELAY:
-            self._replication_backoff.reset()
+        self._repair.backoff.reset()
         return status
 
     def _is_source_leased(self) -> bool:
@@ -377,7 +341,7 @@ class IncarnationMonitor:
             role_fields = {
                 "is_source_connected": status.is_source_connected,
                 "is_applier_failed": (is_applier_stalled or is_applier_stopped)
-                and not self._is_held(self._role),
+                and not self._repair.is_held(self._role),
                 "lag_seconds": self._replica_monitor.get_lag(status),
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.
