@@ -152,9 +152,11 @@ def test_scarce_disk_space_costs_retained_copies_logs_and_placements_but_no_writ
         write_log(scenario, log_size)
         capacity = int(measure_host(scenario, host) / 0.94)
         with scenario.inject(faults.LimitDisk(host, capacity)):
-            for _ in range(7):
-                write_log(scenario, capacity // 100 + ROW_SIZE)
-                wait_until(lambda: measure_host(scenario, host) < 0.96 * capacity, "a purge", TIMEOUT)
+            # A step must not skip the range of 95 to 97.5%, above which a purge is reported as ending a hold.
+            step_size = max(ROW_SIZE, capacity // 200)
+            for _ in range(0, 7 * (capacity // 100 + ROW_SIZE), step_size):
+                write_log(scenario, step_size)
+                wait_until(lambda: measure_host(scenario, host) <= 0.951 * capacity, "a purge", TIMEOUT)
         scenario.wait_for_events("log_retention_shortened")
         assert not scenario.get_events("schedule_replacement") and not scenario.finish()
 

@@ -7,7 +7,7 @@ from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
 from ackctl.engines.mysql import files
 from ackctl.engines.mysql.clone_stream import MAX_NETWORK_TIMEOUT, MysqlCloneEndpoint
 from ackctl.engines.mysql.credentials import CLONE_USER, derive_password
-from ackctl.engines.mysql.sessions import Connector, Row, Session, StatementError
+from ackctl.engines.mysql.sessions import Connector, Row, SerialSession, Session, StatementError
 from ackctl.protocol.activity import ActivitySample
 from ackctl.transport.addresses import parse_address
 
@@ -102,11 +102,20 @@ class CloneRecipient:
         while not self._statement.done() and await self.read_status(session) is None:
             await asyncio.sleep(START_POLL_INTERVAL)
 
-    def get_completed_status(self) -> CloneStatus | None:
-        """Use no session: after a complete copy the server closes them, and takes seconds to shut down."""
-        if (error := self._get_error()) is None or error.code != RESTART_FAILED_ERROR:
-            return None
+    async def poll_status(self, sessions: SerialSession) -> CloneStatus | None:
+        """After a complete copy the server closes its sessions at any moment, also that of the statement."""
+        try:
+            if not self._is_copy_complete():
+                async with sessions.acquire() as session:
+                    return await self.read_status(session)
+        except StatementError:
+            if not (self._statement and has_complete_clone(self._context.data_directory)):
+                raise
+            await asyncio.wait([self._statement])
         return CloneStatus(copied_bytes=self._total_bytes, total_bytes=self._total_bytes, is_complete=True)
+
+    def _is_copy_complete(self) -> bool:
+        return self._get_error() is not None and has_complete_clone(self._context.data_directory)
 
     def _get_error(self) -> StatementError | None:
         return self._statement.result() if self._statement and self._statement.done() else None

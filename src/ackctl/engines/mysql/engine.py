@@ -486,10 +486,7 @@ class MysqlEngine(Engine):
 
     async def read_clone_status(self) -> CloneStatus | None:
         connection = self._connection
-        if status := connection.clone_recipient.get_completed_status():
-            return status
-        async with connection.status.acquire() as session:
-            return await connection.clone_recipient.read_status(session)
+        return await connection.clone_recipient.poll_status(connection.status)
 
     def _get_log_base(self, option_name: str) -> Path:
         options = self._imported_server.options if self._imported_server else REPLICATION_OPTIONS
