@@ -39,8 +39,6 @@ INSTANCE_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
 TRASH_DIRECTORY_NAME = ".trash"
 ANSWER_DELAY = 0.05
 """A configuration that takes longer to apply is first reported as accepted only."""
-CLOSED_EPOCH_DURATION = 30.0
-"""It is bounded because a duplicate `adopt` can close the epoch that the first one has just opened."""
 FLUSH_RETRY_DELAY = 1.0
 SHUTDOWN_GATE_TIMEOUT = 2.0
 
@@ -58,7 +56,6 @@ class Host:
         self.settings = settings
         self.listeners: set[Callable[[Observation], None]] = set()
         self.controller_count = 0
-        self._closed_epochs: dict[str, tuple[int, float]] = {}
         self._directory = Path(settings.state_directory).absolute() / "instances"
         self._directory.mkdir(exist_ok=True)
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
@@ -148,7 +145,7 @@ class Host:
             instance.log.warning("configuration_rejected", detail=conflict)
             instance.push_observation()
         elif is_promotion_in_epoch(
-            instance.state_file.current.configuration, configuration, self._get_closed_epoch(name)
+            instance.state_file.current.configuration, configuration, instance.get_closed_epoch()
         ):
             instance.log.warning("configuration_rejected", detail="a recovery has ended its epoch")
         elif instance.accept_configuration(configuration):
@@ -158,17 +155,9 @@ class Host:
 
     def close_epochs(self, clusters: Collection[str]) -> None:
         """Keep a recovery's reading true until its configurations arrive."""
-        expires_at = time.monotonic() + CLOSED_EPOCH_DURATION
-        for name, instance in self.instances.items():
+        for instance in self.instances.values():
             if instance.cluster in clusters:
-                self._closed_epochs[name] = (
-                    instance.state_file.current.configuration.version.epoch,
-                    expires_at,
-                )
-
-    def _get_closed_epoch(self, name: str) -> int | None:
-        epoch, expires_at = self._closed_epochs.get(name, (None, 0.0))
-        return epoch if time.monotonic() < expires_at else None
+                instance.close_epoch()
 
     def add_watch(self, watch: Watch) -> None:
         if instance := self.instances.get(watch.instance):

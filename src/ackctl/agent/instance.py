@@ -43,6 +43,8 @@ MAX_NOTICE_COUNT = 8
 PROGRESS_REPORT_INTERVAL = 1.0
 STATISTICS_REPORT_INTERVAL = 5.0
 MIN_URGENT_LAG_CHANGE = 0.5
+CLOSED_EPOCH_DURATION = 30.0
+"""It is bounded because a duplicate `adopt` can close the epoch that the first one has just opened."""
 
 
 def describe_error(error: BaseException) -> str:
@@ -90,6 +92,8 @@ class Instance:
         self.lease_expires_at = -math.inf
         self.last_held_set = EMPTY_GTID_SET
         self.last_status: EngineStatus | None = None
+        self._closed_epoch: int | None = None
+        self._epoch_closed_at = -math.inf
         self._pushed_observation: Observation | None = None
         self._pushed_at = -math.inf
         self._wakeup = asyncio.Event()
@@ -99,6 +103,15 @@ class Instance:
         """The highest fsynced configuration, which is the only one that may be applied."""
         assert self.state_file.durable is not None
         return self.state_file.durable.configuration
+
+    def close_epoch(self) -> None:
+        self._closed_epoch = self.state_file.current.configuration.version.epoch
+        self._epoch_closed_at = time.monotonic()
+
+    def get_closed_epoch(self) -> int | None:
+        """Return the epoch in which a promotion is rejected, because a recovery has read this instance."""
+        is_expired = time.monotonic() - self._epoch_closed_at >= CLOSED_EPOCH_DURATION
+        return None if is_expired else self._closed_epoch
 
     def accept_configuration(self, configuration: Configuration) -> bool:
         """Make `configuration` the next one to fsync, unless its version is not higher."""
