@@ -89,6 +89,7 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | Only a controller readmits a drained replica | The agent readmits while no controller is connected; the role carries the limit | The limit, because a connected controller can have lost its store. |
 | Growth puts the K-th acker in the primary's zone | Block the growth; `cross_zone_acks` by default; the new replica stands by | It stands by while there is another spare acker. Blocking fails every fleet with full zones, and the default would change all commit latencies. A cluster's only spare still acks there, and `plan` warns. |
 | A compaction drops other programs' history in etcd | A setting; a check for foreign keys | The check, before each compaction. |
+| An agent notices a silently lost controller after up to 45 s, and a replica beside a primary without an agent serves until then | A shorter heartbeat; `TCP_USER_TIMEOUT` on the stream; a ping on demand | On demand, only while a source's agent is lost. A shorter heartbeat costs idle CPU and closes the streams of a busy controller. The socket option misses a paused controller and any proxy. Both also trust a controller that is isolated from the store or does not drive the cluster, which had no bound at all. |
 
 ## Limits that stay
 
@@ -100,7 +101,6 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | SIGTERM to `mysqld`, `sql_log_bin = OFF`, a write that changes no row, a replica's read of a waiting commit | They happen inside the engine, with no point at which the agent could intervene. |
 | Every copy returns with an old disk | More than K copies have failed, and nothing else holds the writes. |
 | A second promotion drops the remote fence of the first deposed primary | That primary must also stay isolated and without an agent until then. A list of predecessors could close the gate of one that is promoted again. |
-| An agent notices a silently lost controller after up to 45 s | Until then a replica serves beside an isolated primary that has no agent. Replicas promise no freshness, and a shorter ping would close the streams of a busy controller. |
 
 ## Fault tests changed since 0.2.0
 
@@ -125,6 +125,6 @@ A line-based detector reported 80 pairs in `src/`. The 25 largest are imports, s
 and two short runs in the model's agent. Reading found what it missed: seven searches of `ack_set` for an instance,
 and two steps that each requested the primary's barrier. A count of references found no dead function.
 
-`api/types.py` became a package of requests, responses and routes. `agent/incarnation.py` still configures,
-repairs and reports in one class; they share one task so that each report is consistent. `Recovering`, `is_draining` and
+`api/types.py` became a package of requests, responses and routes. `agent/incarnation.py` still configures
+and reports in one class; they share one task so that each report is consistent. `Recovering`, `is_draining` and
 `find_differences` each still have two meanings.

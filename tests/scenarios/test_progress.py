@@ -83,6 +83,21 @@ def test_replica_that_is_isolated_with_its_primary_stops_serving(start_scenario,
         scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
 
 
+@pytest.mark.parametrize("engine", ["sim"])
+def test_replica_of_a_primary_without_its_agent_needs_a_controller_with_a_store(start_scenario):
+    """A controller that is isolated with both would not hear of a failover. `ack_floor` prevents one here."""
+    with start_scenario(rate=0.001, ack_count=2, ack_floor=2) as scenario:
+
+        def is_routed():
+            return passes_health_check(scenario.fleet, scenario.replicas[0], "/replica")
+
+        with scenario.inject(faults.Kill(f"agent:{scenario.primary}")):
+            with scenario.inject(faults.StoreDown()):
+                wait_until(lambda: not is_routed(), "the drain", TIMEOUT)
+            wait_until(is_routed, "the replica to serve again", TIMEOUT)
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
+
+
 def test_primary_keeps_its_lease_without_controllers_and_replica_agents(start_scenario):
     with start_scenario(rate=0.001) as scenario, ClientConnection(scenario, scenario.primary) as connection:
         with scenario.inject(faults.Kill(("controllers", *(f"agent:{name}" for name in scenario.replicas)))):

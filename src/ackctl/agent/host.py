@@ -13,6 +13,7 @@ from typing import Any
 import aiohttp
 
 from ackctl.agent import tombstones
+from ackctl.agent.controller_probe import ControllerProbe
 from ackctl.agent.disk.deletion import DeletionPacer
 from ackctl.agent.disk.host_monitor import HostDiskMonitor
 from ackctl.agent.instance import OPERATION_ERRORS, HostServices, Instance
@@ -55,7 +56,7 @@ class Host:
     ) -> None:
         self.settings = settings
         self.listeners: set[Callable[[Observation], None]] = set()
-        self.controller_count = 0
+        self.controller_probes: set[ControllerProbe] = set()
         self._directory = Path(settings.state_directory).absolute() / "instances"
         self._directory.mkdir(exist_ok=True)
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
@@ -71,7 +72,8 @@ class Host:
             list_instances=lambda: self.instances.values(),
             deletion_pacer=deletion_pacer,
             push_observation=self._push_observation,
-            is_controller_connected=lambda: self.controller_count > 0,
+            is_controller_connected=lambda: bool(self.controller_probes),
+            probe_controllers=self._probe_controllers,
         )
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()
@@ -198,6 +200,12 @@ class Host:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+    def _probe_controllers(self, cluster: str) -> bool:
+        now = time.monotonic()
+        probes = [probe for probe in self.controller_probes if cluster in probe.clusters]
+        # Every probe is checked, so that their timeouts run concurrently.
+        return sum(probe.check_responsiveness(now) for probe in probes) > 0
 
     def _get_assigned_ports(self) -> set[int]:
         return {instance.state_file.current.port for instance in self.instances.values()}

@@ -297,8 +297,8 @@ class IncarnationMonitor:
         return status
 
     def _is_source_leased(self) -> bool:
-        is_connected = self._instance.host.is_controller_connected()
-        return self._grantor.is_source_leased(time.monotonic(), is_controller_connected=is_connected)
+        host, cluster = self._instance.host, self._instance.cluster
+        return self._grantor.is_source_leased(time.monotonic(), lambda: host.probe_controllers(cluster))
 
     def _withdraw_confirmation(self) -> None:
         self._applied_configuration = None

@@ -64,6 +64,8 @@ class HostServices:
     deletion_pacer: DeletionPacer
     push_observation: Callable[[Observation], None]
     is_controller_connected: Callable[[], bool]
+    probe_controllers: Callable[[str], bool]
+    """Ping the controllers that drive a cluster, and return whether one of them answers in time."""
 
 
 class Instance:

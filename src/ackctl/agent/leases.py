@@ -106,9 +106,9 @@ class LeaseGrantor:
         if source in reply.waiting_sources or was_leased != self._is_source_leased:
             self.request_poll()
 
-    def is_source_leased(self, now: float, *, is_controller_connected: bool) -> bool:
+    def is_source_leased(self, now: float, probe_controllers: Callable[[], bool]) -> bool:
         """Without the source's agent, only a controller would tell this replica about a successor."""
-        return self._is_source_leased and (is_controller_connected or not self.is_source_agent_lost(now))
+        return self._is_source_leased and (not self.is_source_agent_lost(now) or probe_controllers())
 
     def is_source_agent_lost(self, now: float) -> bool:
         return self.source is not None and now - self.answered_at >= AGENT_LOSS_TIMEOUT

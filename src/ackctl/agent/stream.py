@@ -2,15 +2,18 @@
 
 import asyncio
 import contextlib
+import time
 
 import msgspec
 import structlog
 from aiohttp import WSCloseCode, WSMsgType, web
 
+from ackctl.agent.controller_probe import ControllerProbe
 from ackctl.agent.host import Host, InvalidMessageError
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.messages import (
     KEEPALIVE_INTERVAL,
+    LEASE_PROBE,
     PROTOCOL_VERSION,
     Configure,
     ControllerMessage,
@@ -33,8 +36,11 @@ class ControllerStream:
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._socket = web.WebSocketResponse(compress=False, heartbeat=PING_INTERVAL, timeout=1.0)
+        self._socket = web.WebSocketResponse(
+            autoping=False, compress=False, heartbeat=PING_INTERVAL, timeout=1.0
+        )
         self._clusters: set[str] = set()
+        self._probe = ControllerProbe(self._clusters)
         self._configured_instances: set[str] = set()
         """Instances of unsubscribed clusters whose next observation answers a `Configure`."""
         self._unsent_observations: dict[str, Observation] = {}
@@ -48,21 +54,27 @@ class ControllerStream:
         except ConnectionError:
             # The controller timed out while a partition or a pause delayed its request.
             return web.Response(status=web.HTTPRequestTimeout.status_code)
-        self._host.controller_count += 1
+        self._host.controller_probes.add(self._probe)
         self._host.listeners.add(self._queue_observation)
         self._host.disk.listeners.add(self._has_pending_report.set)
         sender = asyncio.create_task(self._send_reports())
         try:
             async for frame in self._socket:
-                if frame.type is not WSMsgType.BINARY:
+                if frame.type is WSMsgType.BINARY:
+                    self._handle_message(_decoder.decode(frame.data))
+                elif frame.type is WSMsgType.PING:
+                    with contextlib.suppress(ConnectionError):
+                        await self._socket.pong(frame.data)
+                elif frame.type is not WSMsgType.PONG:
                     raise InvalidMessageError(f"frame type={frame.type.name}; expected BINARY")
-                self._handle_message(_decoder.decode(frame.data))
+                elif frame.data == LEASE_PROBE:
+                    self._probe.record_answer()
         except (msgspec.DecodeError, InvalidMessageError) as error:
             log.warning("invalid_message", error=str(error))
             reason = str(error).encode("ascii", "replace")[:MAX_CLOSE_REASON_LENGTH]
             await self._socket.close(code=WSCloseCode.UNSUPPORTED_DATA, message=reason)
         finally:
-            self._host.controller_count -= 1
+            self._host.controller_probes.discard(self._probe)
             self._host.listeners.discard(self._queue_observation)
             self._host.disk.listeners.discard(self._has_pending_report.set)
             sender.cancel()
@@ -71,7 +83,8 @@ class ControllerStream:
     def _handle_message(self, message: ControllerMessage) -> None:
         if isinstance(message, Subscribe):
             added_clusters = set(message.added_clusters)
-            self._clusters = (self._clusters - set(message.removed_clusters)) | added_clusters
+            self._clusters.difference_update(message.removed_clusters)
+            self._clusters.update(added_clusters)
             for observation in self._host.get_observations():
                 if observation.cluster in added_clusters:
                     self._queue_observation(observation)
@@ -110,3 +123,5 @@ class ControllerStream:
                 self._unsent_observations.clear()
                 self._unconfirmed_clusters.clear()
                 await self._socket.send_bytes(msgspec.msgpack.encode(report))
+                if self._probe.take_ping(time.monotonic()):
+                    await self._socket.ping(LEASE_PROBE)

@@ -105,6 +105,7 @@ class AgentClient:
             )
         return await self._session.ws_connect(
             self._get_url(address, "/v1/stream"),
+            autoping=False,
             max_msg_size=MAX_FRAME_SIZE,
             timeout=aiohttp.ClientWSTimeout(ws_close=SOCKET_CLOSE_TIMEOUT),
         )

@@ -13,6 +13,7 @@ import structlog
 from ackctl.controller.clock import RunningClock
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.messages import (
+    LEASE_PROBE,
     PROTOCOL_VERSION,
     Configure,
     ControllerMessage,
@@ -44,6 +45,8 @@ class StreamListener(Protocol):
     def handle_mysqld_version(self, host: str, version: str) -> None: ...
 
     def handle_disk_report(self, host: str, disk: HostDisk) -> None: ...
+
+    def holds_lease(self) -> bool: ...
 
 
 class Connector(Protocol):
@@ -163,9 +166,12 @@ class HostStream:
             sender = asyncio.create_task(self._send_messages(socket))
             try:
                 async for frame in socket:
-                    if frame.type is not aiohttp.WSMsgType.BINARY:
+                    if frame.type is aiohttp.WSMsgType.BINARY:
+                        self._handle_report(_DECODER.decode(frame.data))
+                    elif frame.type is not aiohttp.WSMsgType.PING:
                         break
-                    self._handle_report(_DECODER.decode(frame.data))
+                    elif frame.data != LEASE_PROBE or self._listener.holds_lease():
+                        await socket.pong(frame.data)
             finally:
                 sender.cancel()
                 await socket.close()

@@ -7,6 +7,8 @@ two of them can drive one cluster, which costs conflicts but not safety.
 import asyncio
 import contextlib
 import hashlib
+import math
+import time
 import zlib
 from collections.abc import Callable
 
@@ -43,6 +45,7 @@ class Membership:
         self._cache = cache
         self._lease_ttl = lease_ttl
         self._lease_id: int | None = None
+        self._renewed_at = -math.inf
         self._owners: list[StoredController] = []
 
     def update_owners(self) -> None:
@@ -57,11 +60,16 @@ class Membership:
     def is_owned(self, cluster: str) -> bool:
         return self.has_joined and self.get_owner(cluster).address == self.address
 
+    def holds_lease(self) -> bool:
+        """Without a lease, another controller may drive the clusters that this one still owns."""
+        return time.monotonic() - self._renewed_at < self._lease_ttl
+
     async def keep_lease(self, reaches_most_hosts: Callable[[], bool]) -> None:
         while True:
             try:
                 async with asyncio.timeout(self._lease_ttl):
                     await self._renew_lease(reaches_most_hosts())
+                self._renewed_at = time.monotonic()
             except LeaseExpiredError:
                 logger.warning("lease expired", lease_id=self._lease_id)
                 self._lease_id = None

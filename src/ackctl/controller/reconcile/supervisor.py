@@ -85,6 +85,9 @@ class Supervisor:
             if needs_pass and (reconciler := self.reconcilers.get(usage.cluster)):
                 reconciler.schedule_pass()
 
+    def holds_lease(self) -> bool:
+        return self._membership.holds_lease()
+
     def _has_pending_host(self) -> bool:
         return bool(self._pending_hosts)
 

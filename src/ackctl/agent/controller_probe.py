@@ -1,0 +1,38 @@
+"""Finds out, on demand, whether a connected controller would still announce a failover.
+
+An open stream proves nothing: its controller may be partitioned, paused, or cut off from the store.
+"""
+
+import math
+from collections.abc import Set
+
+from ackctl.protocol.messages import KEEPALIVE_INTERVAL
+
+PROBE_TIMEOUT = 4.0
+"""Seconds. It matters only while a primary's agent is lost too, and its expiry closes no stream."""
+
+
+class ControllerProbe:
+    """For one stream. No ping is sent until an answer is needed, so a healthy host pays nothing."""
+
+    def __init__(self, clusters: Set[str]) -> None:
+        self.clusters = clusters
+        """The stream's subscriptions."""
+        self._requested_at: float | None = None
+        self._sent_at = -math.inf
+
+    def check_responsiveness(self, now: float) -> bool:
+        """Request an answer, and return False if an earlier request is overdue."""
+        if self._requested_at is None:
+            self._requested_at = now
+        return now - self._requested_at < PROBE_TIMEOUT
+
+    def take_ping(self, now: float) -> bool:
+        """Return whether to send a ping. It is repeated, because a controller without a lease drops it."""
+        if self._requested_at is None or now - self._sent_at < KEEPALIVE_INTERVAL:
+            return False
+        self._sent_at = now
+        return True
+
+    def record_answer(self) -> None:
+        self._requested_at = None
