@@ -2,75 +2,112 @@
 
 import pytest
 
-from ackctl.agent.transfer.relay.chain import Chain, Interval
+from ackctl.agent.transfer.relay.chain import Chain
 from ackctl.agent.transfer.relay.messages import MemberReport
+from tests.support.chain_model import ChainModel, create_varying_rate
 
 NAMES = "abcd"
-CAP, BUFFER_SIZE, DURATION, STEP = 1000, 500, 200, 0.25
-MAX_DELAY = 0.05 * DURATION
+SLOW_RATE = 0.25
 
 
-def simulate_chain(outbound=(), inbound=(), disks=(), silent=lambda name, now: False):
-    """Return the removed members and the duration over T. Each named resource has a quarter of the cap."""
-
-    def get_limit(slow_names, name):
-        return CAP * STEP * (0.25 if name in slow_names else 1.25)
-
-    chain, now = Chain(NAMES), 0.0
-    received, consumed, busy_seconds = (dict.fromkeys(("donor", *NAMES), 0) for _ in range(3))
-    while chain.get_retained_offset() < CAP * DURATION:
-        now += STEP
-        sender, order = "donor", [name for name in chain.get_order(now) if not silent(name, now)]
-        link_size = min(CAP * STEP, get_limit(outbound, "donor"), get_limit(inbound, order and order[0]))
-        size = min(link_size, chain.get_retained_offset() + BUFFER_SIZE - received["donor"]) if order else 0
-        received["donor"] += size
-        for name in order:
-            hop_size = min(get_limit(outbound, sender), get_limit(inbound, name))
-            received[name] += max(0, min(hop_size, received[sender] - received[name]))
-            consumed[name] = min(received[name], consumed[name] + get_limit(disks, name))
-            busy_seconds[name] += STEP * (consumed[name] < received[name])
-            sender = name
-        for name in NAMES:
-            report = MemberReport(
-                member=name,
-                received_offset=received[name],
-                consumed_offset=consumed[name],
-                busy_seconds=busy_seconds[name],
-            )
-            if not silent(name, now):
-                chain.add_report(report, now)
-        blocked_seconds = STEP * (1 - size / link_size)
-        link_seconds = (STEP - blocked_seconds) * (link_size < CAP * STEP)
-        chain.evaluate_interval(
-            Interval(STEP, blocked_seconds, link_seconds, CAP), BUFFER_SIZE, MAX_DELAY, now
-        )
-    return "".join(chain.removal_causes), now / DURATION
+@pytest.mark.parametrize("resource", ["inbound", "disks"])
+@pytest.mark.parametrize("names", ["ab", NAMES])
+@pytest.mark.parametrize("index", [0, 1, -1])
+@pytest.mark.parametrize("start_time", [0, 150])
+def test_only_the_member_that_receives_or_stores_slowly_leaves(resource, names, index, start_time):
+    rates = {names[index]: lambda now: SLOW_RATE if now >= start_time else 1.25}
+    result = ChainModel(names, **{resource: rates}).run_clone()
+    assert result.removed_names == names[index]
+    assert result.duration < 1.1
 
 
-@pytest.mark.parametrize("resource", ["outbound", "inbound", "disks"])
-@pytest.mark.parametrize("name", NAMES)
-def test_only_the_slow_member_leaves(resource, name):
-    removed_names, duration = simulate_chain(**{resource: (name,)})
-    assert removed_names == ("" if (resource, name) == ("outbound", NAMES[-1]) else name)
-    assert duration < 1.1
+@pytest.mark.parametrize("names", ["ab", NAMES])
+@pytest.mark.parametrize("index", [0, 1, -1])
+def test_member_that_sends_slowly_keeps_its_copy_at_the_end_of_the_chain(names, index):
+    result = ChainModel(names, outbound={names[index]: SLOW_RATE}).run_clone()
+    assert (result.removed_names, result.order[-1]) == ("", names[index])
+    assert result.duration < 1.05
+
+
+@pytest.mark.parametrize("resource", ["inbound", "disks"])
+@pytest.mark.parametrize("rate", [SLOW_RATE, 0])
+def test_two_slow_members_both_leave(resource, rate):
+    result = ChainModel(NAMES, **{resource: dict.fromkeys("bc", rate)}).run_clone()
+    assert sorted(result.removed_names) == ["b", "c"]
+    assert result.duration < 1.2
+
+
+def test_one_of_two_members_that_send_slowly_leaves():
+    result = ChainModel(NAMES, outbound=dict.fromkeys("ac", SLOW_RATE)).run_clone()
+    assert result.removed_names in ("a", "c")
+    assert result.duration < 1.2
 
 
 @pytest.mark.parametrize(
-    "slow_resources",
-    [{}, {"outbound": ("donor",)}, *({name: tuple(NAMES)} for name in ("outbound", "inbound", "disks"))],
+    "rates",
+    [
+        {},
+        {"outbound": {"donor": SLOW_RATE}},
+        *({name: dict.fromkeys(NAMES, SLOW_RATE)} for name in ("outbound", "inbound", "disks")),
+        *(
+            {name: dict(zip(NAMES, (0.3, 0.25, 0.28, 0.33), strict=True))}
+            for name in ("outbound", "inbound", "disks")
+        ),
+        {"outbound": {"donor": 0.3}, "disks": {"b": SLOW_RATE}},
+    ],
 )
-def test_nobody_leaves_if_that_would_not_help(slow_resources):
-    assert simulate_chain(**slow_resources)[0] == ""
+def test_nobody_leaves_if_that_would_not_help(rates):
+    assert ChainModel(NAMES, **rates).run_clone().removed_names == ""
+
+
+def test_receiver_is_not_blamed_for_two_slow_senders():
+    result = ChainModel(
+        "ab", outbound={"donor": lambda now: 1 if now < 3 else 0.3, "a": SLOW_RATE}
+    ).run_clone()
+    assert result.removed_names == ""
+
+
+@pytest.mark.parametrize(
+    ("names", "rate", "start_time", "expected"),
+    [
+        pytest.param("ab", 0.6, 0, "", id="second_copy_costs_more_than_one_member_gains"),
+        pytest.param("abcdef", 0.6, 0, "b", id="five_members_gain_more"),
+        pytest.param("abcdef", 0.6, 150, "", id="late_in_the_copy_they_do_not"),
+        pytest.param("abcdef", SLOW_RATE, 194.5, "", id="total_delay_is_within_the_target"),
+    ],
+)
+def test_removal_depends_on_what_remains_to_be_gained(names, rate, start_time, expected):
+    result = ChainModel(names, inbound={"b": lambda now: rate if now >= start_time else 1.25}).run_clone()
+    assert result.removed_names == expected
+
+
+@pytest.mark.parametrize("duration", [5, 50])
+@pytest.mark.parametrize("seed", range(8))
+def test_nobody_leaves_on_links_that_vary_below_the_cap(duration, seed):
+    """At a cap of 200 MB/s, each link carries 30 to 80 MB/s."""
+    outbound = {name: create_varying_rate(f"{seed} {name}", 0.15, 0.4, 10) for name in ("donor", "a", "b")}
+    assert ChainModel("ab", duration, outbound=outbound).run_clone().removed_names == ""
+
+
+def test_rare_pauses_of_a_disk_do_not_remove_its_member():
+    result = ChainModel(NAMES, disks={"b": lambda now: 0 if now % 20 < 3 else 1.25}).run_clone()
+    assert result.removed_names == ""
+
+
+def test_member_that_stops_after_a_fruitless_trial_leaves():
+    disks = dict.fromkeys(NAMES, SLOW_RATE) | {"b": lambda now: SLOW_RATE if now < 9.5 else 0}
+    assert ChainModel(NAMES, disks=disks).run_clone().removed_names == "b"
 
 
 def test_unreachable_member_leaves_only_after_the_permitted_delay():
-    assert simulate_chain(silent=lambda name, now: name == "b" and 50 < now < 49 + MAX_DELAY)[0] == ""
-    removed_names, duration = simulate_chain(silent=lambda name, now: name == "b" and now > 50)
-    assert removed_names == "b" and duration < 1.1
+    result = ChainModel(NAMES, is_silent=lambda name, now: name == "b" and 50 < now < 59).run_clone()
+    assert result.removed_names == ""
+    result = ChainModel(NAMES, is_silent=lambda name, now: name == "b" and now > 50).run_clone()
+    assert result.removed_names == "b" and result.duration < 1.1
 
 
 def test_nobody_leaves_while_the_donor_is_cut_off():
-    assert simulate_chain(silent=lambda name, now: 50 < now < 500)[0] == ""
+    assert ChainModel(NAMES, is_silent=lambda name, now: 50 < now < 500).run_clone().removed_names == ""
 
 
 def report_requests(chain, names, requests, now=0.0):

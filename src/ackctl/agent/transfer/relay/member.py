@@ -23,7 +23,7 @@ from ackctl.agent.transfer.relay.messages import (
     read_message,
     send_message,
 )
-from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, Stopwatch, TokenBucket
+from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, TokenBucket
 from ackctl.agent.transfer.relay.stream_buffer import StreamBuffer
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.engines.clone_stream import CloneStreamError, write_bytes
@@ -54,7 +54,6 @@ class MemberRelay:
         self._has_new_route = asyncio.Event()
         self._requests: tuple[bytes, ...] = ()
         self._consumed_offset = 0
-        self._busy_stopwatch = Stopwatch()
         self._share = 1.0
         self._is_leaving = False
         self._report_task = asyncio.create_task(self._report_until_removal())
@@ -96,8 +95,7 @@ class MemberRelay:
                 continue
             chunk = await self._buffer.read_chunk(self._consumed_offset, MAX_CHUNK_SIZE)
             write_bytes(writer, chunk)
-            with self._busy_stopwatch:
-                await writer.drain()
+            await writer.drain()
             self._consumed_offset += len(chunk)
             await self._wait_for_batch(self._consumed_offset)
         return self._route.end_cause
@@ -123,7 +121,6 @@ class MemberRelay:
             address=self._settings.peer_address,
             received_offset=self._buffer.end_offset,
             consumed_offset=self._consumed_offset,
-            busy_seconds=self._busy_stopwatch.get_seconds(),
             share=self._share,
             requests=self._requests,
             is_leaving=self._is_leaving,

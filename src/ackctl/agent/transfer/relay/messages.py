@@ -83,8 +83,6 @@ class MemberReport(Struct, frozen=True, kw_only=True, tag=True):
     address: str = ""
     received_offset: int = 0
     consumed_offset: int = 0
-    busy_seconds: float = 0.0
-    """The total time for which the relay has waited for its recipient."""
     share: float = 1.0
     requests: tuple[bytes, ...] = ()
     """All that the recipient has sent."""

@@ -8,7 +8,8 @@ from time import monotonic
 
 import msgspec
 
-from ackctl.agent.transfer.relay.chain import Chain, Interval
+from ackctl.agent.transfer.relay.bottleneck import PROBE_DURATION, Interval, StreamLimits
+from ackctl.agent.transfer.relay.chain import Chain
 from ackctl.agent.transfer.relay.messages import (
     CONNECTION_ERRORS,
     MemberReport,
@@ -30,15 +31,16 @@ from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
 BUFFER_DURATION = 0.5
 MIN_BUFFER_SIZE = 8 * 1024**2
 MAX_BUFFER_SIZE = 64 * 1024**2
-"""No relay holds more, because the source reads no further ahead of the slowest member."""
+"""The source reads this far ahead of the slowest member, or twice as far in a probe. No relay holds more."""
 EVALUATION_INTERVAL = 0.25
-MIN_DELAY_LIMIT = 5.0
-MAX_DELAY_SHARE = 0.05
-"""One member may delay the others by this part of the clone's duration at the cap."""
 MIN_ORPHAN_TIMEOUT = 1800.0
 """Without any member, the source waits this long, or as long as the copied data took."""
 
 _DECODER = msgspec.msgpack.Decoder[MemberReport | Subscription](MemberReport | Subscription)
+
+
+def _compute_buffer_size(rate: float, duration: float) -> int:
+    return max(MIN_BUFFER_SIZE, min(int(rate * duration), MAX_BUFFER_SIZE))
 
 
 class SourceRelay:
@@ -50,14 +52,14 @@ class SourceRelay:
         self._has_chain_changed = asyncio.Event()
         self._buffer = StreamBuffer()
         self._share = self._member_share = 1.0
-        self._retained_offset = 0
+        self._max_read_offset = 0
         self._reported_at = monotonic()
         self._donor: DonorConnection | None = None
         self._end_cause: str | None = None
         self._sender: PacedSender | None = None
         self._is_superseded = asyncio.Event()
         self._sender_lock = asyncio.Lock()
-        self._blocked_stopwatch, self._link_stopwatch = Stopwatch(), Stopwatch()
+        self._link_stopwatch = Stopwatch()
 
     def apply_update(self, update: RelayUpdate) -> RelayStatus:
         self._share = update.share or self._share
@@ -90,21 +92,22 @@ class SourceRelay:
     def _get_rate_limit(self) -> float:
         return self._sender.get_rate_limit() if self._sender else self._get_max_rate()
 
-    def _get_buffer_size(self) -> int:
-        return max(MIN_BUFFER_SIZE, min(int(self._limits.max_rate * BUFFER_DURATION), MAX_BUFFER_SIZE))
-
     def _get_copy_seconds(self) -> float:
         return self._buffer.end_offset / self._limits.max_rate
 
-    def _get_max_delay(self) -> float:
-        """Stay below the time after which the planner would fail the waiting members for a stall."""
-        stall_limit = self._limits.stall_timeout / 2 + self._get_copy_seconds()
-        duration = self._settings.data_size / self._limits.max_rate
-        return max(MIN_DELAY_LIMIT, min(MAX_DELAY_SHARE * duration, stall_limit))
+    def _get_stream_limits(self) -> StreamLimits:
+        max_rate = self._limits.max_rate
+        return StreamLimits(
+            data_size=self._settings.data_size,
+            max_rate=max_rate,
+            buffer_size=_compute_buffer_size(max_rate, BUFFER_DURATION),
+            probe_size=_compute_buffer_size(max_rate, PROBE_DURATION),
+            stall_limit=self._limits.stall_timeout / 2 + self._get_copy_seconds(),
+        )
 
     async def _forward_requests(self) -> None:
         while self._chain.members:
-            timeout = max(self._get_max_delay(), self._limits.stall_timeout / 2)
+            timeout = max(self._get_stream_limits().get_max_delay(), self._limits.stall_timeout / 2)
             if (request := self._chain.merge_request(timeout, monotonic())) is None or self._end_cause:
                 self._has_chain_changed.clear()
                 await self._has_chain_changed.wait()
@@ -122,20 +125,16 @@ class SourceRelay:
     async def _evaluate_members(self) -> None:
         while monotonic() - self._reported_at < max(MIN_ORPHAN_TIMEOUT, self._get_copy_seconds()):
             started_at = monotonic()
-            blocked_seconds = self._blocked_stopwatch.get_seconds()
             link_seconds = self._link_stopwatch.get_seconds()
             await asyncio.sleep(EVALUATION_INTERVAL)
             interval = Interval(
                 duration=monotonic() - started_at,
-                blocked_seconds=self._blocked_stopwatch.get_seconds() - blocked_seconds,
                 link_seconds=self._link_stopwatch.get_seconds() - link_seconds,
                 permitted_rate=self._get_max_rate(),
             )
             # A pause of this process is no member's fault.
             if interval.duration < 2 * EVALUATION_INTERVAL:
-                self._chain.evaluate_interval(
-                    interval, self._get_buffer_size(), self._get_max_delay(), monotonic()
-                )
+                self._chain.evaluate_interval(interval, self._get_stream_limits(), monotonic())
 
     async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(*CONNECTION_ERRORS):
@@ -152,8 +151,9 @@ class SourceRelay:
         chain.add_report(report, now)
         if report.is_leaving:
             chain.remove_member(report.member, "its relay has exited")
-        self._retained_offset, self._member_share = chain.get_retained_offset(), chain.get_share(now)
-        self._buffer.discard_before(self._retained_offset)
+        retained_offset, self._member_share = chain.get_retained_offset(), chain.get_share(now)
+        self._max_read_offset = retained_offset + chain.get_read_ahead_size(self._get_stream_limits(), now)
+        self._buffer.discard_before(retained_offset)
         self._has_chain_changed.set()
         if report.member not in chain.members:
             return Route(removal_cause=chain.removal_causes.get(report.member, "its source has ended"))
@@ -163,7 +163,7 @@ class SourceRelay:
         return Route(
             upstream_address=upstream.address if upstream else self._settings.peer_address,
             upstream_offset=upstream.received_offset if upstream else self._buffer.end_offset,
-            retained_offset=self._retained_offset,
+            retained_offset=retained_offset,
             end_offset=self._buffer.end_offset if self._end_cause else None,
             end_cause=self._end_cause or "",
             rate_limit=self._get_rate_limit(),
@@ -188,10 +188,7 @@ class SourceRelay:
     async def _read_chunk(self, offset: int, max_size: int) -> bytes:
         buffer = self._buffer
         while offset >= buffer.end_offset:
-            if buffer.end_offset - self._retained_offset >= self._get_buffer_size():
-                with self._blocked_stopwatch:
-                    await buffer.wait_for_change()
-            elif self._donor is None or self._end_cause:
+            if buffer.end_offset >= self._max_read_offset or self._donor is None or self._end_cause:
                 await buffer.wait_for_change()
             else:
                 try:
