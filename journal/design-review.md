@@ -90,6 +90,7 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | Growth puts the K-th acker in the primary's zone | Block the growth; `cross_zone_acks` by default; the new replica stands by | It stands by while there is another spare acker. Blocking fails every fleet with full zones, and the default would change all commit latencies. A cluster's only spare still acks there, and `plan` warns. |
 | A compaction drops other programs' history in etcd | A setting; a check for foreign keys | The check, before each compaction. |
 | An agent notices a silently lost controller after up to 45 s, and a replica beside a primary without an agent serves until then | A shorter heartbeat; `TCP_USER_TIMEOUT` on the stream; a ping on demand | On demand, only while a source's agent is lost. A shorter heartbeat costs idle CPU and closes the streams of a busy controller. The socket option misses a paused controller and any proxy. Both also trust a controller that is isolated from the store or does not drive the cluster, which had no bound at all. |
+| A second promotion drops the remote fence of the first deposed primary | A list in the primary's role; fence every detached member; a mark on the deposed instance, sent in the manifest | The mark. A role is also lost in an ordered or aborted failover and in a recovery, and the second option costs each promotion a login for each member. The mark ends when the instance is admitted or promoted, so no later primary closes its gate. Two more gaps appeared: a primary whose agent failed just after its fence was recorded got no remote fence, and a restarted former primary still ran its own, against an instance that could have succeeded it. |
 
 ## Limits that stay
 
@@ -100,7 +101,6 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | Only the disk bounds relay logs | A receiver stops at an eighth of the reserve. A long `ALTER` holds every applier at once, so a lower bound would stop all acks, and so all writes, while the disks have room. |
 | SIGTERM to `mysqld`, `sql_log_bin = OFF`, a write that changes no row, a replica's read of a waiting commit | They happen inside the engine, with no point at which the agent could intervene. |
 | Every copy returns with an old disk | More than K copies have failed, and nothing else holds the writes. |
-| A second promotion drops the remote fence of the first deposed primary | That primary must also stay isolated and without an agent until then. A list of predecessors could close the gate of one that is promoted again. |
 
 ## Fault tests changed since 0.2.0
 

@@ -59,6 +59,23 @@ def test_isolated_primary_without_its_agent_is_fenced_when_the_partition_heals(s
         scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
 
 
+@pytest.mark.parametrize("engine", ["sim"])
+def test_second_successor_fences_the_first_deposed_primary(start_scenario):
+    with (
+        start_scenario(rate=0.001, replicas=3) as scenario,
+        ClientConnection(scenario, scenario.primary) as connection,
+    ):
+        scenario.inject(faults.Kill(f"agent:{scenario.primary}"))
+        with scenario.inject(faults.Partition(scenario.primary)):
+            successor = wait_for_routed_successor(scenario)
+            wait_until(lambda: scenario.write(successor) == SUCCESS, "a write to the successor", TIMEOUT)
+            scenario.inject(faults.Kill(f"host:{successor}"))
+            scenario.wait_for_events("promote", 2)
+            assert connection.can_read()
+        wait_until(lambda: not connection.can_read(), "the second successor to close the gate", TIMEOUT)
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
+
+
 @pytest.mark.parametrize("has_primary_agent", [True, False])
 def test_replica_that_is_isolated_with_its_primary_stops_serving(start_scenario, has_primary_agent):
     with start_scenario(rate=0.001, ack_count=2, ack_floor=2) as scenario:

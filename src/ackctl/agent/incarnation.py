@@ -14,7 +14,7 @@ from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance,
 from ackctl.agent.leases import LeaseGrantor
 from ackctl.agent.log_tail import find_markers, needs_stop_for_demotion, stop_when_deposed, track_semi_sync
 from ackctl.agent.no_op_writer import NoOpWriter
-from ackctl.agent.predecessor import PredecessorFence, find_predecessor
+from ackctl.agent.predecessor import PredecessorFence
 from ackctl.agent.provisioning import abort_abandoned_clones
 from ackctl.agent.received_log import track_received_log
 from ackctl.agent.replica_monitor import ReplicaMonitor
@@ -129,7 +129,7 @@ class IncarnationMonitor:
             self._gate.stop_watchdog()
             self._gate.cancel_markers()
             instance.host.leases.remove_instance(self._grantor)
-            self._predecessor_fence.set_predecessor(None)
+            self._predecessor_fence.update_predecessors(FENCED_ROLE, None)
             self._catch_up_pacer.close_proxy()
             self._no_op_writer.cancel_commits()
 
@@ -291,7 +291,7 @@ class IncarnationMonitor:
             self._gate.cancel_markers()
             self._gate = WriteGate(self._instance)
         self._applied_configuration, self._role = configuration, role
-        self._predecessor_fence.set_predecessor(find_predecessor(configuration))
+        self._predecessor_fence.update_predecessors(role, configuration.manifest)
         self._role_changed_at = time.monotonic()
         self._repair.backoff.reset()
         return status

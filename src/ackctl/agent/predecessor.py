@@ -3,7 +3,7 @@
 import asyncio
 
 from ackctl.agent.instance import OPERATION_ERRORS, Instance
-from ackctl.protocol.configuration import Configuration, Predecessor, PrimaryRole
+from ackctl.protocol.configuration import Manifest, Predecessor, PrimaryRole, Role
 
 REMOTE_GATE_TIMEOUT = 2.0
 RETRY_DELAY = 0.5
@@ -20,32 +20,22 @@ async def close_predecessor_gate(instance: Instance, predecessor: Predecessor) -
     return None
 
 
-def find_predecessor(configuration: Configuration) -> Predecessor | None:
-    """Return the predecessor in a primary's role, while it is a member of the cluster."""
-    role, manifest = configuration.role, configuration.manifest
-    if not isinstance(role, PrimaryRole) or role.predecessor is None:
-        return None
-    is_member = manifest is None or role.predecessor.instance in dict(manifest.members)
-    return role.predecessor if is_member else None
-
-
 class PredecessorFence:
-    """Retries in the background until the predecessor answers or leaves the cluster."""
+    """Retries in the background until each predecessor answers or leaves the manifest."""
 
     def __init__(self, instance: Instance) -> None:
         self._instance = instance
-        self._predecessor: Predecessor | None = None
-        self._task: asyncio.Task[None] | None = None
+        self._tasks: dict[Predecessor, asyncio.Task[None]] = {}
 
-    def set_predecessor(self, predecessor: Predecessor | None) -> None:
-        if predecessor == self._predecessor:
-            return
-        if self._task:
-            self._task.cancel()
-        self._predecessor = predecessor
-        self._task = asyncio.create_task(self._retry_closure(predecessor)) if predecessor else None
+    def update_predecessors(self, role: Role, manifest: Manifest | None) -> None:
+        """`role` is in effect. A restarted primary has none, and a predecessor may have succeeded it."""
+        predecessors = manifest.predecessors if manifest and isinstance(role, PrimaryRole) else ()
+        for predecessor in self._tasks.keys() - predecessors:
+            self._tasks.pop(predecessor).cancel()
+        for predecessor in predecessors - self._tasks.keys():
+            self._tasks[predecessor] = asyncio.create_task(self._retry_closure(predecessor))
 
     async def _retry_closure(self, predecessor: Predecessor) -> None:
         # A MySQL login can drop a cancellation, so the loop also checks that it is still needed.
-        while predecessor == self._predecessor and await close_predecessor_gate(self._instance, predecessor):
+        while predecessor in self._tasks and await close_predecessor_gate(self._instance, predecessor):
             await asyncio.sleep(RETRY_DELAY)

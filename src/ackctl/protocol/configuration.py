@@ -111,7 +111,7 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     passed_barrier: Version = INITIAL_VERSION
     """After a local release of waiting commits, the gate stays closed until this exceeds `released_at`."""
     predecessor: Predecessor | None = None
-    """The agent closes its gate over the network, and retries until that succeeds."""
+    """The one that this promotion has deposed. `Manifest.predecessors` has it too, for the retries."""
     no_op_set: GtidSet = EMPTY_GTID_SET
     """The agent commits an empty transaction for each of these GTIDs that the primary lacks."""
 
@@ -195,6 +195,8 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     replica_count: int
     last_instance_number: int
     members: tuple[tuple[str, ManifestMember], ...]
+    predecessors: tuple[Predecessor, ...] = ()
+    """The primary's agent closes their gates over the network, and retries until that succeeds."""
     disposition: Disposition | None = None
     is_ended: bool = False
     """The deletion or release can no longer be cancelled."""

@@ -69,14 +69,16 @@ class ClusterEvidence:
             self.get_evidence(instance) if instance and instance.configuration.role == FENCED_ROLE else None
         )
 
-    def may_primary_hold_lease(self) -> bool:
-        """Return whether the primary is not known to have stopped, and a fenced acker's grant still runs."""
+    def may_primary_serve(self) -> bool:
+        """Return whether the primary is known neither to be fenced nor to have exited."""
         if self.primary is None or self.get_fenced_evidence(self.primary):
             return False
         observation = self.get_current_observation(self.primary)
-        if observation and observation.state in (InstanceState.DOWN, InstanceState.WIPED):
-            return False
-        return any(
+        return observation is None or observation.state not in (InstanceState.DOWN, InstanceState.WIPED)
+
+    def may_primary_hold_lease(self) -> bool:
+        """Return whether the primary may serve, and a fenced acker's grant still runs."""
+        return self.may_primary_serve() and any(
             (evidence := self.get_fenced_evidence(replica)) and evidence.is_lease_granted
             for replica in self.replicas
         )

@@ -12,6 +12,7 @@ from ackctl.protocol.configuration import (
     Configuration,
     Disposition,
     Lifecycle,
+    Predecessor,
     Preparation,
     PreparationKind,
     PrimaryRole,
@@ -119,6 +120,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """What the instance had applied when it was stopped. None if it was not healthy then."""
     reuse: ReuseProgress | None = None
     """Set from the reuse of a retained copy until it has caught up."""
+    pending_fence: Predecessor | None = None
+    """Set from a failover that deposes the instance without its agent, until that agent confirms a role."""
     notice_sequence: int = 0
 
     @property

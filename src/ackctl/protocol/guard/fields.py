@@ -100,6 +100,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "stopped_at": STEP,  # Policy
         "retained_set": STEP,  # Policy
         "reuse": STEP,  # Policy
+        "pending_fence": STEP,  # Rule 13
         "notice_sequence": STEP,  # Policy
     },
     Configuration: {

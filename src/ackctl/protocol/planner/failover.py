@@ -1,5 +1,7 @@
 """Rule 9: detect a failed primary, fence the members, and promote one that holds every acknowledged write."""
 
+from msgspec.structs import replace
+
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
@@ -68,6 +70,8 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
         yield AbortFailover(primary.name, "no replica could be promoted in time")
     if isinstance(decision, Promote) and view.may_primary_hold_lease():
         decision = Wait(AwaitingLeaseExpiry(primary.name))
+    elif isinstance(decision, Promote) and primary.member == view.record.primary:
+        decision = replace(decision, may_primary_serve=view.may_primary_serve())
     yield decision
 
 
@@ -224,7 +228,9 @@ class _Election:
         candidates = [item for item in candidates if held_counts[item.name] == max(held_counts.values())]
         member, evidence = self._choose_candidate(candidates)
         lost_set = self._get_required_set(self.fenced_ackers) - evidence.held_set
-        step = PromoteWithDataLoss(member, evidence.held_set, self._get_missing_instances(), lost_set)
+        step = PromoteWithDataLoss(
+            member, evidence.held_set, missing_instances=self._get_missing_instances(), lost_set=lost_set
+        )
         return self._await_apply(evidence) or step
 
     def _choose_candidate(self, candidates: list[InstanceRecord]) -> tuple[Member, Observation]:

@@ -46,6 +46,7 @@ def create_manifest(record: ClusterRecord) -> Manifest:
         members=tuple(
             (name, create_manifest_member(instance)) for name, instance in record.instances.items()
         ),
+        predecessors=tuple(item.pending_fence for item in record.instances.values() if item.pending_fence),
     )
 
 

@@ -283,6 +283,7 @@ class _Recovery:
             request=RequestedReplacement() if member.is_replacement_requested else None,
             is_leaving=member.is_removed,
             stopped_at=self.now if member.is_removed else None,
+            pending_fence=next((item for item in self.manifest.predecessors if item.instance == name), None),
         )
         if (found := self.found_members.get(name)) is None:
             is_wiped = member.has_data and member.host in self.inventory.entries

@@ -30,10 +30,10 @@ def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> Cluste
     return replace(record, ack_count=ack_count, barrier_requested_at=now, failover=None, switchover=None)
 
 
-def _find_unfenced_predecessor(record: ClusterRecord) -> Predecessor | None:
+def _find_unfenced_predecessor(record: ClusterRecord, may_primary_serve: bool) -> Predecessor | None:
     """Return the primary if a failover has found no agent to fence it."""
     failover, primary = record.failover, record.primary
-    if primary and record.primary_role and failover:
+    if primary and failover and (record.primary_role or may_primary_serve):
         address = record.instances[primary.instance].peer_address
         may_be_reachable = failover.is_primary_running or failover.is_ordered
         return Predecessor(*primary, address, may_be_reachable) if address else None
@@ -117,9 +117,12 @@ class Promote(Step, frozen=True):
 
     member: Member
     held_set: GtidSet
+    may_primary_serve: bool = False
+    """The old primary's agent has reported neither its fence nor its exit."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        predecessor = _find_unfenced_predecessor(record)
+        if predecessor := _find_unfenced_predecessor(record, self.may_primary_serve):
+            record = record_updates.update_instance(record, predecessor.instance, pending_fence=predecessor)
         record = _order_tail_cut(record, self.held_set)
         if record.primary and record.failover:
             # Also for a fenced primary: only a new version brings its agent the manifest with the successor.
@@ -136,7 +139,12 @@ class Promote(Step, frozen=True):
             )
             record = record_updates.clear_ack_failures(record, name)
         record = record_updates.update_instance(
-            record, self.member.instance, is_leaving=False, unhealthy_since=None, needs_settings_check=False
+            record,
+            self.member.instance,
+            is_leaving=False,
+            unhealthy_since=None,
+            needs_settings_check=False,
+            pending_fence=None,
         )
         record = record_updates.issue_version(record)
         durability = Durability(
@@ -167,8 +175,8 @@ class ResumePrimary(Promote, frozen=True):
 
 
 class PromoteWithDataLoss(Promote, frozen=True):
-    missing_instances: tuple[str, ...]
-    lost_set: GtidSet
+    missing_instances: tuple[str, ...] = ()
+    lost_set: GtidSet = EMPTY_GTID_SET
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if record.instances[name := self.member.instance].is_defective:

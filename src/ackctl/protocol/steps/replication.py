@@ -131,6 +131,7 @@ class AllowReplica(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.update_instance(record, self.instance, pending_fence=None)
         return record_updates.allow_replica(record, self.instance, now)
 
     def describe(self) -> str:
