@@ -11,6 +11,7 @@ from pathlib import Path
 import uvloop
 
 from ackctl.agent.host import Host, open_host
+from ackctl.agent.main import tune_garbage_collector
 from ackctl.agent.server import serve_host
 from ackctl.agent.settings import AgentSettings
 from ackctl.protocol.observation import Observation
@@ -38,4 +39,5 @@ async def serve_agent(settings: AgentSettings, table: StateTable) -> None:
 if __name__ == "__main__":
     agent_settings = load_settings(sys.argv[-1], AgentSettings)
     configure_logging(agent_settings.log_level)
+    tune_garbage_collector()
     uvloop.run(serve_agent(agent_settings, StateTable(Path(sys.argv[1]))))

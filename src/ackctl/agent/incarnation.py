@@ -26,7 +26,7 @@ from ackctl.agent.roles import (
     find_differences,
     find_guarantee_violation,
 )
-from ackctl.agent.timing import MIN_POLL_INTERVAL, Backoff, RateMeter, get_wait_poll_interval
+from ackctl.agent.timing import MIN_POLL_INTERVAL, Backoff, RateMeter, align_interval, get_wait_poll_interval
 from ackctl.agent.transfer.catch_up import CatchUpPacer
 from ackctl.agent.warning_filter import WarningFilter
 from ackctl.agent.write_gate import WriteGate
@@ -121,7 +121,7 @@ class IncarnationMonitor:
                     timeout = backoff.schedule_retry(time.monotonic())
                 else:
                     backoff.reset()
-                    timeout = self._get_poll_interval(status)
+                    timeout = align_interval(self._get_poll_interval(status), time.monotonic())
                 self._start_state_flush()
                 await instance.wait_for_wakeup(timeout)
         finally:
@@ -156,7 +156,9 @@ class IncarnationMonitor:
 
     def _start_state_flush(self) -> None:
         """The gate and the reports must not wait for the disk."""
-        if self._flush_task is None or self._flush_task.done():
+        state_file = self._instance.state_file
+        is_needed = state_file.current != state_file.durable or self._flush_error
+        if is_needed and (self._flush_task is None or self._flush_task.done()):
             self._flush_task = asyncio.create_task(self._flush_state())
 
     async def _flush_state(self) -> None:

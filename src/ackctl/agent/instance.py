@@ -19,6 +19,7 @@ from ackctl.agent.leases import LeaseExchange
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.start_tracker import StartTracker
 from ackctl.agent.state_file import StateFile
+from ackctl.agent.timing import TICK_DURATION, wait_for_event
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.transfer.relay_process import stop_relays
@@ -40,7 +41,7 @@ from ackctl.transport.addresses import format_address
 OPERATION_TIMEOUT = 10.0
 OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
 MAX_NOTICE_COUNT = 8
-PROGRESS_REPORT_INTERVAL = 1.0
+PROGRESS_REPORT_INTERVAL = 1.0 - TICK_DURATION
 STATISTICS_REPORT_INTERVAL = 5.0
 MIN_URGENT_LAG_CHANGE = 0.5
 CLOSED_EPOCH_DURATION = 30.0
@@ -137,9 +138,7 @@ class Instance:
         self._wakeup.set()
 
     async def wait_for_wakeup(self, timeout: float | None) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout):
-                await self._wakeup.wait()
+        await wait_for_event(self._wakeup, timeout)
         self._wakeup.clear()
 
     async def prepare_engine(self) -> None:

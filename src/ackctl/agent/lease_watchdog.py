@@ -36,10 +36,17 @@ class LeaseWatchdog:
         self._instance = instance
         self._role = role
         self._start_marker = start_marker
-        self._task = asyncio.create_task(self._enforce_lease(closure_message))
+        delay = max(MIN_START_DELAY, lease.renewed_at + LEASE_RENEWAL_AGE - time.monotonic())
+        # Nearly every watchdog is cancelled before this delay ends, and a timer costs less than a task.
+        self._work: asyncio.TimerHandle | asyncio.Task[None] = asyncio.get_running_loop().call_later(
+            delay, self._start_task, closure_message
+        )
 
     def cancel(self) -> None:
-        self._task.cancel()
+        self._work.cancel()
+
+    def _start_task(self, closure_message: str) -> None:
+        self._work = asyncio.create_task(self._enforce_lease(closure_message))
 
     async def _enforce_lease(self, closure_message: str) -> None:
         await self._renew_until_lost()
@@ -62,9 +69,6 @@ class LeaseWatchdog:
         instance = self._instance
         read: asyncio.Task[StatusSample | None] | None = None
         marker: asyncio.Task[None] | None = None
-        await asyncio.sleep(
-            max(MIN_START_DELAY, self.lease.renewed_at + LEASE_RENEWAL_AGE - time.monotonic())
-        )
         while True:
             sample, now = None, time.monotonic()
             if read and read.done():

@@ -9,6 +9,7 @@ import asyncio
 import math
 import time
 import uuid
+from collections import defaultdict
 from collections.abc import Callable
 
 import aiohttp
@@ -18,16 +19,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ackctl.agent.gate_policy import LEASE_DURATION, ReplicaProgress
+from ackctl.agent.lease_channel import LeaseChannel
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.timing import align_interval
 from ackctl.engines.interface import EngineStatus
 from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
-from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
-LEASE_PATH = "/v1/leases"
 EXCHANGE_INTERVAL = 0.25
-EXCHANGE_TIMEOUT = 5.0
 GRANT_DURATION = LEASE_DURATION + 0.25
 """The margin covers different clock rates, and the time that the primary's agent needs to close the gate."""
 AGENT_LOSS_TIMEOUT = 1.5
@@ -68,6 +68,10 @@ class RoundTrip(Struct, frozen=True):
 
     timestamp: Timestamp = Timestamp("", -math.inf)
     ended_at: float = -math.inf
+
+
+_request_decoder = msgspec.msgpack.Decoder(LeaseRequest)
+_reply_decoder = msgspec.msgpack.Decoder(LeaseReply)
 
 
 def _get_receive_state(status: EngineStatus) -> tuple[object, ...]:
@@ -140,7 +144,9 @@ class LeaseExchange:
         self._settings = settings
         self._http_session = http_session
         self._agent_run = uuid.uuid4().hex
-        self._grantors: set[LeaseGrantor] = set()
+        self._grantors: defaultdict[str, set[LeaseGrantor]] = defaultdict(set)
+        """By the address of their sources' agent."""
+        self._addresses: dict[LeaseGrantor, str] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._progress: dict[str, dict[str, tuple[float, ReplicaProgress]]] = {}
         """By source and replica, with the time of arrival."""
@@ -149,12 +155,19 @@ class LeaseExchange:
 
     def add_grantor(self, grantor: LeaseGrantor) -> None:
         """Idempotent. Call it after each change of `grantor.source`."""
-        self._grantors.add(grantor)
-        if grantor.source and (address := grantor.source.agent_address) not in self._tasks:
-            self._tasks[address] = asyncio.create_task(self._exchange_with_agent(address))
+        self._remove_grantor(grantor)
+        if grantor.source:
+            address = self._addresses[grantor] = grantor.source.agent_address
+            self._grantors[address].add(grantor)
+            if address not in self._tasks:
+                self._tasks[address] = asyncio.create_task(self._exchange_with_agent(address))
+
+    def _remove_grantor(self, grantor: LeaseGrantor) -> None:
+        if (address := self._addresses.pop(grantor, None)) is not None:
+            self._grantors[address].remove(grantor)
 
     def remove_instance(self, grantor: LeaseGrantor) -> None:
-        self._grantors.discard(grantor)
+        self._remove_grantor(grantor)
         self.remove_source(grantor.name)
 
     def remove_source(self, source: str) -> None:
@@ -187,8 +200,8 @@ class LeaseExchange:
         """A primary that has had no lease yet counts as expired from the first call."""
         self._lease_expiries[source] = max(expires_at, self._lease_expiries.get(source, time.monotonic()))
 
-    def handle_request(self, request: LeaseRequest) -> LeaseReply:
-        now = time.monotonic()
+    def answer_request(self, content: bytes) -> bytes:
+        request, now = _request_decoder.decode(content), time.monotonic()
         for report in request.reports:
             if request.agent_run == self._agent_run and report.source in self._progress:
                 reports = self._progress[report.source]
@@ -197,24 +210,26 @@ class LeaseExchange:
                 if previous and previous[1].incarnation == report.progress.incarnation:
                     delay = _get_answer_delay(*previous, now)
                 reports[report.replica] = (now, replace(report.progress, answer_delay=delay))
+        sources = {report.source for report in request.reports}
         unleased_sources = frozenset(
             source
-            for source, expires_at in self._lease_expiries.items()
-            if now - expires_at >= UNLEASED_SOURCE_TIMEOUT
+            for source in sources
+            if now - self._lease_expiries.get(source, now) >= UNLEASED_SOURCE_TIMEOUT
         )
-        return LeaseReply(Timestamp(self._agent_run, now), frozenset(self._waiting_sources), unleased_sources)
-
-    def _list_grantors(self, address: str) -> list[LeaseGrantor]:
-        return [item for item in self._grantors if item.source and item.source.agent_address == address]
+        waiting_sources = frozenset(self._waiting_sources & sources)
+        return msgspec.msgpack.encode(
+            LeaseReply(Timestamp(self._agent_run, now), waiting_sources, unleased_sources)
+        )
 
     async def _exchange_with_agent(self, address: str) -> None:
         round_trip, last_error = RoundTrip(), None
+        channel = LeaseChannel(self._settings, self._http_session, address)
         try:
-            while grantors := self._list_grantors(address):
+            while grantors := list(self._grantors[address]):
                 reports = [grantor.grant_lease(round_trip) for grantor in grantors]
                 request = LeaseRequest(round_trip.timestamp.agent_run, reports)
                 try:
-                    reply = await self._send_request(address, request, grantors)
+                    reply = await self._send_request(channel, request, grantors)
                 except (aiohttp.ClientError, OSError, msgspec.DecodeError, SettingsError) as error:
                     if (description := f"{type(error).__name__}: {error}") != last_error:
                         log.warning("lease_not_granted", agent_address=address, error=description)
@@ -223,20 +238,25 @@ class LeaseExchange:
                     round_trip, last_error = RoundTrip(reply.timestamp, time.monotonic()), None
                     for grantor in grantors:
                         grantor.handle_reply(reply)
-                await asyncio.sleep(EXCHANGE_INTERVAL)
+                await asyncio.sleep(align_interval(EXCHANGE_INTERVAL, time.monotonic()))
         finally:
             del self._tasks[address]
+            await channel.close()
 
     async def _send_request(
-        self, address: str, request: LeaseRequest, grantors: list[LeaseGrantor]
+        self, channel: LeaseChannel, request: LeaseRequest, grantors: list[LeaseGrantor]
     ) -> LeaseReply:
-        base_url = get_base_url(self._settings.translate_address(address), self._settings.security.tls)
-        async with (
-            asyncio.timeout(EXCHANGE_TIMEOUT),
-            self._http_session.post(base_url + LEASE_PATH, data=msgspec.msgpack.encode(request)) as response,
-        ):
+        try:
+            reply = await channel.send_request(msgspec.msgpack.encode(request))
+        except aiohttp.WSServerHandshakeError:
             # A refusal also shows that the agent runs.
-            for grantor in grantors:
-                grantor.answered_at = time.monotonic()
-            response.raise_for_status()
-            return msgspec.msgpack.decode(await response.read(), type=LeaseReply)
+            _record_answer(grantors)
+            raise
+        _record_answer(grantors)
+        return _reply_decoder.decode(reply)
+
+
+def _record_answer(grantors: list[LeaseGrantor]) -> None:
+    now = time.monotonic()
+    for grantor in grantors:
+        grantor.answered_at = now

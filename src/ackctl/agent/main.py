@@ -1,6 +1,7 @@
 """Entry points of the agent process."""
 
 import asyncio
+import gc
 import signal
 from pathlib import Path
 
@@ -13,11 +14,20 @@ from ackctl.agent.settings import AgentSettings
 from ackctl.transport.logs import configure_logging
 from ackctl.transport.settings import load_settings
 
+YOUNG_GENERATION_THRESHOLD = 10_000
+
+
+def tune_garbage_collector() -> None:
+    """Modules are permanent, and statuses are acyclic. Scanning them would only pause the event loop."""
+    gc.freeze()
+    gc.set_threshold(YOUNG_GENERATION_THRESHOLD)
+
 
 def run_agent(config_path: Path | str) -> None:
     """Serve until SIGTERM or SIGINT. The instances keep running. Raises `SettingsError`."""
     settings = load_settings(config_path, AgentSettings)
     configure_logging(settings.log_level)
+    tune_garbage_collector()
     uvloop.run(_serve_until_signal(settings))
 
 

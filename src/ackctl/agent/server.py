@@ -12,7 +12,7 @@ from ackctl.agent.health import check_health, is_serving_replica, is_writable_pr
 from ackctl.agent.host import Host
 from ackctl.agent.import_routes import ImportRoutes
 from ackctl.agent.instance import OPERATION_ERRORS, describe_error
-from ackctl.agent.leases import LEASE_PATH, LeaseRequest
+from ackctl.agent.lease_channel import LeaseServer
 from ackctl.agent.option_routes import check_options
 from ackctl.agent.replica_monitor import CLOCK_PATH
 from ackctl.agent.stream import ControllerStream
@@ -77,13 +77,6 @@ class AgentRoutes:
         except OPERATION_ERRORS as error:
             return web.json_response({"error": describe_error(error)}, status=409)
 
-    async def accept_leases(self, request: web.Request) -> web.Response:
-        try:
-            lease_request = msgspec.msgpack.decode(await request.read(), type=LeaseRequest)
-        except (msgspec.DecodeError, ConnectionError) as error:
-            return web.json_response({"error": f"invalid lease request: {error}"}, status=400)
-        return web.Response(body=msgspec.msgpack.encode(self._host.leases.handle_request(lease_request)))
-
     async def read_clock(self, request: web.Request) -> web.Response:
         return web.json_response(get_wall_time())
 
@@ -113,11 +106,11 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_post(OPTION_CHECK_PATH, functools.partial(check_options, host))
     application.router.add_get("/v1/instances", routes.list_instances)
     application.router.add_post("/v1/inventory", routes.read_inventory)
-    application.router.add_post(LEASE_PATH, routes.accept_leases)
     application.router.add_get(ADMISSION_PATH, routes.wait_for_admission)
     application.router.add_get(CLOCK_PATH, routes.read_clock)
     application.router.add_get(VERDICT_PATH, routes.read_latency_verdict)
     application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)
+    LeaseServer(host.leases.answer_request).add_routes(application)
     ImportRoutes(host).add_routes(application)
     await host.start_supervisors()
     server = await start_server(application, host.settings.listen_address, security)

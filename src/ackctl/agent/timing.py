@@ -1,15 +1,40 @@
 """Retry delays, poll intervals and rate measurement. Every time is from the monotonic clock."""
 
+import asyncio
 import math
 
 MIN_POLL_INTERVAL = 0.003
 POLL_SHARE_OF_WAIT = 0.1
-RATE_WINDOW = 1.0
+TICK_DURATION = 0.05
+TIMER_RESOLUTION = 0.002
+RATE_WINDOW = 1.0 - TICK_DURATION
+"""Aligned polls at an interval of 1 s can be slightly less than 1 s apart."""
+
+
+def align_interval(interval: float, now: float) -> float:
+    """Shorten `interval` so that it ends on a tick. One wake-up then serves all the polls that are due.
+
+    A poll that wakes the process alone runs with cold CPU caches, and costs a report of its own.
+    """
+    if interval < 2 * TICK_DURATION:
+        return interval
+    # A timer that has fired early would otherwise lose a whole tick.
+    return min(interval, interval + TIMER_RESOLUTION - (now + interval + TIMER_RESOLUTION) % TICK_DURATION)
 
 
 def get_wait_poll_interval(elapsed_seconds: float) -> float:
     """Polling at this interval lengthens a wait by at most a tenth, and its cost grows logarithmically."""
     return max(MIN_POLL_INTERVAL, elapsed_seconds * POLL_SHARE_OF_WAIT)
+
+
+async def wait_for_event(event: asyncio.Event, timeout: float | None) -> None:
+    """Set `event` after `timeout`, which is cheaper than the cancellation that `asyncio.timeout` causes."""
+    timer = None if timeout is None else asyncio.get_running_loop().call_later(timeout, event.set)
+    try:
+        await event.wait()
+    finally:
+        if timer:
+            timer.cancel()
 
 
 class Backoff:

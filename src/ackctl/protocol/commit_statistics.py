@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import math
+import operator
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -41,7 +42,7 @@ class CommitTotals(Struct, frozen=True, kw_only=True, omit_defaults=True):
             refused_write_count=None
             if self.refused_write_count is None or other.refused_write_count is None
             else self.refused_write_count + sign * other.refused_write_count,
-            histogram=tuple(count + sign * other_count for count, other_count in bucket_pairs),
+            histogram=tuple(itertools.starmap(operator.add if sign > 0 else operator.sub, bucket_pairs)),
         )
 
     def subtract_totals(self, other: "CommitTotals") -> "CommitTotals":

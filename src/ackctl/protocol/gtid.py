@@ -91,11 +91,17 @@ class GtidSet(Struct, frozen=True, array_like=True):
         return any(first <= number <= last for first, last in dict(self.entries).get(origin, ()))
 
     def __or__(self, other: "GtidSet") -> "GtidSet":
-        if self == other:
+        if not other.entries or self == other:
             return self
+        if not self.entries:
+            return other
         return GtidSet.from_intervals((*self.iterate_intervals(), *other.iterate_intervals()))
 
     def __sub__(self, other: "GtidSet") -> "GtidSet":
+        if not other.entries:
+            return self
+        if self == other:
+            return EMPTY_GTID_SET
         removed = dict(other.entries)
         return GtidSet(
             tuple(
@@ -115,7 +121,11 @@ class GtidSet(Struct, frozen=True, array_like=True):
         return bool(self.entries)
 
     def __len__(self) -> int:
-        return sum(last - first + 1 for _, first, last in self.iterate_intervals())
+        count = 0
+        for _, intervals in self.entries:
+            for first, last in intervals:
+                count += last - first + 1
+        return count
 
     def __str__(self) -> str:
         return ",".join(

@@ -1,0 +1,70 @@
+"""The WebSocket between two agents."""
+
+import asyncio
+import time
+
+import aiohttp
+import msgspec
+import pytest
+
+from ackctl.agent.lease_channel import LeaseChannel
+from ackctl.agent.leases import LeaseReply, LeaseRequest
+from ackctl.agent.timing import TICK_DURATION, align_interval
+from ackctl.transport.client import create_session
+
+REQUEST = msgspec.msgpack.encode(LeaseRequest("", []))
+
+
+def create_channel(agent, session):
+    return LeaseChannel(agent.settings, session, agent.base_url.removeprefix("http://"))
+
+
+@pytest.fixture
+async def channel(agent):
+    async with create_session(agent.settings.security) as session:
+        yield (channel := create_channel(agent, session))
+        await channel.close()
+
+
+async def read_timestamp(channel):
+    return msgspec.msgpack.decode(await channel.send_request(REQUEST), type=LeaseReply).timestamp
+
+
+async def test_first_request_after_a_restart_of_the_peer_succeeds(agent, channel):
+    timestamp = await read_timestamp(channel)
+    await agent.stop_agent()
+    await agent.start_agent()
+
+    assert (await read_timestamp(channel)).agent_run != timestamp.agent_run
+
+
+async def test_reply_to_an_abandoned_request_is_discarded(channel):
+    await read_timestamp(channel)
+    abandoned_request = asyncio.create_task(channel.send_request(REQUEST))
+    await asyncio.sleep(0)
+    abandoned_request.cancel()
+    await asyncio.wait([abandoned_request])
+    await asyncio.sleep(0.05)
+    sent_at = time.monotonic()
+
+    assert (await read_timestamp(channel)).time >= sent_at
+
+
+async def test_invalid_request_closes_only_its_connection(channel):
+    with pytest.raises(ConnectionError):
+        await channel.send_request(b"invalid")
+
+    assert (await read_timestamp(channel)).agent_run
+
+
+async def test_request_without_a_token_is_refused(agent):
+    async with aiohttp.ClientSession() as session:
+        with pytest.raises(aiohttp.WSServerHandshakeError, match="401"):
+            await create_channel(agent, session).send_request(REQUEST)
+
+
+@pytest.mark.parametrize("interval", [0.003, 0.05, 0.1, 0.25, 0.37, 1.0])
+def test_alignment_never_lengthens_an_interval(interval):
+    for milliseconds in range(200):
+        aligned_interval = align_interval(interval, 1000 + milliseconds / 1000)
+        assert max(interval / 2, interval - TICK_DURATION) <= aligned_interval <= interval
