@@ -155,9 +155,13 @@ The sixth, of a million with restores, had two:
 
 A review then found that such a member blocked a resumption even after its host was given up, which is corrected.
 
-Of 80,000 schedules with the durations of 2 TB, two still fail the liveness check, and neither loses a write:
+Of 80,000 schedules with the durations of 2 TB, two failed the liveness check. Neither lost a write.
 
-- Seed 1517001868 replaces a recipient after its fifth failed attempt, whose donor had just been found errant, while the
-  recipient's last report still shows that attempt.
-- Seed 1517079864 blocks at K=1 after a partition of the primary, its stop by its own agent, and the permanent pause of an acker.
-  The model counts only one of those as a failure. An operator must force that failover.
+| Seed | Finding | Change |
+|---|---|---|
+| 1517001868 | A deposed primary whose tail was still being examined became a donor. It was then found errant, which ended the recipient's fifth attempt and so replaced a healthy recipient. | A donor holds nothing outside the primary's history. An attempt that ends with its donor's defect or removal is never the last. |
+| 1517079864 | At K=1 a failover blocked after a partition of the primary, its stop by rule 15, and the permanent pause of an acker. | Model. It counted that stop as the primary's failure only if the partition still lasted, and here it had healed just before. The planner's inputs are the same either way. It now counts if the partition had closed the gate. |
+
+Two changes of the product could avoid the second block, and were not built. Resuming a primary whose log is continuous, without
+the paused acker, would turn an unnoticed rollback of that primary from a block into a lost write. Storing the union of a fenced
+quorum in the record would help in this schedule, but not if the acker pauses before it confirms its fence.

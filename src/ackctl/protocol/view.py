@@ -206,5 +206,9 @@ class ClusterView(ClusterEvidence):
             if not instance.is_leaving and not instance.replacement_cause
         ]
 
+    def get_valid_copy(self, name: str) -> InstanceRecord | None:
+        instance = self.record.instances.get(name)
+        return None if instance is None or instance.is_defective or instance.is_removed else instance
+
     def get_donor_names(self) -> set[str]:
         return {order.donor.instance for instance in self.instances if (order := instance.clone_order)}

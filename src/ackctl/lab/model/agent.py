@@ -158,8 +158,9 @@ def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
 
 def _apply_configuration(world: World, node: Node, configuration: Configuration) -> bool:
     if log_tail.needs_stop_for_demotion(node, configuration.tail_order):
-        # The isolation that has led to this stop is a failure of the primary.
-        world.failure_count += ISOLATED in node.conditions
+        # The isolation that has led to this stop is a failure of the primary, even if it has ended.
+        world.failure_count += ISOLATED in node.conditions or node.is_closed_by_isolation
+        node.is_closed_by_isolation = False
         database.end_process(node)
         return True
     if configuration.incarnation not in (None, node.incarnation):
@@ -274,8 +275,9 @@ def _run_gate_action(world: World, node: Node, action: GateAction) -> None:
         case CloseGate():
             safety.check_gate_closure(world, node)
             database.close_gate(node)
+            node.is_closed_by_isolation = ISOLATED in node.conditions
         case OpenGate():
-            node.is_gate_open = True
+            node.is_gate_open, node.is_closed_by_isolation = True, False
         case ReleaseCommits():
             release_waiting_commits(node)
         case WriteMarker():

@@ -140,6 +140,8 @@ class Node(Struct):
     undetected_loss: int = 0
     """The part of `lost` after which the agent still claimed a continuous log."""
     has_had_fault: bool = False
+    is_closed_by_isolation: bool = False
+    """The primary was isolated when its agent closed the gate, which has not opened since."""
     forked_transactions: int = 0
     """Acknowledged writes of its history that a recovery missed, because no reachable agent knew of them."""
     exposed_writes: tuple[Write, ...] = ()

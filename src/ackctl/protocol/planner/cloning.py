@@ -100,8 +100,7 @@ def _supervise_clone(
     progress = observation.clone if observation else None
     if progress and progress.attempt == order.attempt and progress.error:
         return FailClone(recipient.name, order.donor.instance, progress.error)
-    donor = view.record.instances.get(order.donor.instance)
-    if donor is None or donor.is_defective or donor.is_removed:
+    if (donor := view.get_valid_copy(order.donor.instance)) is None:
         return FailClone(recipient.name, order.donor.instance, "the donor is no longer a valid copy")
     if (desired_order := _build_order(view, primary, recipient, donor, order.chain)) != order:
         return UpdateClone(recipient.name, desired_order)
@@ -255,6 +254,7 @@ def _rank_donors(
         if (observation := view.get_live_observation(replica))
         and observation.clone_obstacle is None
         and not replica.reuse
+        and not view.get_errant_set(observation)
         and primary_observation.purged_set <= observation.applied_set
         and not view.is_past_grace_period(replica)
     ]

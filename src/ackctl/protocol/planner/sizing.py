@@ -71,7 +71,7 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     record, host = view.record, instance.placement.host
     observation = view.observations.get(instance.name)
     has_copy = instance.has_data or (view.primary is not None and view.is_in_first_recovery(instance))
-    if not has_copy and len(instance.failed_donors) >= MAX_CLONE_ATTEMPTS:
+    if not has_copy and _has_exhausted_attempts(view, instance):
         yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED, instance.clone_error)
     error = None
     if observation and not instance.has_data:
@@ -98,6 +98,15 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     else:
         cause = ReplacementCause.LOST if instance.has_data else ReplacementCause.PROVISIONING_FAILED
         yield ScheduleReplacement(instance.name, cause, view.get_problem(instance))
+
+
+def _has_exhausted_attempts(view: ClusterView, recipient: InstanceRecord) -> bool:
+    """An attempt that ended with a defect or the removal of its donor says nothing about the recipient."""
+    return (
+        len(recipient.failed_donors) >= MAX_CLONE_ATTEMPTS
+        and recipient.clone_order is None
+        and view.get_valid_copy(recipient.failed_donors[-1]) is not None
+    )
 
 
 def _estimate_clone_loss(view: ClusterView, instance: InstanceRecord, unhealthy_since: float) -> float:
