@@ -51,6 +51,10 @@ class ClusterView(ClusterEvidence):
         observation = self.observations.get(instance.name)
         return observation is not None and observation.provisioning_phase is ProvisioningPhase.RECOVERING
 
+    def has_complete_copy(self, instance: InstanceRecord) -> bool:
+        """Before the first promotion, an instance that has never answered can be replaced without a loss."""
+        return instance.has_data or (self.primary is not None and self.is_in_first_recovery(instance))
+
     def get_problem(self, instance: InstanceRecord) -> str | None:
         """Return why the instance is unhealthy, or None."""
         observation = self.observations.get(instance.name)

@@ -89,8 +89,7 @@ def _build_order(
 
 
 def _is_idle(view: ClusterView, recipient: InstanceRecord) -> bool:
-    has_copy = recipient.has_data or view.is_in_first_recovery(recipient)
-    return not (has_copy or recipient.clone_order or recipient.replacement_cause)
+    return not (view.has_complete_copy(recipient) or recipient.clone_order or recipient.replacement_cause)
 
 
 def _supervise_clone(

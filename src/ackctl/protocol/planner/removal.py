@@ -36,8 +36,8 @@ def plan_surplus_discard(view: ClusterView) -> Decisions:
     if (surplus := _choose_surplus_replica(view)) is None or surplus.has_data:
         return
     # Without a quorum, a running clone can be the only other copy, and is the fastest repair.
-    has_copy = surplus.clone_order is not None or view.is_in_first_recovery(surplus)
-    if view.count_available_ackers() >= view.record.ack_count or not has_copy:
+    is_clone_started = surplus.clone_order is not None or view.is_in_first_recovery(surplus)
+    if view.count_available_ackers() >= view.record.ack_count or not is_clone_started:
         yield DiscardInstance(surplus.name)
 
 

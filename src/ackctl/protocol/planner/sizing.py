@@ -70,7 +70,7 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
         return
     record, host = view.record, instance.placement.host
     observation = view.observations.get(instance.name)
-    has_copy = instance.has_data or (view.primary is not None and view.is_in_first_recovery(instance))
+    has_copy = view.has_complete_copy(instance)
     if not has_copy and _has_exhausted_attempts(view, instance):
         yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED, instance.clone_error)
     error = None
