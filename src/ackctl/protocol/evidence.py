@@ -231,8 +231,7 @@ class ClusterEvidence:
         """Return whether the clone has not failed, and its donor may have restarted with an older disk."""
         observation = self.observations.get(recipient.name)
         if (order := recipient.clone_order) is None:
-            # A recovery does not know the order of a recipient whose host did not answer.
-            return bool(recipient.clone_started_at) and not recipient.has_data and observation is None
+            return recipient.may_have_unknown_clone and observation is None
         progress = observation.clone if observation else None
         donor = self.record.instances.get(order.donor.instance)
         has_failed = progress is not None and progress.attempt == order.attempt and progress.error is not None

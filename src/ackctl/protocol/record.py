@@ -92,6 +92,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     clone_error: str | None = None
     """The cause of the last failed clone attempt."""
     clone_started_at: float = 0.0
+    may_have_unknown_clone: bool = False
+    """A recovery did not reach the instance, which may be running a clone that the lost store ordered."""
     clone_base_set: GtidSet | None = None
     """What the donor had applied when the clone was ordered. The copy includes it."""
     clone_stalled_since: float | None = None

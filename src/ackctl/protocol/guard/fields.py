@@ -84,6 +84,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "clone_failed_at": STEP,  # Policy
         "clone_error": STEP,  # Policy
         "clone_started_at": STEP,  # Policy
+        "may_have_unknown_clone": STEP,  # Rule 9
         "clone_base_set": STEP,  # Policy
         "clone_stalled_since": STEP,  # Policy
         "needs_settings_check": STEP,  # Policy

@@ -293,7 +293,7 @@ class _Recovery:
             return replace(
                 instance,
                 detected_cause=ReplacementCause.WIPED if is_wiped else None,
-                clone_started_at=self.now if may_be_cloning else 0.0,
+                may_have_unknown_clone=may_be_cloning,
             )
         has_data = member.has_data or found.configuration.incarnation is not None
         order = None if has_data or member.is_removed else found.configuration.provisioning

@@ -60,7 +60,9 @@ class StartClone(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if record.instances[self.instance].clone_order is None:
-            record = record_updates.update_instance(record, self.instance, clone_started_at=now)
+            record = record_updates.update_instance(
+                record, self.instance, clone_started_at=now, may_have_unknown_clone=False
+            )
         return record_updates.configure_instance(record, self.instance, provisioning=self.order)
 
     def describe(self) -> str:

@@ -62,6 +62,7 @@ class FinishProvisioning(RegisterIncarnation, frozen=True):
             unhealthy_since=None,
             clone_error=None,
             clone_started_at=0.0,
+            may_have_unknown_clone=False,
             clone_stalled_since=None,
         )
         return super().apply(replace(record, provisioning_failure_count=0), now)
