@@ -1,7 +1,8 @@
 """The safety guard. The store writer calls `check_transition` for every record that it stores.
 
-`fields` lists what each kind of transition may change. `rules` has the conditions for the planner's steps,
-which are the safety argument of docs/safety.md. `commands` and `recovery` have those for the other kinds.
+`fields` lists what each kind of transition may change. `rules` and `instances` have the conditions for the
+planner's steps, which are the safety argument of docs/safety.md. `commands` and `recovery` have those for the
+other kinds.
 """
 
 from collections.abc import Mapping
