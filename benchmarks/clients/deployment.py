@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -92,18 +93,26 @@ def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen
             process.kill()
 
 
+def format_haproxy_configuration(socket_path: str, primary_port: int, replica_port: int) -> str:
+    """Replace only the addresses of the example."""
+    return (
+        (EXAMPLE_DIRECTORY / "haproxy.cfg")
+        .read_text()
+        .replace("/run/haproxy/admin.sock", socket_path)
+        .replace("abns@", f"abns@{uuid.uuid4().hex}-")
+        .replace(":3306\n", f":{primary_port}\n")
+        .replace(":3307\n", f":{replica_port}\n")
+    )
+
+
 @contextlib.contextmanager
 def run_haproxy(fleet: LocalFleet, program: str = "haproxy") -> Iterator[Deployment]:
-    """Replace only the addresses of the example."""
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         account = ensure_application_account(fleet.directory)
         primary, replicas = (Frontend(probe.getsockname()[1], account) for probe in (first, second))
     with tempfile.TemporaryDirectory() as socket_directory:
         socket_path, path = f"{socket_directory}/admin.sock", fleet.directory / "haproxy.cfg"
-        text = (EXAMPLE_DIRECTORY / "haproxy.cfg").read_text().replace("/run/haproxy/admin.sock", socket_path)
-        path.write_text(
-            text.replace(":3306\n", f":{primary.port}\n").replace(":3307\n", f":{replicas.port}\n")
-        )
+        path.write_text(format_haproxy_configuration(socket_path, primary.port, replicas.port))
         command = [
             sys.executable,
             "-m",
