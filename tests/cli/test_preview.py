@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from ackctl.config.spec import ClusterSpec, SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.preview.agents import ModeledAgents
-from ackctl.protocol import commands
+from ackctl.protocol import commands, lifecycle_commands, record_updates
 from ackctl.protocol.durations import RECOVERY_RATE, CloneDurations
-from ackctl.protocol.observation import CloneProgress, CloneTiming
+from ackctl.protocol.observation import CloneProgress, CloneTiming, SettingsReport
 from ackctl.protocol.planner import advance_record
 from tests.support.controller_records import create_resources
 
@@ -51,6 +51,23 @@ def get_kinds(plan):
 def test_unchanged_cluster_has_no_step():
     (plan,) = ModeledFleet("pay").preview_resize("pay").clusters
     assert (plan.steps, plan.estimated_seconds, plan.blocked_reason, plan.warnings) == ((), 0, None, ())
+
+
+@pytest.mark.parametrize(("pending_options", "is_blocked"), [((), True), (("default_time_zone",), False)])
+def test_restart_keeps_the_settings_of_a_withheld_replica_unless_options_are_pending(
+    pending_options, is_blocked
+):
+    fleet = ModeledFleet("pay")
+    reports = {"pay-3": SettingsReport(values={"time_zone": "CET"}, pending_options=pending_options)}
+    observations = {
+        name: replace(observation, settings=reports.get(name, SettingsReport()))
+        for name, observation in fleet.observations["pay"].items()
+    }
+    record = record_updates.update_instance(fleet.records["pay"], "pay-3", needs_settings_check=True)
+    records = [lifecycle_commands.request_restart(record)]
+    (plan,) = preview_changes(records, {"pay": observations}, fleet.resources, NOW).clusters
+    assert (plan.blocked_reason is not None) == is_blocked
+    assert ("time_zone=CET" in (plan.blocked_reason or "")) == is_blocked
 
 
 @pytest.mark.parametrize("replicas", [3, 4, 5, 8])

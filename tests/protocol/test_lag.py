@@ -61,6 +61,7 @@ def test_only_a_fresher_replica_takes_the_readers_of_another(lag_sequence, expec
         cluster.set_lags(*lags)
     assert cluster.list_draining() == expected_draining
     assert get_cluster_state(cluster.record, cluster.get_observations(), cluster.outcome) == expected_state
+    assert ("readers again at a lag of 1s" in cluster.outcome.reason.describe()) == bool(expected_draining)
 
 
 def test_older_report_from_the_same_position_is_not_fresher():

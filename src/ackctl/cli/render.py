@@ -287,6 +287,8 @@ def _format_disk(disk: HostDiskStatus) -> Sequence[str]:
 
 def _format_host_state(host: HostStatus) -> str:
     state = "reachable" if host.is_reachable else click.style("unreachable", fg="red")
+    if host.is_connecting:
+        state = "connecting"
     if host.is_draining:
         return f"{state},{'draining' if host.instances else 'drained'}"
     return f"{state},cordoned" if host.is_cordoned else state

@@ -230,6 +230,9 @@ class HostStatus(Struct, frozen=True, kw_only=True):
     is_cordoned: bool
     is_draining: bool
     is_reachable: bool
+    is_connecting: Annotated[
+        bool, Meta(description="The controller has had neither a report nor a timeout from the agent.")
+    ] = False
     instances: Annotated[
         tuple[str, ...],
         Meta(description="The instances that are not removed. A drain is complete when there is none."),

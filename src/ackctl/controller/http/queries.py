@@ -198,6 +198,7 @@ class QueryService:
                     is_cordoned=host.is_cordoned,
                     is_draining=host.is_draining,
                     is_reachable=bool(self._supervisor.streams[name].is_reachable),
+                    is_connecting=self._supervisor.streams[name].is_reachable is None,
                     instances=tuple(sorted(instances_by_host[name])),
                     retained_copies=tuple(sorted(retained_by_host[name])),
                     disk=create_host_disk_status(resources, name),

@@ -16,7 +16,7 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.observation import CloneTiming, InstanceState, Observation
+from ackctl.protocol.observation import CloneTiming, InstanceState, Observation, SettingsReport
 from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.view import ClusterView
@@ -120,9 +120,21 @@ class ModeledAgents:
             peer_address=instance.peer_address or instance.name,
             engine_version=observed.engine_version if observed else "",
             clone_obstacle=observed.clone_obstacle if observed else None,
+            settings=self._predict_settings(instance.name, incarnation),
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,
         )
+
+    def _predict_settings(self, name: str, incarnation: str) -> SettingsReport | None:
+        """Return None, which differs from no other report, if a start or new options may change them."""
+        observed, initial = self._observed.get(name), self._initial_record.instances.get(name)
+        if observed is None or observed.settings is None or initial is None:
+            return None
+        if initial.configuration.engine_settings != self._initial_record.spec.engine_settings:
+            return None
+        # An instance that has not served since its start has the values with which it would start again.
+        has_start_values = initial.needs_settings_check and not observed.settings.pending_options
+        return observed.settings if incarnation == observed.incarnation or has_start_values else None
 
     def _is_reusable(self, name: str, now: float) -> bool:
         copy, view = (

@@ -57,7 +57,10 @@ def explain_lag(view: ClusterView) -> Wait | None:
         f"it applies {observation.apply_rate:.0f} transactions/s, "
         f"and the primary commits {primary.apply_rate if primary else 0:.0f}/s"
     )
-    return Wait(ReplicaLagging(slowest.name, view.get_lag(slowest), view.record.spec.max_replica_lag, cause))
+    max_lag = view.record.spec.max_replica_lag
+    if is_draining(slowest):
+        cause += f"; it accepts readers again at a lag of {max_lag / HYSTERESIS_FACTOR:g}s"
+    return Wait(ReplicaLagging(slowest.name, view.get_lag(slowest), max_lag, cause))
 
 
 def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord]) -> Decision | None:

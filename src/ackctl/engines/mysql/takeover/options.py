@@ -3,7 +3,13 @@
 import posixpath
 import re
 
-from ackctl.engines.mysql.options import TLS_OPTION_NAMES, is_option_permitted
+from ackctl.engines.mysql.options import (
+    DURABILITY_OPTIONS,
+    FENCING_OPTIONS,
+    REPLICATION_OPTIONS,
+    TLS_OPTION_NAMES,
+    is_option_permitted,
+)
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 
 GENERATED_CERTIFICATE_NAME = "server-cert.pem"
@@ -54,6 +60,8 @@ _CUMULATIVE_NAMES = ("performance_schema_instrument", "performance_schema_meter"
 """Each line of these adds to the previous ones, but a spec holds one value for a name."""
 _PREFIX_PATTERN = re.compile(r"^(loose_)?((skip|disable|enable)_)?")
 _MAX_VALUE_LENGTH = 1024
+_FIXED_VALUES = DURABILITY_OPTIONS | REPLICATION_OPTIONS | FENCING_OPTIONS
+_BOOLEAN_VALUES = {"1": "ON", "TRUE": "ON", "0": "OFF", "FALSE": "OFF"}
 
 
 def has_own_certificate(facts: ServerFacts) -> bool:
@@ -85,9 +93,22 @@ def _get_configured_options(facts: ServerFacts) -> dict[str, str]:
     return {name: options[name] for name in sorted(options.keys() - _IGNORED_NAMES)}
 
 
+def _normalize_value(value: str) -> str:
+    return _BOOLEAN_VALUES.get(value.upper(), value.upper())
+
+
+def _has_fixed_value(name: str, value: str) -> bool:
+    """A name with a prefix that negates its value, such as `skip_`, matches no fixed option."""
+    name = name.removeprefix("loose_").replace("slave", "replica").replace("master", "source")
+    fixed_value = _FIXED_VALUES.get(name, _FIXED_VALUES.get(f"loose_{name}"))
+    return fixed_value is not None and _normalize_value(value) == _normalize_value(fixed_value)
+
+
 def list_replaced_options(facts: ServerFacts) -> list[str]:
-    """Return the written options for which the server gets ackctl's value."""
-    names = {_resolve_name(name, facts) for name, _ in facts.option_lines}
+    """Return the written options for which the server gets another value from ackctl."""
+    names = {
+        _resolve_name(name, facts) for name, value in facts.option_lines if not _has_fixed_value(name, value)
+    }
     return sorted(
         name
         for name in names - {*_LOCAL_NAMES, *list_unsupported_options(facts)}
