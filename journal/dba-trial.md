@@ -57,19 +57,37 @@ For fault 4, the repetition updated all 600,000 rows just before the growth. The
 instead of 20 s. They then still trailed the donors by a growing backlog for a whole sample, and clones replaced them in 30 s.
 That is the fallback's purpose, but it remains an estimate: the remaining duration of one transaction is unknown.
 
+## Later fixes
+
+**HAProxy refused new connections while the primary's agent restarted.** Two upgrades refused 5 and 8 of them.
+
+| Option | Outcome |
+|---|---|
+| A stick table with `force-persist` while no server is up | No refusal in two restarts. Rejected, because it routes without a health check: after a deletion, another cluster can have that port. |
+| More failed checks before the server is down | Not built. It routes to a primary whose lease nobody checks. |
+| `retries` | Not built. Without a server HAProxy does not retry, and with a placeholder each retry waits for `timeout connect`. |
+| A Lua action that sleeps until `nbsrv` is positive | No refusal, but 2 of 93 connections waited for the whole `inspect-delay` of 15 s. HAProxy 2.6.12 appears to lose a timer that expires before the action has yielded. |
+| A backup server with `maxconn 1` that leads back to the same proxy | Chosen. HAProxy queues while that server is full, and empties the queue when a check passes. Without `option allbackups`, it queued for that one server, and the connections timed out. |
+
+In three restarts (SIGTERM, SIGKILL, SIGTERM), 0 of 385 writes on new connections failed, and the slowest took 1.9 s. Clients that
+close or reset a queued connection cause no loop.
+
+**A switchover aborted `pt-online-schema-change`**, whose transactions are short. It now waits while `pt_osc_` triggers exist and
+their definer has a session. The triggers alone would let a crashed run block every later switchover. The tool's comment in its
+statements was not used, because the statement history is short and truncates the text. A test runs the real tool.
+
+| Message | Now |
+|---|---|
+| A host was `unreachable` in the first second after its declaration. | It is `connecting`. |
+| The adoption listed `gtid_mode` as corrected when it had ackctl's value. | Only other values are listed. |
+| A dry run of `restart` showed 0 blocked clusters during `settings_differ`. | The dry run keeps the observed settings. After a restart it keeps those of a replica that has not served since its start. |
+| A drained replica "lags by 1.9s, with max_replica_lag=2s". | The message adds the lag at which it accepts readers again. |
+
 ## What remains
 
-- **While the primary's agent restarts, HAProxy refuses new connections.** Two upgrades refused 5 and 8 of them. Open sessions
-  continue. A stick table with `force-persist` while no server is up removed these refusals in two agent restarts, and kept a
-  switchover and a failover working. It was rejected, because it routes without a health check: after a deletion, another
-  cluster can have that port.
-- A switchover does not wait for a job of short transactions, such as `pt-online-schema-change`. A hold on a replica delays it.
+- A switchover does not wait for other jobs of short transactions. A hold on a replica delays it.
 - Updates of 300,000 to 600,000 rows delayed other commits by up to 11 s, and failed none.
-- `ackctl hosts` shows a host as `unreachable` in the first second after its declaration.
-- The adoption report lists options such as `gtid_mode` as corrected when they already have ackctl's value. Its fleet table
-  has harmless `loose_` options for variables that a session has set.
-- A dry run of `restart` reported 0 blocked clusters while the cluster was blocked with `settings_differ`.
-- A replica that is drained until half of `max_replica_lag` is reported as "lags by 1.9s, with max_replica_lag=2s".
+- The adoption's fleet table has harmless `loose_` options for variables that a session has set.
 
 ## Installs and fleet files
 

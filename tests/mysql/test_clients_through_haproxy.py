@@ -1,10 +1,13 @@
 """What applications see of planned work, behind the example HAProxy configuration."""
 
+import asyncio
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
 
+from ackctl.lab.jobs.mysql import MysqlJobs
 from ackctl.lab.waiting import wait_until
 from benchmarks.clients.deployment import CLUSTER, fetch_rows, run_haproxy
 from benchmarks.clients.scenarios import run_refresh, run_switchovers
@@ -74,6 +77,31 @@ def test_switchover_waits_for_a_hold_a_backup_and_a_long_write(start_deployment)
     with pytest.raises(pymysql.OperationalError, match="1290"):
         fetch_rows(writer, "COMMIT")
     wait_until(lambda: not is_connected(writer), "the end of the refused session", 60.0, 0.5)
+
+
+def test_switchover_waits_for_pt_online_schema_change(start_deployment):
+    deployment = start_deployment(2, replicas=1, drain_timeout="10m")
+    fleet = deployment.fleet
+    primary, target = (instance.name for instance in fleet.get_status(CLUSTER).instances)
+    deployment.primary.run_query("CREATE TABLE item (id INT PRIMARY KEY) SELECT 1 AS id")
+    tool = MysqlJobs(fleet, fleet.get_instance(primary)).run_program(
+        find_utility("pt-online-schema-change"),
+        *("--no-version-check", "--recursion-method=none", "--max-load=Threads_connected=40", "--execute"),
+        *("--alter=ADD note INT", "h=localhost,D=app,t=item"),
+    )
+    # The tool pauses after its first chunk, without a transaction or a lock, until these connections close.
+    with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as connections:
+        for _ in range(40):
+            connections.enter_context(deployment.primary.open_connection())
+        run = executor.submit(asyncio.run, tool)
+        with deployment.open_root_connection(primary) as root:
+            wait_until(lambda: run.done() or fetch_rows(root, "SHOW TRIGGERS IN app"), "its triggers", 60.0)
+        fleet.run_command("switchover", CLUSTER, "--to", target)
+        reason = "of user root (pt-online-schema-change has triggers on app.item)"
+        fleet.wait_for_status(CLUSTER, lambda status: reason in status.reason and status.primary == primary)
+    run.result()
+    fleet.wait_for_status(CLUSTER, lambda status: status.primary == target and status.state == "ready")
+    assert deployment.get_server(target).run_query("SELECT id, note FROM item") == ((1, None),)
 
 
 def test_new_replica_loads_the_pages_of_its_donor_before_it_serves(start_deployment):

@@ -22,7 +22,9 @@ def _find_demotion_blocker(sessions: list[ClientSession]) -> str | None:
         [
             session
             for session in sessions
-            if session.holds_backup_lock or (session.is_writing and session.duration >= LONG_WRITE_DURATION)
+            if session.holds_backup_lock
+            or session.may_run_schema_change
+            or (session.is_writing and session.duration >= LONG_WRITE_DURATION)
         ]
     )
 

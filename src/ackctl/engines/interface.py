@@ -98,6 +98,8 @@ class ClientSession(Struct, frozen=True, kw_only=True):
     """It belongs to an administrator, a backup or a log reader."""
     is_writing: bool = False
     holds_backup_lock: bool = False
+    may_run_schema_change: bool = False
+    """Its user has begun an online schema change of short transactions, which a demotion would abort."""
     was_write_refused: bool = False
 
 

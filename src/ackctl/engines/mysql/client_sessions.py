@@ -27,11 +27,19 @@ _QUERIES = f"""
     SELECT DISTINCT thread_id AS thread_id FROM performance_schema.events_statements_history
     WHERE mysql_errno IN {_READ_ONLY_ERRORS}
 """
+# The tool's triggers exist from before its copy until it exits. No property identifies its own session.
+_SCHEMA_CHANGE_QUERY = """
+    SELECT definer AS definer, CONCAT(event_object_schema, '.', event_object_table) AS table_name
+    FROM information_schema.triggers WHERE NOT @@global.read_only AND LEFT(trigger_name, 7) = 'pt_osc_'
+"""
 _COMMAND_QUERY = "SELECT processlist_command FROM performance_schema.threads WHERE processlist_id = %s"
 
 
 async def list_sessions(session: Session) -> list[ClientSession]:
-    threads, transactions, locks, refusals = await session.execute_batch(_QUERIES)
+    threads, transactions, locks, refusals, triggers = await session.execute_batch(
+        f"{_QUERIES}; {_SCHEMA_CHANGE_QUERY}"
+    )
+    altered_tables_by_user = {row["definer"].rpartition("@")[0]: row["table_name"] for row in triggers}
     lock_holder_ids = await list_explicit_lock_holders(session) if threads else set()
     transaction_seconds = {row["thread_id"]: row["seconds"] or 0.0 for row in transactions}
     writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
@@ -51,7 +59,9 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             )
         holds_lock = row["id"] in lock_holder_ids or thread_id in backup_threads
         is_running = row["command"] != "Sleep"
-        if is_running:
+        if altered_table := altered_tables_by_user.get(row["user"]):
+            activity = f"pt-online-schema-change has triggers on {altered_table}"
+        elif is_running:
             activity = format_statement(row["statement"] or row["command"])
         elif holds_lock:
             activity = "holds a table or backup lock"
@@ -66,6 +76,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             is_operator=bool(row["is_operator"]),
             is_writing=thread_id in writing_threads,
             holds_backup_lock=holds_lock,
+            may_run_schema_change=altered_table is not None,
             was_write_refused=thread_id in refused_threads,
         )
 
