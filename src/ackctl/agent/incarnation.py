@@ -22,6 +22,7 @@ from ackctl.agent.replication_repair import ReplicationRepair
 from ackctl.agent.roles import (
     DemotionBlockedError,
     apply_role,
+    begin_prepared_demotion,
     close_gate,
     find_differences,
     find_guarantee_violation,
@@ -279,6 +280,8 @@ class IncarnationMonitor:
             status = await self._read_status()
         await abort_abandoned_clones(self._instance, configuration)
         role = await self._catch_up_pacer.route_role(role)
+        if await begin_prepared_demotion(self._instance, role, status):
+            status = await self._read_status()
         if find_differences(self._settings, role, status) or self._repair.is_receiver_missing(role, status):
             await apply_role(self._instance, role, status)
             status = await self._read_status()

@@ -165,7 +165,7 @@ async def _apply_primary_role(instance: Instance, role: PrimaryRole, status: Eng
     if status.is_draining:
         await engine.set_draining(is_draining=False)
     if role.write_mode is not WriteMode.WRITABLE:
-        status = await _refuse_writes(instance, instance.configuration.preparation, status)
+        status = await _refuse_writes(instance, status)
     elif status.is_gate_open and is_promotion and (status.keeps_readers is None or not status.is_read_only):
         status = await close_gate(instance)
     if status.source_address is not None:
@@ -199,22 +199,35 @@ def _is_quiescent(status: EngineStatus) -> bool:
     return status.is_read_only and not status.has_waiting_commits and not status.unsafe_settings
 
 
-async def _refuse_writes(
-    instance: Instance, preparation: Preparation | None, status: EngineStatus
-) -> EngineStatus:
-    """In a prepared demotion, each running write gets its acks and its answer, and no session ends."""
-    if status.is_gate_open and preparation and preparation.kind is PreparationKind.DEMOTION:
-        may_end_sessions = preparation.is_forced or not preparation.timeout
-        try:
-            async with asyncio.timeout(READ_ONLY_TIMEOUT if may_end_sessions else RUNNING_WRITE_TIMEOUT):
-                await instance.engine.set_read_only(is_read_only=True)
-        except TimeoutError:
-            if not (may_end_sessions or status.is_read_only):
-                await instance.engine.set_read_only(is_read_only=False)
-                raise DemotionBlockedError(f"writes that ran for over {RUNNING_WRITE_TIMEOUT:g} s") from None
-        else:
-            if _is_quiescent(status := await instance.engine.read_status()):
-                return status
+def _get_demotion(instance: Instance) -> Preparation | None:
+    preparation = instance.configuration.preparation
+    return preparation if preparation and preparation.kind is PreparationKind.DEMOTION else None
+
+
+async def begin_prepared_demotion(instance: Instance, role: Role, status: EngineStatus) -> bool:
+    """Call before `apply_role`. Return whether `status` is outdated.
+
+    Each running write gets its acks and its answer, and no session ends.
+    """
+    preparation = _get_demotion(instance)
+    refuses_writes = isinstance(role, PrimaryRole) and role.write_mode is not WriteMode.WRITABLE
+    if preparation is None or not refuses_writes or not status.is_gate_open or _is_quiescent(status):
+        return False
+    may_end_sessions = preparation.is_forced or not preparation.timeout
+    try:
+        async with asyncio.timeout(READ_ONLY_TIMEOUT if may_end_sessions else RUNNING_WRITE_TIMEOUT):
+            await instance.engine.set_read_only(is_read_only=True)
+    except TimeoutError:
+        if not (may_end_sessions or status.is_read_only):
+            await instance.engine.set_read_only(is_read_only=False)
+            raise DemotionBlockedError(f"writes that ran for over {RUNNING_WRITE_TIMEOUT:g} s") from None
+        await instance.engine.set_gate(is_open=False)
+    return True
+
+
+async def _refuse_writes(instance: Instance, status: EngineStatus) -> EngineStatus:
+    if status.is_gate_open and _get_demotion(instance) and _is_quiescent(status):
+        return status
     return await close_gate(instance) if status.is_gate_open or status.keeps_readers else status
 
 
