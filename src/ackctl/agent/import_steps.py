@@ -13,7 +13,7 @@ from ackctl.agent.instance import create_instance_context
 from ackctl.agent.roles import find_differences
 from ackctl.agent.state_file import StateFile, StoredState
 from ackctl.engines.interface import REPLICATION_TIMEOUT, EngineError
-from ackctl.engines.mysql import allow_list, files, replication
+from ackctl.engines.mysql import ack_receiver, allow_list, files, replication
 from ackctl.engines.mysql.credentials import (
     ADMIN_USER,
     CLONE_USER,
@@ -200,9 +200,8 @@ class ServerTakeover:
                 await self._session.execute(
                     "ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", account.user, account.host
                 )
-                await self._session.kill_threads(
-                    await self._session.list_threads(f"user = %s AND {IS_DUMP_THREAD}", account.user)
-                )
+                thread_ids = await self._session.list_threads(f"user = %s AND {IS_DUMP_THREAD}", account.user)
+                await ack_receiver.disconnect_sessions(self._session, thread_ids, server_pid=None)
         async with self._connect_engine() as engine:
             await engine.set_allowed_replicas(self._allowed_replicas)
             while not (await engine.read_status()).connected_replicas <= self._allowed_replicas:

@@ -27,7 +27,7 @@ from ackctl.agent.roles import close_gate, disable_semi_sync
 from ackctl.agent.state_file import AckGuarantee
 from ackctl.agent.tcp_table import list_responsive_peer_ports
 from ackctl.agent.timing import MIN_POLL_INTERVAL
-from ackctl.engines.interface import EngineStatus
+from ackctl.engines.interface import EngineError, EngineStatus
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.gtid import GtidSet
 
@@ -102,6 +102,11 @@ class WriteGate:
         `may_only_close` is for a status that need not confirm `role`, as when a configuration fails.
         """
         instance = self._instance
+        if status.are_acks_blocked:
+            message = "the primary's process was stopped, because it no longer read acks"
+            instance.add_notice("acks_blocked", message)
+            await instance.engine.stop()
+            raise EngineError(message)
         gate_status = GateStatus(
             engine=status,
             replicas=instance.host.leases.get_replica_progress(instance.name),

@@ -152,6 +152,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     retains_logs: bool
     are_logins_blocked: bool = False
     """A login waits for a lock that a waiting commit can hold, so no replica can attach to ack it."""
+    are_acks_blocked: bool = False
+    """The engine reads no ack for the rest of this run."""
 
     source_address: str | None
     """None when the receiver is stopped, by order or by an error."""

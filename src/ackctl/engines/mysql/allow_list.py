@@ -4,12 +4,14 @@ import asyncio
 from collections.abc import Collection, Set
 
 from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.ack_receiver import disconnect_sessions
 from ackctl.engines.mysql.credentials import derive_replica_password
-from ackctl.engines.mysql.dump_threads import read_replica_threads
+from ackctl.engines.mysql.dump_threads import ReplicaThreadCache, read_replica_threads
 from ackctl.engines.mysql.locks import list_backup_lock_holders
 from ackctl.engines.mysql.options import IS_OWN_USER, REPLICA_USER_PREFIX, UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.read_only import suspend_super_read_only
 from ackctl.engines.mysql.sessions import POLL_INTERVAL, Session
+from ackctl.engines.mysql.takeover.messages import DumpThread
 
 LOGIN_TIMEOUT = 0.5
 """How long a login that began before an account was locked may take before it is killed."""
@@ -36,12 +38,18 @@ async def are_accounts_current(session: Session, users: Set[str], *, stores_pass
     return accounts == {(user, stores_password) for user in users}
 
 
-async def list_blocking_backups(session: Session, users: Set[str], *, stores_password: bool) -> set[int]:
+async def list_blocking_backups(
+    session: Session, users: Set[str], thread_cache: ReplicaThreadCache, *, stores_password: bool
+) -> set[int]:
     """Return the holders of the backup lock, unless allowing only `users` needs no account statement."""
     if not (session_ids := await list_backup_lock_holders(session)):
         return set()
     is_current = await are_accounts_current(session, users, stores_password=stores_password)
-    return set() if is_current and not (await read_replica_threads(session)).foreign_ackers else session_ids
+    return set() if is_current and not await _read_foreign_ackers(session, thread_cache) else session_ids
+
+
+async def _read_foreign_ackers(session: Session, thread_cache: ReplicaThreadCache) -> dict[int, DumpThread]:
+    return (await read_replica_threads(session)).foreign_ackers | thread_cache.retained_ackers
 
 
 async def update_accounts(
@@ -111,27 +119,22 @@ async def _end_pending_logins(session: Session) -> None:
     await session.kill_threads(thread_ids)
 
 
-async def disconnect_other_replicas(session: Session, allowed_users: Collection[str]) -> None:
-    """Kill the sessions of denied replica accounts, and every foreign acker.
-
-    KILL closes the socket before it returns, so the replica receives no later transaction. The thread
-    itself can need another second to exit, until the ack receiver's poll times out.
-    """
+async def disconnect_other_replicas(
+    session: Session, allowed_users: Collection[str], thread_cache: ReplicaThreadCache, server_pid: int | None
+) -> None:
+    """End the sessions of denied replica accounts, and those of foreign ackers."""
+    foreign_ackers = await _read_foreign_ackers(session, thread_cache)
+    if foreign_ackers and not await session.read_value("SELECT @@global.read_only"):
+        # A receiver reconnects at once, and a session keeps the privileges that it had at its login.
+        await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
     await _end_pending_logins(session)
     denied_ids = await session.list_threads(f"{_IS_REPLICA_USER} AND user NOT IN %s", ("", *allowed_users))
-    foreign_ackers = (await read_replica_threads(session)).foreign_ackers
-    await session.kill_threads(denied_ids | foreign_ackers.keys())
-    if foreign_ackers and not await session.read_value("SELECT @@global.read_only"):
-        users = await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
-        # A receiver reconnects at once, and a session keeps the privileges that it had at its login.
-        await _end_pending_logins(session)
-        await session.kill_threads(
-            await session.list_threads("user IN %s AND id > %s", ("", *users), max(foreign_ackers))
-        )
+    await disconnect_sessions(session, denied_ids | foreign_ackers.keys(), server_pid)
+    thread_cache.retained_ackers.clear()
 
 
-async def _revoke_log_access(session: Session, users: Set[str]) -> set[str]:
-    """Return the revoked users. MySQL counts any reader's acks, so each reconnect would close the gate."""
+async def _revoke_log_access(session: Session, users: Set[str]) -> None:
+    """MySQL counts any reader's acks, so each reconnect would close the gate."""
     rows = await session.execute(
         "SELECT user AS user, host AS host FROM mysql.user "
         f"WHERE user IN %s AND repl_slave_priv = 'Y' AND NOT {IS_OWN_USER}",
@@ -139,4 +142,3 @@ async def _revoke_log_access(session: Session, users: Set[str]) -> set[str]:
     )
     for row in rows:
         await session.execute("REVOKE REPLICATION SLAVE ON *.* FROM %s@%s", row["user"], row["host"])
-    return {row["user"] for row in rows}

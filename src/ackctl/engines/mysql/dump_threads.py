@@ -74,9 +74,16 @@ class ReplicaThreadCache:
     def __init__(self) -> None:
         self._thread_ids: set[int] = set()
         self._threads = ReplicaThreads()
+        self.retained_ackers: dict[int, DumpThread] = {}
+        """Foreign ackers that a closure of the gate has disconnected. They count until they are denied."""
+
+    def retain_foreign_ackers(self) -> set[int]:
+        """Return the IDs of those that were connected at the last read."""
+        self.retained_ackers |= self._threads.foreign_ackers
+        return set(self._threads.foreign_ackers)
 
     async def read_threads(self, session: Session, thread_ids: set[int]) -> ReplicaThreads:
         if thread_ids != self._thread_ids:
             self._threads = await read_replica_threads(session)
             self._thread_ids = {*thread_ids, *self._threads.members, *self._threads.foreign_ackers}
-        return self._threads
+        return ReplicaThreads(self._threads.members, self.retained_ackers | self._threads.foreign_ackers)

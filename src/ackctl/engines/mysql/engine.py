@@ -27,6 +27,7 @@ from ackctl.engines.interface import (
     ServiceState,
 )
 from ackctl.engines.mysql import (
+    ack_receiver,
     allow_list,
     client_sessions,
     clone,
@@ -51,6 +52,7 @@ from ackctl.engines.mysql import (
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
+from ackctl.engines.mysql.dump_threads import ReplicaThreadCache
 from ackctl.engines.mysql.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.maintenance import Maintenance
 from ackctl.engines.mysql.markers import MarkerWriter, are_markers
@@ -105,6 +107,10 @@ class MysqlEngine(Engine):
             raise EngineError(f"{self.context.instance} is not connected")
         return self._current_connection
 
+    @property
+    def _thread_cache(self) -> ReplicaThreadCache:
+        return self._connection.status_reader.thread_cache
+
     def has_data_files(self) -> bool:
         return initialization.has_data_files(self.context.data_directory)
 
@@ -131,6 +137,9 @@ class MysqlEngine(Engine):
 
     def find_process(self) -> psutil.Process | None:
         return self._process.find_process()
+
+    def _find_pid(self) -> int | None:
+        return process.pid if (process := self.find_process()) else None
 
     def read_start_sample(self) -> ActivitySample | None:
         return self._process.read_start_sample()
@@ -296,6 +305,8 @@ class MysqlEngine(Engine):
 
     async def set_gate(self, *, is_open: bool) -> None:
         async with self._connection.gate.acquire() as session:
+            if not is_open:
+                await ack_receiver.disconnect_foreign_ackers(session, self._thread_cache, self._find_pid())
             await gate.set_offline_mode(session, is_enabled=not is_open)
             if self._keeps_readers:
                 await session.execute("SET GLOBAL read_only = OFF")
@@ -371,13 +382,14 @@ class MysqlEngine(Engine):
 
     async def set_ack_count(self, ack_count: int | None) -> None:
         async with self._connection.control.acquire() as session:
-            process = self.find_process()
-            await semi_sync.set_ack_count(session, ack_count, process.pid if process else None)
+            await semi_sync.set_ack_count(session, ack_count, self._find_pid())
 
     async def list_allow_list_blockers(self, instances: frozenset[str], *, stores_password: bool) -> set[int]:
         users = {get_replica_user(self.context, instance) for instance in instances}
         async with self._connection.status.acquire() as session:
-            return await allow_list.list_blocking_backups(session, users, stores_password=stores_password)
+            return await allow_list.list_blocking_backups(
+                session, users, self._thread_cache, stores_password=stores_password
+            )
 
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         users = {get_replica_user(self.context, instance) for instance in instances}
@@ -394,7 +406,7 @@ class MysqlEngine(Engine):
                     session, self.context, users, stores_password=self._stores_password
                 )
                 self._connection.maintenance.copy_detector.ignore_recent_refusals()
-            await allow_list.disconnect_other_replicas(session, users)
+            await allow_list.disconnect_other_replicas(session, users, self._thread_cache, self._find_pid())
 
     async def switch_source(self, address: str, *, acking: bool, admission: Awaitable[None]) -> None:
         async with self._connection.control.acquire() as session:

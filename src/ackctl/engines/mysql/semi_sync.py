@@ -1,17 +1,9 @@
 """Enables and disables the primary's wait for acks."""
 
-import asyncio
-import contextlib
-import ctypes
-import re
-import signal
-from pathlib import Path
-
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql import ack_receiver
 from ackctl.engines.mysql.options import DURABILITY_OPTIONS
-from ackctl.engines.mysql.sessions import POLL_INTERVAL, Session
-
-_LIBC = ctypes.CDLL(None)
+from ackctl.engines.mysql.sessions import Session
 
 
 async def set_ack_count(session: Session, ack_count: int | None, server_pid: int | None) -> None:
@@ -33,25 +25,8 @@ async def set_ack_count(session: Session, ack_count: int | None, server_pid: int
 
 async def _disable_plugin(session: Session, server_pid: int | None) -> None:
     """The statement blocks every login until the ack receiver leaves its poll, whose timeout is 1 s."""
-    thread_id = await session.read_value(
-        "SELECT thread_os_id FROM performance_schema.threads WHERE name = 'thread/semisync/Ack_receiver'"
-    )
-    interrupts = asyncio.create_task(interrupt_thread(server_pid, thread_id))
-    try:
+    with ack_receiver.interrupt_polls(server_pid, await ack_receiver.read_os_thread_id(session)):
         await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
-    finally:
-        interrupts.cancel()
-
-
-async def interrupt_thread(pid: int | None, thread_id: int | None) -> None:
-    """Repeat until cancelled. mysqld interrupts its own threads with SIGALRM, whose handler is empty."""
-    if pid is None or thread_id is None or not hasattr(_LIBC, "tgkill"):
-        return
-    with contextlib.suppress(OSError):
-        match = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{pid}/task/{thread_id}/status").read_text())
-        while match and int(match[1], 16) >> (signal.SIGALRM - 1) & 1:
-            await asyncio.sleep(POLL_INTERVAL)
-            _LIBC.tgkill(pid, thread_id, signal.SIGALRM)
 
 
 async def _require_no_x_protocol_commit(session: Session) -> None:

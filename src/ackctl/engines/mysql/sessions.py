@@ -3,10 +3,12 @@
 import asyncio
 import configparser
 import contextlib
+import math
 import os
+import time
 from collections.abc import AsyncIterator, Collection, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import asyncmy
 from asyncmy.cursors import DictCursor
@@ -133,20 +135,33 @@ class Session:
         statement = f"SELECT id AS id FROM information_schema.processlist WHERE {condition}"
         return {row["id"] for row in await self.execute(statement, *parameters)}
 
-    async def kill_threads(self, thread_ids: Collection[int]) -> None:
-        """Close the threads' sockets. A thread that waits for acks keeps running."""
+    async def kill_threads(
+        self, thread_ids: Collection[int], *, scope: Literal["CONNECTION", "QUERY"] = "CONNECTION"
+    ) -> None:
+        """Close the threads' sockets, or end their statements. A thread that waits for acks keeps running.
+
+        The session of an acker needs `ack_receiver.disconnect_sessions` instead.
+        """
         for thread_id in thread_ids:
             try:
-                await self.execute("KILL CONNECTION %s", thread_id)
+                await self.execute(f"KILL {scope} %s", thread_id)
             except StatementError as error:
                 if error.code != NO_SUCH_THREAD_ERROR:
                     raise
 
+    async def wait_for_exit(self, thread_ids: Collection[int], *, timeout: float = math.inf) -> set[int]:
+        """Return the threads that still exist after `timeout` seconds."""
+        deadline, live_ids = time.monotonic() + timeout, set(thread_ids)
+        while live_ids and (live_ids := await self.list_threads("id IN %s", tuple(live_ids))):
+            if time.monotonic() >= deadline:
+                break
+            await asyncio.sleep(POLL_INTERVAL)
+        return live_ids
+
     async def end_threads(self, thread_ids: Collection[int]) -> None:
         """Kill the threads and wait until they have exited."""
         await self.kill_threads(thread_ids)
-        while thread_ids and await self.list_threads("id IN %s", tuple(thread_ids)):
-            await asyncio.sleep(POLL_INTERVAL)
+        await self.wait_for_exit(thread_ids)
 
 
 class Connector:

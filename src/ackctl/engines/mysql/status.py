@@ -10,6 +10,7 @@ from pathlib import Path
 
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import EngineStatus, InstanceContext
+from ackctl.engines.mysql.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
 from ackctl.engines.mysql.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.applier import ApplierReader
 from ackctl.engines.mysql.credentials import get_replica_instance
@@ -58,8 +59,9 @@ _VARIABLE_NAMES = (
 _STATUS_QUERIES = f"""
     SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync%';
     {UNLOCKED_USERS_QUERY};
-    SELECT id AS id, host AS host, {IS_DUMP_THREAD} AS is_dump_thread FROM information_schema.processlist
-        WHERE {IS_DUMP_THREAD} OR (command = 'Connect' AND state = 'Waiting for acl cache lock');
+    SELECT id AS id, host AS host, command AS command, {IS_DUMP_THREAD} AS is_dump_thread
+        FROM information_schema.processlist WHERE {IS_DUMP_THREAD} OR ({IS_KILLED_DUMP_THREAD})
+        OR (command = 'Connect' AND state = 'Waiting for acl cache lock');
     SHOW REPLICA STATUS;
     SELECT @@global.gtid_owned AS gtid_owned,
         (SELECT MAX(count_received_heartbeats) FROM performance_schema.replication_connection_status)
@@ -149,7 +151,8 @@ class StatusReader:
         self._commit_sampler = CommitSampler()
         self._log_number = self._log_size = self._log_position = 0
         self._fallback_count = 0
-        self._thread_cache = ReplicaThreadCache()
+        self.thread_cache = ReplicaThreadCache()
+        self._stuck_read_detector = StuckReadDetector()
         self._applier_reader = ApplierReader()
         self._no_op_reader = NoOpReader(read_earlier_uuids(context), context.runtime_directory)
 
@@ -230,7 +233,10 @@ class StatusReader:
             ack_wait_count=int(counters["source_tx_waits"]),
             ack_wait_seconds=int(counters["source_tx_wait_time"]) / 1e6,
             retains_logs=not variables["binlog_expire_logs_auto_purge"],
-            are_logins_blocked=any(not row["is_dump_thread"] for row in threads),
+            are_logins_blocked=any(row["command"] == "Connect" for row in threads),
+            are_acks_blocked=await self._stuck_read_detector.is_stuck(
+                session, {row["id"] for row in threads if row["command"] == "Killed"}
+            ),
             source_address=(
                 format_address(channel["Source_Host"], channel["Source_Port"])
                 if is_receiver_running
@@ -258,7 +264,7 @@ class StatusReader:
 
     async def _read_connected_replicas(self, session: Session, rows: list[Row]) -> frozenset[str]:
         """A foreign acker gets a name that no allow list contains."""
-        threads = await self._thread_cache.read_threads(
+        threads = await self.thread_cache.read_threads(
             session, {row["id"] for row in rows if row["is_dump_thread"]}
         )
         return frozenset(

@@ -1,0 +1,86 @@
+"""The end of one acker's connection must not keep MySQL from reading the acks of the others."""
+
+import pytest
+
+from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
+from tests.support.batching_acker import connect_acker
+from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
+
+pytestmark = pytest.mark.mysql
+
+ACKER = "test-9"
+
+
+async def allow_acker(primary, replica):
+    """Return the arguments of `connect_acker`."""
+    await primary.engine.set_allowed_replicas(frozenset({replica.name, ACKER}))
+    user = get_replica_user(primary.context, ACKER)
+    return primary.address, user, derive_replica_password(primary.context, user, is_stored=False)
+
+
+async def read_thread_state(primary, thread_id):
+    query = "SELECT state FROM information_schema.processlist WHERE id = %s"
+    return await primary.execute_as_root(query, thread_id)
+
+
+async def test_denial_of_an_acker_does_not_block_the_acks_of_another(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    for index in range(5):
+        async with connect_acker(*await allow_acker(primary, replica)):
+            assert await get_result(primary.write_row(f"before-{index}"))
+            await primary.engine.set_allowed_replicas(frozenset({replica.name}))
+            assert (await primary.engine.read_status()).connected_replicas == {replica.name}
+            write = primary.start_task(primary.write_row(f"after-{index}"))
+            status = await primary.wait_for_status(
+                lambda status, write=write: status.are_acks_blocked or write.done()
+            )
+            assert not status.are_acks_blocked and write.result()
+
+
+async def test_denial_disconnects_an_acker_that_does_not_read(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    login = await allow_acker(primary, replica)
+    async with connect_acker(*login, reads_events=False, sends_acks=False) as thread_id:
+        await primary.execute_as_root("INSERT INTO app.items VALUES ('large', REPEAT('x', 30000000))")
+        await wait_until(lambda: read_thread_state(primary, thread_id), lambda state: "to client" in state)
+        await get_result(primary.engine.set_allowed_replicas(frozenset({replica.name})))
+        assert (await primary.engine.read_status()).connected_replicas == {replica.name}
+    assert await get_result(primary.write_row("key"))
+
+
+async def test_acks_that_a_kill_has_blocked_are_reported(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    login = await allow_acker(primary, replica)
+
+    async def kill_acker():
+        """Return whether the acks are blocked. A KILL between two TLS records has no such effect."""
+        async with connect_acker(*login) as thread_id:
+            # The ack receiver adds a new acker only after its current poll, which this commit ends.
+            await primary.execute_as_root("REPLACE INTO app.items VALUES ('key', UUID())")
+            await primary.execute_as_root("KILL %s", thread_id)
+            while await read_thread_state(primary, thread_id):
+                if (await primary.engine.read_status()).are_acks_blocked:
+                    return True
+        return False
+
+    await wait_until(kill_acker)
+    assert await is_blocked(await primary.start_waiting_write("key"))
+
+
+async def test_foreign_acker_is_revoked_after_the_gate_has_closed_and_its_other_sessions_stay(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    await primary.execute_as_root("GRANT REPLICATION SLAVE ON *.* TO app")
+    await primary.engine.set_ack_count(1)
+    async with connect_acker(primary.address, "app", APP_PASSWORD):
+        await primary.wait_for_status(lambda status: status.connected_replicas)
+        await primary.engine.set_gate(is_open=False)
+    await primary.engine.set_gate(is_open=True)
+    assert (await primary.engine.read_status()).connected_replicas
+    async with primary.open_app_session() as session:
+        await primary.engine.set_allowed_replicas(frozenset())
+        assert await session.read_value("SELECT 1")
+    assert not (await primary.engine.read_status()).connected_replicas
+    assert await primary.execute_as_root("SELECT repl_slave_priv FROM mysql.user WHERE user = 'app'") == "N"

@@ -1,0 +1,50 @@
+"""A replica that sends many acks in each TLS record, so that MySQL's ack receiver has buffered data."""
+
+import asyncio
+import contextlib
+import ssl
+import struct
+
+from ackctl.engines.mysql import wire
+
+SERVER_ID = 4_000_000_000
+_COM_QUERY, _COM_BINLOG_DUMP, _ACK_MARKER = b"\x03", 0x12, 0xEF
+_STALE_ACK = wire.encode_packet(struct.pack("<BQ", _ACK_MARKER, 4) + b"a.000001")
+"""Its position precedes every transaction, so it releases no commit."""
+
+
+async def _send_acks(connection):
+    with contextlib.suppress(OSError):
+        while not connection.writer.is_closing():
+            connection.writer.write(_STALE_ACK * 700)
+            await connection.writer.drain()
+            await asyncio.sleep(0)
+
+
+async def _discard_events(connection):
+    with contextlib.suppress(OSError):
+        while await connection.reader.read(65536):
+            pass
+
+
+@contextlib.asynccontextmanager
+async def connect_acker(address, user, password, *, reads_events=True, sends_acks=True):
+    """Yield the ID of the acker's dump thread."""
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls_context.check_hostname, tls_context.verify_mode = False, ssl.CERT_NONE
+    connection = await wire.log_in(address, tls_context, user, password.encode())
+    tasks = []
+    try:
+        await connection.run_command(
+            _COM_QUERY + b"SET @rpl_semi_sync_replica = 1, @source_binlog_checksum = @@global.binlog_checksum"
+        )
+        await connection.run_command(struct.pack("<BIHI", _COM_BINLOG_DUMP, 4, 0, SERVER_ID))
+        if reads_events:
+            tasks.append(asyncio.create_task(_discard_events(connection)))
+        if sends_acks:
+            tasks.append(asyncio.create_task(_send_acks(connection)))
+        yield connection.thread_id
+    finally:
+        for task in tasks:
+            task.cancel()
+        connection.writer.transport.abort()
