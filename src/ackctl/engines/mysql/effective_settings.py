@@ -119,6 +119,9 @@ class SettingsReader:
     def __init__(self, context: InstanceContext) -> None:
         self.settings = context.settings
         self._changed_options = files.find_changed_options(context)
+        self._uses_default_foreign_keys = not any(
+            name.endswith(files.NATIVE_FOREIGN_KEYS) for name in files.get_user_options(context)
+        )
         self._report = SettingsReport()
         self._expiry = 0.0
 
@@ -127,10 +130,15 @@ class SettingsReader:
         if time.monotonic() >= self._expiry:
             changed_names = (_list_variables(option)[0] for option in self._changed_options)
             results = await session.execute_batch(
-                _VARIABLE_QUERY, ("system_time_zone", *BASELINE_VALUES, *changed_names)
+                _VARIABLE_QUERY,
+                ("system_time_zone", files.NATIVE_FOREIGN_KEYS, *BASELINE_VALUES, *changed_names),
             )
             variables = {row["name"]: row["value"] or "" for rows in results for row in rows}
             variables["init_connect"] = remove_refusal(variables["init_connect"])
-            self._report = create_report(self._changed_options, {**variables, **user_variables})
+            changed_options = dict(self._changed_options)
+            if self._uses_default_foreign_keys and files.NATIVE_FOREIGN_KEYS in variables:
+                # A server that release 0.2 or its former service started lacks this default.
+                changed_options[files.NATIVE_FOREIGN_KEYS] = "ON"
+            self._report = create_report(changed_options, {**variables, **user_variables})
             self._expiry = time.monotonic() + REFRESH_INTERVAL
         return self._report

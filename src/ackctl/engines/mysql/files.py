@@ -43,7 +43,11 @@ KEY_NAME = "cluster.key"
 EARLIER_UUIDS_NAME = "earlier-uuids"
 EARLIER_UUID_COUNT = 3
 
+NATIVE_FOREIGN_KEYS = "innodb_native_foreign_keys"
+"""New in 9.6. With OFF, REPLACE on a parent row deletes its child rows only on the replicas."""
+
 DEFAULT_OPTIONS = {
+    f"loose_{NATIVE_FOREIGN_KEYS}": "ON",
     # Workers commit in order, so their number bounds how many transactions share an fsync.
     "replica_parallel_workers": "64",
     # A relay carries one stream.

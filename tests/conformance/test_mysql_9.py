@@ -1,0 +1,55 @@
+"""Where MySQL 9 differs from 8.4. These tests use 9.x whichever series the others use."""
+
+from dataclasses import replace
+
+import pytest
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import ApplierMode
+from ackctl.engines.mysql import files
+from ackctl.lab.tools import install_package
+from tests.support.engine_cluster import EngineCluster
+
+pytestmark = pytest.mark.mysql
+
+
+@pytest.fixture
+async def cluster(tmp_path, template_directory):
+    mysqld_path = install_package("mysql-9") / "bin" / "mysqld"
+    async with EngineCluster(tmp_path, mysqld_path, template_directory / "mysql-9") as cluster:
+        yield cluster
+
+
+async def test_replace_of_a_parent_row_leaves_equal_copies(cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.delitem(files.DEFAULT_OPTIONS, f"loose_{files.NATIVE_FOREIGN_KEYS}")
+        (replica,) = await cluster.start_copies(1)
+    (primary,) = await cluster.start_members(0, ack_count=None)
+    await replica.attach_to(primary)
+
+    await primary.execute_as_root(
+        "USE app; CREATE TABLE parents (id INT PRIMARY KEY, value INT); "
+        "CREATE TABLE children (id INT PRIMARY KEY, parent_id INT, "
+        "FOREIGN KEY (parent_id) REFERENCES parents (id) ON DELETE CASCADE); "
+        "INSERT INTO parents VALUES (1, 0), (2, 0); INSERT INTO children VALUES (1, 1), (2, 2); "
+        "REPLACE INTO parents VALUES (1, 1)"
+    )
+    await replica.wait_until_applied(primary)
+    for instance in (primary, replica):
+        assert await instance.execute_as_root("SELECT GROUP_CONCAT(id) FROM app.children") == "2"
+    assert (await primary.engine.read_status()).settings.pending_options == ()
+    assert (await replica.engine.read_status()).settings.pending_options == (files.NATIVE_FOREIGN_KEYS,)
+
+
+async def test_applier_changes_its_mode_although_the_options_have_no_workers(cluster):
+    (replica,) = await cluster.start_copies(1)
+    settings = MysqlSettings(replica.context.settings.options | {"replica_parallel_workers": "0"})
+    await replica.engine.stop()
+    replica.engine = replica.engine_class(replace(replica.context, settings=settings))
+    await replica.start_process()
+    await replica.detach()
+
+    for mode in (ApplierMode.MANY_WORKERS, ApplierMode.ORDERED):
+        await replica.engine.set_applier_mode(mode)
+        status = await replica.engine.read_status()
+        assert (status.is_applier_running, status.is_applier_ordered) == (True, mode is ApplierMode.ORDERED)
