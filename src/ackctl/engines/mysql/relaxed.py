@@ -14,6 +14,7 @@ from ackctl.engines.mysql.sessions import Session
 RELAXED_OPTIONS = {"sync_binlog": "0", "innodb_flush_log_at_trx_commit": "2"}
 """Both logs still reach the kernel in order, so a crash of the process alone loses nothing."""
 LIMITED_WORKER_COUNT = 8
+MAX_WORKER_COUNT = 1024
 _STOP_TIMEOUT = 2
 """MySQL's minimum, in seconds. The applier then still finishes its statement, and the agent restarts it."""
 
@@ -40,8 +41,9 @@ def _sync_binary_logs(index_path: Path) -> None:
 async def set_applier_mode(session: Session, context: InstanceContext, mode: ApplierMode) -> None:
     """In commit order each worker must wake the next one, which limits the rate more than fsyncs do."""
     worker_count = int((get_default_options(context) | get_user_options(context))["replica_parallel_workers"])
-    if mode is ApplierMode.FEW_WORKERS:
-        worker_count = min(worker_count, LIMITED_WORKER_COUNT)
+    max_count = LIMITED_WORKER_COUNT if mode is ApplierMode.FEW_WORKERS else MAX_WORKER_COUNT
+    # A start clamps the option to the server's range, which excludes 0 on 9.x. SET GLOBAL would fail.
+    worker_count = min(max(worker_count, 1), max_count)
     values = (worker_count, int(mode is ApplierMode.ORDERED))
     if await session.read_value(
         "SELECT (@@global.replica_parallel_workers, @@global.replica_preserve_commit_order) = %s", values
