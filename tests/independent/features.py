@@ -27,7 +27,7 @@ from tests.independent.store_commands import (
 )
 
 REPLICA_LEASE_DURATION = 1.75 + 1.5
-MAX_ISOLATED_SERVICE = 45  # The only bound in the docs, from limits.md.
+MAX_ISOLATED_SERVICE = 7  # From safety.md.
 SCHEDULING_MARGIN = 1.5
 CUT_STEPS = ["stopped", "exported", "recorded", "truncated", "starting"]
 
@@ -95,8 +95,11 @@ def regrow_from_retained_copy(run: FeatureRun, damage: str | None = None) -> Non
         run.count("retained copy: failover before the growth")
         run.inject("kill", run.history.statuses[-1]["primary"])
         run.recover()
-    # The zone of a copy can rule out its reuse, and the status then says so.
-    is_reusable = any(copy["is_reusable"] for copy in experiment.get_status()["retained_copies"])
+    # Without a fault, only the zone of the new copy can rule out its reuse.
+    copies = experiment.get_status()["retained_copies"]
+    is_reusable = any(copy["is_reusable"] for copy in copies) or not any(
+        copy["instance"] == name and "zone" in copy["reason"] for copy in copies
+    )
     start, old_names = time.time(), set(run.list_instances())
     run.history.crashes.append((start, name))
     experiment.resize(replicas=replica_count)
@@ -106,7 +109,7 @@ def regrow_from_retained_copy(run: FeatureRun, damage: str | None = None) -> Non
     is_reused = new_name in run.list_instances() and not run.list_events("start_clone", start)
     run.count("regrowth without a clone" if is_reused else "regrowth with a clone")
     assert not (damage and name in run.list_instances() and is_reused), f"{name} was reused after {damage}"
-    assert run.has_random_faults or damage or is_reused or not is_reusable, "no copy was reused"
+    assert run.has_random_faults or damage or is_reused or not is_reusable, f"no reuse of {copies}"
     run.audit_copies(*run.list_instances().keys() - old_names)
     run.leave_only_holder(new_name)
 
@@ -261,12 +264,10 @@ def isolate_replica(run: FeatureRun) -> None:
     def get_last_read_time() -> float:
         return next(read.end for read in reversed(run.history.reads) if read.instance == name)
 
-    wait_until(
-        lambda: time.time() - max(start, get_last_read_time()) > 3,
-        f"{name} stops serving",
-        MAX_ISOLATED_SERVICE,
-    )
-    run.log(f"{name} has served for {get_last_read_time() - start:.1f} s")
+    wait_until(lambda: time.time() - max(start, get_last_read_time()) > 3, f"{name} stops serving")
+    served_seconds = get_last_read_time() - start
+    run.log(f"{name} has served for {served_seconds:.1f} s")
+    assert served_seconds <= MAX_ISOLATED_SERVICE + SCHEDULING_MARGIN, f"{name} has {served_seconds=}"
     run.count("isolated replica")
     run.recover()
 
