@@ -5,10 +5,11 @@ from enum import StrEnum
 
 from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind
+from ackctl.protocol.lifecycle_reasons import Decommissioned
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.settings import is_withheld_from_clients
-from ackctl.protocol.reasons import Blocked, Converged, Decommissioned, ReplicaLagging, Wait
+from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait
 from ackctl.protocol.record import ClusterRecord, ReplacementCause
 from ackctl.protocol.view import ClusterView
 

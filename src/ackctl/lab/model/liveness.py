@@ -8,14 +8,13 @@ from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.lab.model.state import Controller, ViolationError, World, combine_writes, copy_world
 from ackctl.protocol.commands import create_record
 from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.lifecycle_reasons import NoRestartTarget, NoSpareAcker
 from ackctl.protocol.reasons import (
     Blocked,
     CandidateCannotApply,
     Converged,
     FailoverUnsafe,
     NoCapacity,
-    NoRestartTarget,
-    NoSpareAcker,
     PrimaryUnreachable,
     TooFewCrossZoneReplicas,
 )

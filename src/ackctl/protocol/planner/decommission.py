@@ -2,21 +2,14 @@
 
 from ackctl.config.times import format_time
 from ackctl.protocol.configuration import Disposition, Lifecycle
+from ackctl.protocol.lifecycle_reasons import ClusterDeleted, ClusterReleased, ClusterStopped, ReleasePending
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.preparation import explain_hold
 from ackctl.protocol.planner.settings import is_reconnecting
 from ackctl.protocol.planner.tracking import plan_notices
-from ackctl.protocol.reasons import (
-    AwaitingConfirmation,
-    ClusterDeleted,
-    ClusterReleased,
-    ClusterStopped,
-    Paused,
-    ReleasePending,
-    Wait,
-)
+from ackctl.protocol.reasons import AwaitingConfirmation, Paused, Wait
 from ackctl.protocol.record import Decommission
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import CompleteResize, FailClone, ForgetInstance

@@ -1,13 +1,7 @@
 """Rule 16: restart one instance at a time at an unchanged K, and the primary after a switchover."""
 
 from ackctl.config.times import parse_window
-from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
-from ackctl.protocol.planner.preparation import explain_hold, plan_reader_drain
-from ackctl.protocol.planner.settings import is_withheld_from_clients
-from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
-from ackctl.protocol.planner.switchover import get_switchover_targets
-from ackctl.protocol.reasons import (
-    Blocked,
+from ackctl.protocol.lifecycle_reasons import (
     NoRestartTarget,
     NoSpareAcker,
     PrimaryHostNotUpgraded,
@@ -15,8 +9,13 @@ from ackctl.protocol.reasons import (
     RestartHalted,
     Restarting,
     RestartPending,
-    Wait,
 )
+from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
+from ackctl.protocol.planner.preparation import explain_hold, plan_reader_drain
+from ackctl.protocol.planner.settings import is_withheld_from_clients
+from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
+from ackctl.protocol.planner.switchover import get_switchover_targets
+from ackctl.protocol.reasons import Blocked, Wait
 from ackctl.protocol.record import InstanceRecord, Restart, RestartPhase, Switchover
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import AbortSwitchover
