@@ -4,13 +4,11 @@ import asyncio
 import contextlib
 import subprocess
 
-import asyncmy
 import pytest
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.sessions import Session
-from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
 from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
@@ -19,16 +17,7 @@ READER_QUERY = f"SELECT id FROM information_schema.processlist WHERE user = 'rea
 
 
 async def open_application_session(scenario):
-    account = ensure_application_account(scenario.fleet.directory)
-    host, port = parse_address(scenario.addresses[scenario.primary])
-    connection = await asyncmy.connect(
-        host=host,
-        port=port,
-        user=account.user,
-        password=account.password,
-        autocommit=True,
-        allow_public_key_retrieval=True,
-    )
+    connection = await scenario.connect_as_application(*parse_address(scenario.addresses[scenario.primary]))
     return Session(connection)
 
 

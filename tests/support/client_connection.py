@@ -2,11 +2,9 @@
 
 import asyncio
 
-import asyncmy
 import redis
 from asyncmy.errors import MySQLError
 
-from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.transport.addresses import parse_address
 from tests.support.scenario import TIMEOUT
 
@@ -19,20 +17,8 @@ class ClientConnection:
         if self._is_sim:
             self._connection = redis.Connection(host, port, socket_timeout=TIMEOUT, protocol=2)
             self._connection.connect()
-            return
-        account = ensure_application_account(scenario.fleet.directory)
-
-        async def open_connection():
-            return await asyncmy.connect(
-                host=host,
-                port=port,
-                user=account.user,
-                password=account.password,
-                autocommit=True,
-                allow_public_key_retrieval=True,
-            )
-
-        self._connection = self._runner.run(open_connection())
+        else:
+            self._connection = self._runner.run(scenario.connect_as_application(host, port))
 
     def __enter__(self):
         return self

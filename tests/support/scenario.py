@@ -120,18 +120,20 @@ class Scenario:
         finally:
             connection.disconnect()
 
-    def _write_to_mysql(self, host, port):
+    async def connect_as_application(self, host, port):
         account = ensure_application_account(self.fleet.directory)
+        return await asyncmy.connect(
+            host=host,
+            port=port,
+            user=account.user,
+            password=account.password,
+            autocommit=True,
+            allow_public_key_retrieval=True,
+        )
 
+    def _write_to_mysql(self, host, port):
         async def insert_row():
-            async with asyncmy.connect(
-                host=host,
-                port=port,
-                user=account.user,
-                password=account.password,
-                autocommit=True,
-                allow_public_key_retrieval=True,
-            ) as connection:
+            async with await self.connect_as_application(host, port) as connection:
                 await connection.query(f"INSERT INTO app.single_write VALUES ('{uuid.uuid4().hex}')")
 
         try:
