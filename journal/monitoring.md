@@ -30,6 +30,7 @@ The semi-sync plugin offers only sums. The global statement histogram mixes in e
 digests have the right statements, and the server keeps them by default, so the commit path gains no work. Autocommit
 writes have no such statement, and their digests cannot be told from writes inside a transaction. In that case p99 is
 unknown instead of being the p99 of heartbeats: the sample count must be within a factor of 2 of the GTID count.
+Both must cover one period. At first they did not, and a report on a busy host had no p99 because the digests were found late.
 
 On a loaded development machine, reading one digest's buckets took a median of 1.2 ms. Finding the digests took 1.2 ms in
 a nearly empty table and 98 ms with 10,000 digests. Both queries therefore pace themselves to 0.5% of the time, on a

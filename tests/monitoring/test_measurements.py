@@ -117,16 +117,18 @@ def test_meter_reports_the_tail_and_survives_a_reset_of_the_counters():
         )
         return meter.add_status(status, now)
 
-    add_status(0, 5000, {10.0: 5000})
-    assert add_status(1, 6000, {10.0: 5005, 0.05: 10, 0.001: 985}).recent_p99 == pytest.approx(
-        0.0525, rel=0.01
-    )
-    totals = add_status(2, 6001, {0.001: 1}, is_gate_open=False).totals
+    # The engine finds its histogram late, and reads it less often than its other counters.
+    add_status(0, 0, {})
+    assert add_status(0, 5000, {10.0: 5000}).baseline_p99 is None
+    counts = {10.0: 5005, 0.05: 10, 0.001: 985}
+    assert add_status(1, 6000, counts).recent_p99 == pytest.approx(0.0525, rel=0.01)
+    assert add_status(1, 8000, counts).baseline_p99 == pytest.approx(0.0525, rel=0.01)
+    totals = add_status(2, 8001, {0.001: 1}, is_gate_open=False).totals
     assert (sum(totals.histogram), totals.compute_mean_ack_wait()) == (1000, 0.001)
     # Transactions in autocommit mode are in no histogram.
-    statistics = add_status(3, 9000, {0.001: 1})
+    statistics = add_status(3, 9000, {0.001: 2})
     assert (statistics.recent_p99, statistics.totals.closed_seconds) == (None, 1)
-    assert add_status(60, 9000, {0.001: 1}).totals.observed_seconds == 3
+    assert add_status(60, 9000, {0.001: 2}).totals.observed_seconds == 3
 
 
 def test_growth_from_1_to_8_replicas_has_one_estimate():
@@ -151,6 +153,7 @@ def run_resize(cluster, passes):
             transaction_count=100 * seconds,
             refused_write_count=None,
             histogram=create_histogram([(0.01, 100 * seconds)]),
+            histogram_transaction_count=100 * seconds,
         )
         statistics = CommitStatistics(meter_id=meter_id, totals=totals, baseline_p99=0.001 + now)
         view = create_view(cluster, {1: {"commit_statistics": meter_id and statistics}}, now)

@@ -22,6 +22,8 @@ class CommitMeter:
         self._meter_id = secrets.token_hex(8)
         self._totals = CommitTotals()
         self._previous_counters: CommitTotals | None = None
+        self._sampled_transaction_count: int | None = None
+        """The engine's transaction count at the last change of its histogram."""
         self._was_gate_open = False
         self._snapshots = deque([self._totals], maxlen=BASELINE_SNAPSHOT_COUNT)
 
@@ -38,6 +40,8 @@ class CommitMeter:
         # FLUSH STATUS, or TRUNCATE of a summary table, resets MySQL's counters.
         if min(increase.ack_wait_count, increase.ack_wait_seconds, *increase.histogram) < 0:
             increase = replace(increase, ack_wait_count=0, ack_wait_seconds=0.0, histogram=())
+        if any(increase.histogram):
+            increase = self._align_histogram(increase, counters.transaction_count)
         seconds = increase.observed_seconds if increase.observed_seconds <= MAX_STATUS_INTERVAL else 0.0
         increase = replace(
             increase, observed_seconds=seconds, closed_seconds=0.0 if self._was_gate_open else seconds
@@ -57,3 +61,10 @@ class CommitMeter:
             baseline_p99=baseline.compute_p99(),
             baseline_ack_wait=baseline.compute_mean_ack_wait(),
         )
+
+    def _align_histogram(self, increase: CommitTotals, transaction_count: int) -> CommitTotals:
+        """Omit the first change of the histogram, because the start of its period is unknown."""
+        previous_count, self._sampled_transaction_count = self._sampled_transaction_count, transaction_count
+        if previous_count is None:
+            return replace(increase, histogram=())
+        return replace(increase, histogram_transaction_count=transaction_count - previous_count)

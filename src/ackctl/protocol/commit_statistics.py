@@ -30,6 +30,8 @@ class CommitTotals(Struct, frozen=True, kw_only=True, omit_defaults=True):
     refused_write_count: int | None = 0
     """None if the engine does not count them."""
     histogram: Histogram = ()
+    histogram_transaction_count: int = 0
+    """The transactions of the period that `histogram` covers, which an engine may read late and seldom."""
 
     def add_totals(self, other: "CommitTotals", sign: int = 1) -> "CommitTotals":
         bucket_pairs = itertools.zip_longest(self.histogram, other.histogram, fillvalue=0)
@@ -43,6 +45,8 @@ class CommitTotals(Struct, frozen=True, kw_only=True, omit_defaults=True):
             if self.refused_write_count is None or other.refused_write_count is None
             else self.refused_write_count + sign * other.refused_write_count,
             histogram=tuple(itertools.starmap(operator.add if sign > 0 else operator.sub, bucket_pairs)),
+            histogram_transaction_count=self.histogram_transaction_count
+            + sign * other.histogram_transaction_count,
         )
 
     def subtract_totals(self, other: "CommitTotals") -> "CommitTotals":
@@ -50,8 +54,8 @@ class CommitTotals(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def compute_p99(self) -> float | None:
         """Return the upper bound of the bucket that holds the percentile."""
-        count = sum(self.histogram)
-        if not (count and count / MAX_SAMPLE_FACTOR <= self.transaction_count <= count * MAX_SAMPLE_FACTOR):
+        count, transaction_count = sum(self.histogram), self.histogram_transaction_count
+        if not (count and count / MAX_SAMPLE_FACTOR <= transaction_count <= count * MAX_SAMPLE_FACTOR):
             return None
         return get_bucket_bound(bisect.bisect_left(list(itertools.accumulate(self.histogram)), 0.99 * count))
 
