@@ -118,6 +118,12 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | Paced links in the clone tests; waits for a stopped applier and for a statement's text; the small disk on MySQL | Each removes a race or sizes a fixture, and keeps its assertions. | None |
 | The throttle's threshold in `test_rate_control.py` | The expected values follow the product's factor, which rose from 1.3 to 1.5. | None |
 | The model's checks of forks, failure counts and orphans | They exempt only schedules with an accepted data loss, or concern liveness. | None |
+| The rebuild hold | One fixture grew from four hosts to six, because the loss of most hosts now holds all. Its assertions are the same, and the tests kill seven of seven mutants of the hold. | None |
+| The promise check's isolated replica | Its bound had grown from 4.75 s to 45 s, although replicas stopped within 6.5 s. | The documented 7 s, plus the check's margin of 1.5 s. |
+| The promise check's regrowth | Any reason in the status excused a clone, so a product that reused nothing would have passed. | Only the zone of the removed copy does. |
+| The promise check's unsynced copy, and its writes to a restarting replica | The first is stricter: any clone used to satisfy it. The second exempts only an instance that is detached for its restart. | None |
+| The disk pressure test | It writes in smaller steps, and the bound after each step fell from 96% to 95.1%. | None |
+| The chain's removals | A slow sender now keeps its copy by design. The bounds on the duration are the same or tighter. | None |
 
 ## Structure
 

@@ -62,7 +62,7 @@ on the first three wrong guesses below. The other two come from shorter trial ru
 ## Wrong guesses
 
 - **An isolated replica stops within the lease.** I expected 4.75 s. One that is partitioned alone served for 5.0 to 6.5 s in the final runs. The docs gave no
-  time for this case, so the check now uses their only bound, 45 s. A replica that is isolated with its primary keeps the 4.75 s.
+  time for this case, so the check used their only bound, 45 s. It now uses the 7 s that they state. A replica that is isolated with its primary keeps the 4.75 s.
 - **A power loss during catch-up is followed by a clone.** A retained copy can replace the lost one. The check now requires that the unsynced copy leaves.
 - **A healthy retained copy is always reused.** Its zone can rule it out, and the status says so (`host_unsuitable`).
 - **A failover completes with the primary and one replica isolated, and another replica restarted.** At K=2 that is one failed copy too many, and the cluster blocks as documented.
