@@ -325,8 +325,7 @@ def test_option_lines_and_events_reach_a_new_primary(fleet, start_servers):
     primary, replica = servers = start_servers(1, 2)
     lines = ["transaction-isolation = READ-COMMITTED", "default_time_zone = '+02:00'", "core-file"]
     has_native_password = primary.read_variable("version").startswith("8.")
-    if has_native_password:
-        lines.append("mysql_native_password")
+    lines.append("mysql_native_password" if has_native_password else "loose_innodb_native_foreign_keys = ON")
 
     def restart_with_options(server, *own_lines):
         (path := server.directory / "included.cnf").write_text(
