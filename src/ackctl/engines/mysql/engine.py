@@ -51,7 +51,12 @@ from ackctl.engines.mysql import (
 )
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
-from ackctl.engines.mysql.credentials import ADMIN_USER, MARKER_USER, get_replica_user
+from ackctl.engines.mysql.credentials import (
+    ADMIN_USER,
+    MARKER_USER,
+    derive_replica_password,
+    get_replica_user,
+)
 from ackctl.engines.mysql.dump_threads import ReplicaThreadCache
 from ackctl.engines.mysql.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.maintenance import Maintenance
@@ -350,6 +355,9 @@ class MysqlEngine(Engine):
                 await allow_list.create_locked_accounts(
                     session, self.context, users, stores_password=self._stores_password
                 )
+        for user in users:
+            password = derive_replica_password(self.context, user, is_stored=self._stores_password)
+            await self._connection.connector.cache_password(user, password)
         self._prepared_users = users
 
     async def admit_markers(self) -> None:

@@ -193,6 +193,11 @@ class Connector:
             raise EngineError(f"the sessions with incarnation {self.server_uuid} have ended")
         return session
 
+    async def cache_password(self, user: str, password: str) -> None:
+        """Spare the next login of `user` the 5,000 rounds of its hash. A locked account stays refused."""
+        with contextlib.suppress(MySQLError, OSError):
+            (await _open_connection(self._context.runtime_directory, user, password)).close()
+
     def close(self) -> None:
         self._is_closed = True
         for session in self._sessions:
