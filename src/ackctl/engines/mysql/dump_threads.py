@@ -77,6 +77,10 @@ class ReplicaThreadCache:
         self.retained_ackers: dict[int, DumpThread] = {}
         """Foreign ackers that a closure of the gate has disconnected. They count until they are denied."""
 
+    @property
+    def has_foreign_ackers(self) -> bool:
+        return bool(self.retained_ackers or self._threads.foreign_ackers)
+
     def retain_foreign_ackers(self) -> set[int]:
         """Return the IDs of those that were connected at the last read."""
         self.retained_ackers |= self._threads.foreign_ackers

@@ -409,6 +409,9 @@ class MysqlEngine(Engine):
             if unlocked_users < users <= prepared_users:
                 await allow_list.unlock_accounts(session, users - unlocked_users)
                 self._prepared_users = prepared_users
+                # No account has been denied since the preparation, which began with an empty allow list.
+                if not self._thread_cache.has_foreign_ackers:
+                    return
             elif unlocked_users != users:
                 await allow_list.update_accounts(
                     session, self.context, users, stores_password=self._stores_password

@@ -7,11 +7,14 @@ from ackctl.engines.mysql.sessions import Session
 
 
 async def set_ack_count(session: Session, ack_count: int | None, server_pid: int | None) -> None:
-    status = await session.execute("SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_status'")
+    status, (plugin,) = await session.execute_batch(
+        "SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_status'; "
+        "SELECT @@global.rpl_semi_sync_source_enabled AS is_enabled"
+    )
     if ack_count is None and status[0]["Value"] == "ON":
         await _require_no_x_protocol_commit(session)
     # After a fallback nothing waits, and only enabling the plugin again ends the fallback at once.
-    if ack_count is None or status[0]["Value"] != "ON":
+    if ack_count is None or (plugin["is_enabled"] and status[0]["Value"] != "ON"):
         await _disable_plugin(session, server_pid)
     if ack_count is not None:
         await session.execute(
