@@ -60,10 +60,15 @@ class ClientMonitor:
             self._drain_timeout, self._writer_ids = None, set()
         if not isinstance(role, ReplicaRole):
             self._writable_at = now
-        elif self._drain_timeout is not None and now - self._writers_listed_at >= WRITER_POLL_INTERVAL:
+        elif self._drain_timeout is not None and self._is_writer_poll_due(role, now):
             self._writers_listed_at = now
             await self._close_writers(now - self._writable_at, self._drain_timeout)
         self.blocker = await self._advance_preparation(preparation, status) if preparation else None
+
+    def _is_writer_poll_due(self, role: ReplicaRole, now: float) -> bool:
+        """A watch announces the next switchover. The delay is bounded, because barriers have watches too."""
+        is_watched = role.source is not None and now - self._instance.watches.added_at < WRITER_POLL_INTERVAL
+        return now - self._writers_listed_at >= WRITER_POLL_INTERVAL * (2 if is_watched else 1)
 
     async def _advance_preparation(self, preparation: Preparation, status: EngineStatus) -> str | None:
         engine = self._instance.engine
