@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from ackctl.agent import admission
+from ackctl.agent import admission, incarnation
 from ackctl.protocol.configuration import PrimaryRole, ReplicaRole, WriteMode
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT
 
@@ -47,3 +47,12 @@ async def test_wait_is_answered_only_by_the_awaited_replica(monkeypatch, replica
     admissions = admission.AdmissionList()
     asyncio.get_running_loop().call_soon(admissions.set_replicas, frozenset(replicas))
     assert await admissions.wait_for_replica(REPLICA) is is_admitted
+
+
+async def test_promotion_from_a_reused_status_is_verified_by_a_later_one(agent, monkeypatch):
+    monkeypatch.setattr(incarnation, "MAX_REUSED_STATUS_AGE", WAIT_TIMEOUT)
+    await order_early_attachment(agent)
+    await agent.confirm_role(REPLICA, PROMOTED_ROLE)
+    await agent.wait_until(REPLICA, lambda seen: seen.is_gate_open)
+    assert await agent.write_key(REPLICA) == "OK"
+    assert agent.call_admin(REPLICA, "read_status")["source_address"] is None

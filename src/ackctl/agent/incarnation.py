@@ -55,6 +55,7 @@ BUSY_REPLICA_POLL_INTERVAL = 0.25
 IDLE_REPLICA_POLL_INTERVAL = 1.0
 HANDOVER_DURATION = 0.1
 """A primary is read-only within this many seconds of the watch that accompanies that order."""
+MAX_REUSED_STATUS_AGE = 0.025
 
 
 class IncarnationMonitor:
@@ -211,7 +212,9 @@ class IncarnationMonitor:
         configuration = instance.configuration
         if configuration is not self._applied_configuration:
             instance.engine.declare_settings(configuration.engine_settings)
-        status = await self._check_guarantee(await self._read_status())
+        if reused_status := self._get_reusable_status(configuration):
+            self._cancel_unresponsive_timer()
+        status = await self._check_guarantee(reused_status or await self._read_status())
         if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
             self._withdraw_confirmation()
@@ -240,6 +243,18 @@ class IncarnationMonitor:
         self._error = None
         self._publish_status(status)
         return status
+
+    def _get_reusable_status(self, configuration: Configuration) -> EngineStatus | None:
+        """In a switchover, a replica leaves its source without a further read. Writes wait for that."""
+        old_role, new_role = self._role, configuration.role
+        if not (self._applied_configuration and isinstance(old_role, ReplicaRole) and old_role.serving):
+            return None
+        is_handover = isinstance(new_role, PrimaryRole) or (
+            new_role.serving and new_role.source != old_role.source
+        )
+        is_recent = self._error is None and time.monotonic() - self._read_at < MAX_REUSED_STATUS_AGE
+        is_new = configuration is not self._applied_configuration
+        return self._status if is_new and is_handover and is_recent else None
 
     async def _check_guarantee(self, status: EngineStatus) -> EngineStatus:
         """Close the gate and record an exposure if a client may have had a success without its acks."""
@@ -282,7 +297,11 @@ class IncarnationMonitor:
         role = await self._catch_up_pacer.route_role(role)
         if await begin_prepared_demotion(self._instance, role, status):
             status = await self._read_status()
-        if find_differences(self._settings, role, status) or self._repair.is_receiver_missing(role, status):
+        if (
+            find_differences(self._settings, role, status)
+            or self._repair.is_receiver_missing(role, status)
+            or status is self._status  # A status that precedes the configuration cannot confirm it.
+        ):
             await apply_role(self._instance, role, status)
             status = await self._read_status()
             if differences := find_differences(self._settings, role, status):
