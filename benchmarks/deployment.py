@@ -32,6 +32,8 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     clone_rate: int = 20 * MIB
     link_bandwidth: int = 40 * MIB
     baseline_duration: float = 10.0
+    recovery_duration: float = 0.2
+    """Of a simulated copy. A clone is consistent at its end, so this sets the backlog of the catch-up."""
 
     @property
     def data_size(self) -> int:

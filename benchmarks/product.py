@@ -114,6 +114,7 @@ def format_fleet_file(parameters: Parameters, data_size: int) -> str:
         [clusters.{CLUSTER}.sim]
         data_size = "{data_size}B"
         link_bandwidth = "{parameters.link_bandwidth}B/s"
+        recovery_time = "{parameters.recovery_duration}s"
     """
     return text + sim_table if parameters.engine == "sim" else text
 
