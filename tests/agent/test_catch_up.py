@@ -4,24 +4,29 @@ import asyncio
 import contextlib
 import os
 import socket
-import struct
+import time
+from types import SimpleNamespace
 
 import pytest
 
-from ackctl.agent.transfer.window_proxy import MAX_WINDOW_SIZE, WindowProxy
-from ackctl.engines.sim.engine import SimEngine
+from ackctl.agent.transfer import catch_up
+from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.transfer.throttle import POLL_INTERVAL
+from ackctl.agent.transfer.window_proxy import (
+    MAX_BURST_DURATION,
+    MAX_WINDOW_SIZE,
+    MIN_ROUND_TRIP_TIME,
+    WindowProxy,
+)
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
+from ackctl.sim.peer import SEND_WINDOW_FIELD
 from ackctl.transport.addresses import format_address, parse_address
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT, AgentHarness
 
-SEND_WINDOW_FIELD = struct.Struct("=228xI")
-"""`tcpi_snd_wnd` in Linux's `struct tcp_info`."""
-
 
 @pytest.fixture
-async def catching_up_agent(tmp_path, monkeypatch):
+async def catching_up_agent(tmp_path):
     """`SECOND_REPLICA` replicates without acking. The host map would misdirect the proxy's own address."""
-    monkeypatch.setattr(SimEngine, "needs_catch_up_pacing", True)
     agent = AgentHarness(tmp_path, peer_host_map={"127.0.0.1": "127.0.0.2"})
     await agent.start_agent()
     try:
@@ -118,6 +123,38 @@ async def test_the_upstream_window_follows_the_share_and_the_bytes_are_unchanged
     assert small_window <= MAX_WINDOW_SIZE / 32
     assert large_window >= MAX_WINDOW_SIZE / 4
     assert reduced_window <= MAX_WINDOW_SIZE / 8
+
+
+async def test_at_most_one_window_passes_in_each_round_trip():
+    share, window_count = 1 / 64, 100
+    size = int(MAX_WINDOW_SIZE * share) * window_count
+
+    async def serve_content(reader, writer):
+        with contextlib.closing(writer):
+            writer.write(bytes(size))
+
+    async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
+        address, started_at = format_address(*server.sockets[0].getsockname()), time.monotonic()
+        async with connect_through_proxy(address, lambda: share) as (reader, _):
+            await reader.readexactly(size)
+    assert time.monotonic() - started_at >= (window_count - 2) * MIN_ROUND_TRIP_TIME - MAX_BURST_DURATION
+
+
+@pytest.mark.parametrize(("receive_rate", "is_raised"), [(5000, False), (1100, True)])
+def test_back_offs_apply_unless_the_receiver_is_measured_to_be_too_slow(monkeypatch, receive_rate, is_raised):
+    host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
+    instance = SimpleNamespace(cluster="orders", host=host)
+    throttle, shares = catch_up.CatchUpThrottle(instance), []
+    monkeypatch.setattr(catch_up, "time", SimpleNamespace(monotonic=lambda: len(shares) * POLL_INTERVAL))
+    for step in range(round(3 / POLL_INTERVAL)):
+        instance.last_held_set = range(int(step * POLL_INTERVAL * receive_rate))
+        verdict = LatencyVerdict(
+            state=LatencyState.SLOW, back_off_count=step, transaction_count=10**6, commit_rate=1000
+        )
+        throttle._apply_verdicts({"orders": verdict})
+        shares.append(throttle.get_share())
+    assert shares[round(0.9 / POLL_INTERVAL)] < catch_up.START_SHARE
+    assert (shares[-1] > catch_up.START_SHARE) == is_raised
 
 
 async def test_an_unreachable_upstream_closes_the_connection():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ackctl.agent.transfer.relay.bottleneck import Interval, StreamLimits
 from ackctl.agent.transfer.relay.chain import Chain
 from ackctl.agent.transfer.relay.messages import MemberReport
 from tests.support.chain_model import ChainModel, create_varying_rate
@@ -147,7 +148,20 @@ def test_timeout_of_a_request_removes_only_a_minority():
     assert list(chain.removal_causes) == ["d"]
 
 
-def test_request_is_forwarded_before_a_mysql_donor_would_abort():
+def test_requests_are_forwarded_before_mysql_would_abort():
     chain = Chain(NAMES)
-    report_requests(chain, "abc", (b"ack",))
-    assert [chain.merge_request(1900, now) for now in (0, 900)] == [None, b"ack"]
+    report_requests(chain, "abc", (b"init",))
+    assert [chain.merge_request(1900, now) for now in (0, 500)] == [None, b"init"]
+    report_requests(chain, "ab", (b"init", b"ack"))
+    assert [chain.merge_request(1900, now) for now in (500, 1400)] == [None, b"ack"]
+
+
+def test_stale_report_in_a_stalled_chain_removes_nobody():
+    chain, limits = Chain("ab"), StreamLimits(1000, 100, 10, 10, 100)
+    for step in range(1, 100):
+        chain.add_report(MemberReport(member="a", received_offset=50, consumed_offset=50), step / 4)
+        chain.add_report(
+            MemberReport(member="b", received_offset=50, consumed_offset=30 - step // 5), step / 4
+        )
+        chain.evaluate_interval(Interval(0.25, 0, 100), limits, step / 4)
+    assert not chain.removal_causes

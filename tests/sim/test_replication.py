@@ -1,10 +1,14 @@
 import asyncio
+import contextlib
 import os
 import signal
+import socket
 import time
 
 from ackctl.sim.faults import call_admin, drop_unsynced_data
+from ackctl.sim.link import Link
 from ackctl.sim.offline import read_contents, read_log
+from ackctl.sim.peer import PeerConnection
 
 
 async def test_replica_catches_up_across_segments_while_writes_continue(cluster):
@@ -28,6 +32,25 @@ async def test_paused_replica_delays_no_commit_and_catches_up(cluster):
     os.kill(replica.pid, signal.SIGCONT)
     await replica.wait_until_applied(primary)
     assert sum(batch.count for batch in read_log(replica.data_directory)) == 200
+
+
+async def test_source_sends_no_backlog_beyond_the_tcp_window_of_its_peer(tmp_path):
+    """The socket's send buffer would accept megabytes, which a real link does not carry."""
+    loop, sent_size = asyncio.get_running_loop(), 0
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+        connection = PeerConnection(Link(1024**3, tmp_path / "link"))
+        await loop.create_connection(lambda: connection, *listener.getsockname())
+        with listener.accept()[0] as peer:
+            with contextlib.suppress(TimeoutError):
+                while True:
+                    size = await asyncio.wait_for(connection.wait_for_send_window(), 0.3)
+                    connection.send_frame(bytes(size))
+                    sent_size += size
+            assert 0 < sent_size <= 32768
+            peer.recv(sent_size, socket.MSG_WAITALL)
+            assert await asyncio.wait_for(connection.wait_for_send_window(), 30) > 0
+            connection.close_connection("the test has ended")
 
 
 async def test_allow_list_disconnects_a_replica_and_readmits_it(cluster):

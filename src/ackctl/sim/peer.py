@@ -1,12 +1,16 @@
 """Framed connections between instances. One starts with a RESP login request and continues with frames."""
 
 import asyncio
+import fcntl
 import logging
+import socket
 import struct
+import sys
+import termios
 from enum import IntEnum
 from typing import cast
 
-from ackctl.sim.link import Link
+from ackctl.sim.link import TIMER_RESOLUTION, Link
 from ackctl.sim.records import MAX_RECORD_SIZE
 from ackctl.sim.resp import ProtocolError
 
@@ -14,6 +18,9 @@ FRAME_HEADER = struct.Struct("<BIQ")
 """Kind, body length, and a number whose meaning depends on the kind."""
 MAX_FRAME_SIZE = 2 * MAX_RECORD_SIZE
 LINGER_TIMEOUT = 5.0
+SEND_WINDOW_FIELD = struct.Struct("=228xI")
+"""`tcpi_snd_wnd` in `struct tcp_info`, since Linux 5.4."""
+MAX_WINDOW_POLL_INTERVAL = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -129,6 +136,32 @@ class PeerConnection(asyncio.Protocol):
             await self._state_changed.wait()
         if self.is_closed:
             raise ConnectionError(self.close_reason)
+
+    def _read_send_window(self) -> int:
+        """Return how many more bytes the peer's TCP window admits. Without that figure, admit any frame."""
+        if sys.platform != "linux":
+            return MAX_FRAME_SIZE
+        connection = self.transport.get_extra_info("socket")
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, SEND_WINDOW_FIELD.size)
+        if len(info) < SEND_WINDOW_FIELD.size:
+            return MAX_FRAME_SIZE
+        (unacknowledged_size,) = struct.unpack(
+            "i", fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4))
+        )
+        return int(SEND_WINDOW_FIELD.unpack(info)[0] - unacknowledged_size)
+
+    async def wait_for_send_window(self) -> int:
+        """Return the free part of the peer's TCP window, once that is open and nothing is queued.
+
+        A real link follows the socket, so it carries no more than this. The simulated one precedes it.
+        """
+        poll_interval = TIMER_RESOLUTION
+        while True:
+            await self.wait_for_window(0)
+            if (window_size := self._read_send_window()) > 0:
+                return window_size
+            await asyncio.sleep(poll_interval)
+            poll_interval = min(2 * poll_interval, MAX_WINDOW_POLL_INTERVAL)
 
     async def send_last_frame(self, frame: bytes) -> None:
         self.send_frame(frame)

@@ -149,14 +149,14 @@ class ReplicaSession(PeerConnection):
             while self.position < log.end_position:
                 previous_end_position = log.end_position
                 await asyncio.sleep(0)
-                await self.wait_for_window(0)
+                send_window_size = await self.wait_for_send_window()
                 # One frame is in flight, so it must outgrow what is logged during its transmission. It does
                 # so by one timer tick of the link, because every commit queues behind it.
                 logged_size = log.end_position - previous_end_position
                 tick_size = int(self.link.bandwidth * TIMER_RESOLUTION)
-                gain = max(RECORD_HEADER.size, min(MAX_CATCH_UP_GAIN, tick_size))
-                frame_size = gain + min(logged_size, self.link.window_size)
-                records, self.position = log.read_records(self.position, frame_size)
+                gain = min(MAX_CATCH_UP_GAIN, tick_size)
+                frame_size = min(gain + min(logged_size, self.link.window_size), send_window_size)
+                records, self.position = log.read_records(self.position, max(RECORD_HEADER.size, frame_size))
                 if body := b"".join([record for record in records if self._is_missing(record)]):
                     kind = FrameKind.OLD_RECORDS if self.position < log.end_position else FrameKind.RECORDS
                     self.send_frame(encode_frame(kind, self.position, body))

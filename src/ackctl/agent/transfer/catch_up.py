@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import math
 import time
 
 from msgspec.structs import replace
 
 from ackctl.agent.instance import Instance
 from ackctl.agent.roles import LocalPeer
-from ackctl.agent.timing import RateMeter
+from ackctl.agent.timing import RATE_WINDOW, RateMeter
 from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
 from ackctl.agent.transfer.throttle import POLL_INTERVAL, Throttle
 from ackctl.agent.transfer.window_proxy import WindowProxy
@@ -27,16 +28,20 @@ class CatchUpThrottle(Throttle):
         super().__init__(instance, START_SHARE)
         self.is_paused = False
         self._receive_meter = RateMeter()
+        self._measured_at = math.inf
+        """The meter has no rate before this time."""
 
     def _apply_verdicts(self, verdicts: dict[str, LatencyVerdict]) -> None:
         controller, previous_share = self._controller, self._controller.share
         super()._apply_verdicts(verdicts)
         verdict, held_count = verdicts.get(self._instance.cluster), len(self._instance.last_held_set)
-        self._receive_meter.add_sample(time.monotonic(), held_count)
+        self._receive_meter.add_sample(now := time.monotonic(), held_count)
+        self._measured_at = min(self._measured_at, now + RATE_WINDOW)
         if verdict and verdict.state is not LatencyState.IDLE:
             if verdict.transaction_count - held_count < MIN_BACKLOG_DURATION * verdict.commit_rate:
-                controller.share, controller.is_paused = previous_share, False
-            elif self._receive_meter.rate < MIN_RECEIVE_RATE_FACTOR * verdict.commit_rate:
+                controller.is_paused = False
+            min_rate = MIN_RECEIVE_RATE_FACTOR * verdict.commit_rate
+            if now >= self._measured_at and self._receive_meter.rate < min_rate:
                 controller.share = previous_share
                 controller.raise_share(POLL_INTERVAL)
         self.is_paused = controller.is_paused
@@ -56,7 +61,7 @@ class CatchUpPacer:
 
     async def route_role(self, role: Role) -> Role:
         """Return the role to apply to the engine, and close a proxy that it does not use."""
-        is_enabled = self._instance.engine.needs_catch_up_pacing and self._instance.host.settings.paces_clones
+        is_enabled = self._instance.host.settings.paces_clones
         if not (is_enabled and isinstance(role, ReplicaRole) and role.source) or role.acking or role.serving:
             self.close_proxy()
             return role

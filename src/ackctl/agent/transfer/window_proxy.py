@@ -1,4 +1,4 @@
-"""A loopback TCP proxy that bounds how many bytes its upstream can have in flight.
+"""A loopback TCP proxy that bounds how many bytes its upstream can have in flight, and their rate.
 
 Bytes in flight bound the queue that a connection builds on the upstream's link, whatever the link's capacity.
 The proxy copies bytes only: TLS and the login stay between the two engines.
@@ -17,6 +17,9 @@ MAX_WINDOW_SIZE = 192 * 1024
 """Within the receive buffer that Linux grants by default (net.core.rmem_max)."""
 MAX_SEGMENT_SIZE = 1400
 """A sender whose segment exceeds the window sends only when its persist timer fires."""
+MIN_ROUND_TRIP_TIME = 0.002
+"""One window is read in this time at most. On a shorter path even the smallest would limit no CPU or disk."""
+MAX_BURST_DURATION = 0.01
 PAUSE_POLL_INTERVAL = 0.02
 
 
@@ -63,15 +66,18 @@ class WindowProxy:
             raise EOFError
 
         async def forward_replies(upstream: socket.socket) -> None:
+            read_at = loop.time()
             while data := await loop.sock_recv(
-                upstream, MAX_SEGMENT_SIZE if self._is_paused() else MAX_WINDOW_SIZE
+                upstream, MAX_SEGMENT_SIZE if self._is_paused() else self._get_window_size()
             ):
                 # The kernel resets the limit whenever it revises its estimate of the buffer's overhead.
                 self._limit_window(upstream)
                 write_bytes(writer, data)
                 await writer.drain()
+                duration = MIN_ROUND_TRIP_TIME * len(data) / self._get_window_size()
+                read_at = max(read_at, loop.time() - MAX_BURST_DURATION) + duration
                 # Neither call above yields while data is ready, which would starve the agent.
-                await asyncio.sleep(PAUSE_POLL_INTERVAL if self._is_paused() else 0)
+                await asyncio.sleep(PAUSE_POLL_INTERVAL if self._is_paused() else read_at - loop.time())
             raise EOFError
 
         try:
@@ -100,7 +106,9 @@ class WindowProxy:
                     return upstream
         raise ConnectionError(f"cannot connect to upstream_address={self._upstream_address}")
 
+    def _get_window_size(self) -> int:
+        return int(MAX_WINDOW_SIZE * self._get_share())
+
     def _limit_window(self, upstream: socket.socket) -> None:
         if hasattr(socket, "TCP_WINDOW_CLAMP"):
-            window_size = int(MAX_WINDOW_SIZE * self._get_share())
-            upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window_size)
+            upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, self._get_window_size())

@@ -195,7 +195,7 @@ class BottleneckMonitor:
     def _add_offset(self, offset: int, max_age: float, now: float) -> None:
         if self._offsets:
             previous_time, previous_offset = self._offsets[-1]
-            throughput = (offset - previous_offset) / (now - previous_time)
+            throughput = max(0, offset - previous_offset) / (now - previous_time)
             self._throughput += THROUGHPUT_GAIN * (throughput - self._throughput)
         self._accepted_throughput = max(self._accepted_throughput, self._throughput)
         self._offsets.append((now, offset))

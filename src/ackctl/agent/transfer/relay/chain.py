@@ -12,6 +12,8 @@ REPORT_TIMEOUT = 1.0
 """The stream bypasses a member that has not reported for this long. It can return until it is removed."""
 MAX_REQUEST_TIMEOUT = 900.0
 """A MySQL donor aborts the clone of every member when it has waited 30 minutes for an ACK."""
+MAX_FIRST_REQUEST_TIMEOUT = 500.0
+"""A MySQL recipient aborts its clone when it has waited 10 minutes for the reply to INIT."""
 _NO_REPORT = MemberReport()
 
 
@@ -55,7 +57,8 @@ class Chain:
 
     def merge_request(self, timeout: float, now: float) -> bytes | None:
         """Return the next request once every member has sent it, or has been removed after `timeout`."""
-        index, timeout = self._request_count, min(timeout, MAX_REQUEST_TIMEOUT)
+        index = self._request_count
+        timeout = min(timeout, MAX_REQUEST_TIMEOUT if index else MAX_FIRST_REQUEST_TIMEOUT)
         requests = {
             name: member.report.requests[index]
             for name, member in self.members.items()
