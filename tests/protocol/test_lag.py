@@ -131,6 +131,16 @@ def test_relaxed_replica_is_flushed_when_commits_need_it():
     assert get_kinds(cluster.run_for(4)).startswith("mark_durable start_acking")
 
 
+def test_restarts_of_a_failed_applier_do_not_relax_the_syncs_again():
+    cluster = start_relaxed_catch_up()
+    steps = []
+    for _ in range(3):
+        for lag, is_failed in ((None, False), (600, True)):
+            cluster.changes["db-4"] |= {"lag_seconds": lag, "is_applier_failed": is_failed}
+            steps += cluster.run_for(0.2)
+    assert get_kinds(steps) == "mark_durable"
+
+
 def test_relaxed_replica_is_no_donor():
     cluster = start_relaxed_catch_up()
     clones = []

@@ -16,7 +16,7 @@ from ackctl.agent.log_tail import find_markers, needs_stop_for_demotion, stop_wh
 from ackctl.agent.no_op_writer import NoOpWriter
 from ackctl.agent.predecessor import PredecessorFence
 from ackctl.agent.provisioning import abort_abandoned_clones
-from ackctl.agent.received_log import track_received_log
+from ackctl.agent.received_log import RelayLogRepair, track_received_log
 from ackctl.agent.replica_monitor import ReplicaMonitor
 from ackctl.agent.replication_repair import ReplicationRepair
 from ackctl.agent.roles import (
@@ -78,6 +78,7 @@ class IncarnationMonitor:
         self._unresponsive_timer: asyncio.TimerHandle | None = None
         self._stop_task: asyncio.Task[None] | None = None
         self._repair = ReplicationRepair(instance)
+        self._relay_log_repair = RelayLogRepair(instance)
         self._activity_tracker = ActivityTracker()
         self._activities: dict[ActivityKind, Activity] = {}
         self._read_at = time.monotonic()
@@ -215,6 +216,10 @@ class IncarnationMonitor:
         if reused_status := self._get_reusable_status(configuration):
             self._cancel_unresponsive_timer()
         status = await self._check_guarantee(reused_status or await self._read_status())
+        if self._relay_log_repair.is_needed(status):
+            self._withdraw_confirmation()
+            await self._relay_log_repair.discard_log(status)
+            status = await self._read_status()
         if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
             self._withdraw_confirmation()
@@ -236,6 +241,7 @@ class IncarnationMonitor:
         else:
             if await self._repair.enforce_policy(self._role, status):
                 status = await self._read_status()
+            await self._relay_log_repair.delete_obsolete_copies(self._role, status)
             await self._replica_monitor.enforce_policy(
                 self._role, status, is_source_leased=self._is_source_leased()
             )

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -164,6 +164,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     is_acking: bool
     """The running receiver acks, or will when it connects."""
     is_applier_running: bool
+    is_relay_log_damaged: bool = False
+    """The applier cannot read it, and could continue after `discard_relay_log`."""
     replication_error: str | None
     lag_seconds: float | None
     """This host's wall time minus the source's commit time of the oldest transaction that is not applied.
@@ -403,6 +405,16 @@ class Engine(ABC):
 
     async def purge_relay_log(self) -> None:
         """Delete the received transactions that are applied, if the engine has kept any."""
+        return
+
+    async def discard_relay_log(self, record_loss: Callable[[GtidSet], Awaitable[None]]) -> None:
+        """Stop replicating, pass the unapplied transactions to `record_loss`, and then forget them.
+
+        A copy of their files stays until `delete_relay_log_copies`.
+        """
+        raise EngineError(f"{type(self).__name__} cannot discard its relay log")
+
+    async def delete_relay_log_copies(self) -> None:
         return
 
     async def list_allow_list_blockers(self, instances: frozenset[str], *, stores_password: bool) -> set[int]:

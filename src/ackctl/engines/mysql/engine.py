@@ -3,7 +3,7 @@
 import asyncio
 import shlex
 import signal
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -31,6 +31,7 @@ from ackctl.engines.mysql import (
     allow_list,
     client_sessions,
     clone,
+    damaged_relay_log,
     donor,
     export,
     files,
@@ -459,6 +460,13 @@ class MysqlEngine(Engine):
     async def purge_relay_log(self) -> None:
         async with self._connection.logs.acquire() as session:
             await logs.purge_relay_log(session)
+
+    async def discard_relay_log(self, record_loss: Callable[[GtidSet], Awaitable[None]]) -> None:
+        async with self._connection.control.acquire() as session:
+            await damaged_relay_log.discard_log(session, self._get_log_base("relay_log"), record_loss)
+
+    async def delete_relay_log_copies(self) -> None:
+        await damaged_relay_log.delete_copies(self._get_log_base("relay_log"))
 
     async def restore_safe_settings(self) -> None:
         status = await self.read_status()

@@ -14,6 +14,7 @@ from ackctl.engines.mysql.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDe
 from ackctl.engines.mysql.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.applier import ApplierReader
 from ackctl.engines.mysql.credentials import get_replica_instance
+from ackctl.engines.mysql.damaged_relay_log import is_replaceable
 from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.files import read_earlier_uuids
 from ackctl.engines.mysql.filters import FILTER_SETTING, list_filters
@@ -248,6 +249,7 @@ class StatusReader:
             is_acking=is_receiver_running
             and (counters["replica_status"] == "ON" or bool(variables["rpl_semi_sync_replica_enabled"])),
             is_applier_running=channel.get("Replica_SQL_Running") == "Yes",
+            is_relay_log_damaged=is_replaceable(channel),
             replication_error=_get_replication_error(channel) or log_number_error,
             lag_seconds=lag_seconds,
             is_draining=is_draining(variables["init_connect"] or ""),

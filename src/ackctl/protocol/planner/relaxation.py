@@ -24,6 +24,9 @@ def plan_relaxation(view: ClusterView) -> Decisions:
         if role.relaxed and (lag <= max_lag * FINAL_LAG_SHARE or not _is_dispensable(view, replica)):
             yield ConfigureReplica(replica.name, replace(role, relaxed=False))
         elif not role.relaxed and role.source and lag > max_lag and _is_dispensable(view, replica):
+            # Each restart of a failed applier makes the lag unknown, which would restore the syncs again.
+            if view.get_problem(replica):
+                continue
             reuse = replica.reuse
             if (
                 reuse

@@ -1,0 +1,68 @@
+"""Relay logs that a power loss has damaged."""
+
+import os
+
+import pytest
+
+from ackctl.engines.mysql.damaged_relay_log import COPY_DIRECTORY_NAME
+from ackctl.lab.faults.engine_hooks import read_relay_header_size
+
+pytestmark = pytest.mark.mysql
+
+
+def erase_block(path, offset):
+    with path.open("r+b") as relay_log:
+        relay_log.seek(offset)
+        relay_log.write(bytes(4096))
+
+
+async def stop_with_backlog(cluster):
+    """Return the primary, its stopped replica, and three relay log files with unapplied transactions."""
+    primary, replica = await cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await replica.set_applier_stalled(is_stalled=True)
+    for file_index in range(3):
+        await replica.execute_as_root("FLUSH LOCAL RELAY LOGS")
+        for row_index in range(6):
+            assert await primary.write_row(f"{file_index}-{row_index}", "x" * 3000)
+    await replica.engine.stop()
+    return primary, replica, sorted(replica.context.data_directory.glob("relay.0*"))[-3:]
+
+
+async def wait_for_applier_failure(replica):
+    await replica.start_process()
+    await replica.detach()
+    return await replica.wait_for_status(
+        lambda status: status.replication_error and not status.is_applier_running
+    )
+
+
+@pytest.mark.parametrize("offset", [0, 8192])
+async def test_unreadable_relay_log_is_kept_until_it_is_received_again(mysql_cluster, offset):
+    primary, replica, paths = await stop_with_backlog(mysql_cluster)
+    erase_block(paths[1], offset)
+    content = paths[1].read_bytes()
+    status = await wait_for_applier_failure(replica)
+    assert status.is_relay_log_damaged
+    lost_sets = []
+
+    async def record_loss(lost_set):
+        assert paths[2].exists()
+        lost_sets.append(lost_set)
+
+    await replica.engine.discard_relay_log(record_loss)
+    assert lost_sets == [status.held_set - status.applied_set] and lost_sets[0]
+    copy_directory = replica.context.data_directory / COPY_DIRECTORY_NAME / status.incarnation
+    assert (copy_directory / paths[1].name).read_bytes() == content
+    await replica.attach_to(primary)
+    await replica.wait_until_applied(primary)
+    assert await replica.execute_as_root("SELECT COUNT(*) FROM app.items") == 18
+    await replica.engine.delete_relay_log_copies()
+    assert not copy_directory.parent.exists()
+
+
+async def test_relay_log_is_not_replaceable_once_the_applier_has_skipped_transactions(mysql_cluster):
+    _, replica, paths = await stop_with_backlog(mysql_cluster)
+    os.truncate(paths[0], read_relay_header_size(paths[0]))
+    erase_block(paths[1], 8192)
+    assert not (await wait_for_applier_failure(replica)).is_relay_log_damaged

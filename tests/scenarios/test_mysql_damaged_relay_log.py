@@ -1,0 +1,49 @@
+"""A power loss leaves a replica with a relay log that its applier cannot read."""
+
+import pytest
+from asyncmy.errors import MySQLError
+
+from ackctl.engines.mysql.damaged_relay_log import COPY_DIRECTORY_NAME
+from ackctl.lab import faults
+from ackctl.lab.waiting import wait_until
+from tests.support.scenario import assert_throughout
+
+pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
+
+READ_FAILURE_QUERY = (
+    "SELECT 1 FROM performance_schema.replication_applier_status_by_coordinator "
+    "WHERE last_error_number = 13121"
+)
+
+
+def test_only_acker_receives_a_damaged_relay_log_again_without_a_clone(start_scenario):
+    with start_scenario(replicas=1, host_count=3) as scenario:
+        (name,) = scenario.replicas
+        data_directory = scenario.fleet.get_instance(name).data_directory
+
+        def has_read_failure():
+            try:
+                return scenario.run_as_root(name, READ_FAILURE_QUERY)
+            except (OSError, MySQLError):
+                return False
+
+        with scenario.inject(faults.Pause("controllers")):
+            with scenario.inject(faults.Pause(f"agent:{name}")):
+                scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
+                for _ in range(2):
+                    scenario.run_as_root(name, "FLUSH LOCAL RELAY LOGS")
+                    scenario.wait_for_writes()
+                damaged_path = sorted(data_directory.glob("relay.0*"))[-2]
+                with damaged_path.open("r+b") as relay_log:
+                    relay_log.seek(damaged_path.stat().st_size // 2)
+                    relay_log.write(bytes(512))
+                scenario.inject(faults.PowerLoss(name)).heal()
+            wait_until(has_read_failure, "the applier to fail")
+            # Without a source, the relay log can be the only copy of a write.
+            assert_throughout(1, damaged_path.exists)
+
+        scenario.wait_for_events("relay_log_damaged")
+        scenario.wait_until_ready()
+        scenario.wait_for_writes()
+        wait_until(lambda: not (data_directory / COPY_DIRECTORY_NAME).exists(), "the deletion of the copies")
+        assert not scenario.get_events("start_clone")
