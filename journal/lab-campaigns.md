@@ -69,11 +69,7 @@ After 100 of 100 simulator and 64 of 64 MySQL runs had passed, 3 of 60 further s
 that read a configuration before it was stored. In the third, a shrink discarded finished clones just after the only replica was destroyed,
 which left the writes on the primary alone. Both are fixed, and the same 60 seeds then passed, as did 27 more on MySQL.
 
-## Open: MySQL's ack receiver can spin after a KILL
+## MySQL's ack receiver can spin after a KILL
 
-`test_rolling_upgrade_from_8_4_to_9` failed once with a closed gate. From the moment at which the primary killed the dump thread of a detached
-acker, it logged "Got an error reading communication packets" about 170,000 times a second for at least 3.9 s. No commit got the ack of the other,
-connected replica, and the gate closed after 1.2 s. The cluster recovered without an operator and finished the upgrade.
-
-The likely cause, not yet checked against the source, is that the ack receiver keeps reading a failed TLS connection that still has
-buffered data. Stopping the receiver of a reachable replica before the primary denies it should avoid this in planned changes. That is not built.
+`test_rolling_upgrade_from_8_4_to_9` failed once with a closed gate, because the primary read no acks after it had killed a detached acker's dump
+thread. [The ack receiver](mysql-ack-receiver.md) has the cause and the fix.

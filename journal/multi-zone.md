@@ -226,7 +226,7 @@ zone faults, 80% of the budget was in use and the mean clone took 16.8 s. Pacing
 
 ## Open
 
-- **A corrupted relay log costs a clone.** After the two power losses, one MySQL replica's applier failed with "corrupted data in log event". Its syncs were
+- **A corrupted relay log cost a clone** ([since repaired in place](damaged-relay-log.md)). After the two power losses, one MySQL replica's applier failed with "corrupted data in log event". Its syncs were
   relaxed and restored about 65 times in a minute, and `mysqld` exited twice. The agent refused to discard the relay log, although the primary held all of it,
   and the replica was rebuilt after `replace_after`. Its error log was deleted with it, so the cause of the corruption is not confirmed.
 - Placement prefers a reachable zone at once, and nothing restores the spread afterward. A planned replacement for

@@ -1,0 +1,34 @@
+# A damaged relay log
+
+## The problem
+
+After a power loss in [the multi-zone run](multi-zone.md), an applier failed with "corrupted data in log event", and the replica was cloned again although
+the primary held everything. On 8.4.2, with a backlog in two files, one run each:
+
+| Damage | MySQL after the restart | Now |
+|---|---|---|
+| 4 KiB of zeros in the last file, or that file missing | Recovers by itself | |
+| The last file empty or all zeros; zeros inside an older file | Error 13121 | Received again |
+| An older file's header zeroed | Error 13117, "bad magic number" | Received again |
+| An older file truncated | No error in this run: the applier runs, and 10 received transactions stay unapplied | Cloned |
+
+When an older file ends at a transaction boundary, the applier continues with the next file. Receiving the skipped part again would apply old row
+images over newer ones, so a replica with an applied transaction after an unapplied one is not repaired.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `relay_log_recovery = ON` | It drops readable, acknowledged transactions at every start. |
+| Discard at the start of a new incarnation | The relay log may then hold the only copy of a write, or the evidence that rule 9 needs. |
+| Discard only while the replica does not ack | The only replica of a cluster is told to ack in the configuration that attaches it, so it would never be repaired. |
+| Discard once a source is configured | **Chosen.** The applier has by then applied everything before the damage. |
+
+The agent stores the unapplied set as discarded before `RESET REPLICA ALL`, so a failover that comes before it is received again stops the process and
+counts a failed copy, as after an administrator's reset. Hard links keep the files for an operator until the replica has caught up. A replica that has lost
+its connection to the source is not repaired, since a failover may be about to read its set.
+
+## The syncs that were relaxed 65 times a minute
+
+Each restart of the failed applier also restarts the receiver, which makes the lag unknown. The planner took that for no lag and restored the syncs, and relaxed them
+at the next report. It no longer relaxes a replica that has a problem. This cause was read from the code, and a planner test has that sequence.
