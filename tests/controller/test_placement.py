@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.config.validation import ValidationError
+from ackctl.controller.capacity.claims import HOST_CLONE_POOL
 from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview import preview_changes
+from ackctl.controller.state.schema import CLAIM_PREFIX
 from ackctl.protocol.disk import FileSystem, HostDisk, InstanceDisk
 from ackctl.protocol.reasons import Blocked
 from ackctl.protocol.record_updates import update_instance
@@ -239,3 +241,34 @@ def test_planned_clone_takes_no_donor_from_a_host_on_which_many_recipients_wait(
     cluster.declare(replicas=3)
     donors = [step.order.donor.instance for step in cluster.run_for(10) if step.kind == "start_clone"]
     assert donors == list({"db-2", "db-3"} - {backlogged_donor})
+
+
+@pytest.mark.parametrize("free_donor", ["db-2", "db-3"])
+def test_queued_clone_is_woken_for_the_budget_of_any_donor(free_donor):
+    cluster = PlannedCluster()
+    resources = cluster.resources
+    for donor in ("db-2", "db-3"):
+        pool = CLAIM_PREFIX + HOST_CLONE_POOL + cluster.record.instances[donor].placement.host
+        resources.ledger.set_claims(f"beside-{donor}", frozenset({f"{pool}/0", f"{pool}/1"}))
+    cluster.declare(replicas=3)
+    assert get_kinds(cluster.run_for(1)) == "add_instance"
+    assert list(resources.find_admissible_clusters(lambda _: True)) == []
+
+    resources.ledger.set_claims(f"beside-{free_donor}", frozenset())
+
+    assert list(resources.find_admissible_clusters(lambda _: True)) == ["db"]
+    assert cluster.run_for(0.01)[0].order.donor.instance == free_donor
+
+
+def test_placements_in_flight_spread_over_hosts_of_unequal_load():
+    resources = create_resources("a1 b1 b2 b3", slots=100)
+    for index in range(20):
+        resources.ledger.set_claims(
+            f"old{index}", resources.choose_claims(create_placed_record("old", "b2 b3"))
+        )
+    hosts = []
+    for index in range(12):
+        hosts.append(resources.choose_host(create_placed_record(f"db{index}", "a1"), None).host)
+        claims = resources.choose_claims(create_placed_record(f"db{index}", hosts[-1]))
+        resources.ledger.set_claims(f"db{index}/transaction", claims)
+    assert Counter(hosts) == {"b1": 4, "b2": 4, "b3": 4}

@@ -47,6 +47,7 @@ class PlannedCluster:
             self.record, self.outcome = progress.record, progress.outcome
             self.resources.put_record(self.record)
             self.resources.set_queued_clones(self.record.name, resources.get_queued_clones(self.record))
+            self.resources.donor_options[self.record.name] = resources.donor_options
             taken += [step for step in progress.steps if step.is_reported]
             self.now += interval
         return taken

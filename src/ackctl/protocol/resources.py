@@ -48,11 +48,10 @@ class Resources(Protocol):
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         """Return the time before which `host` may be part of a mass failure, which causes no rebuild."""
 
-    def get_donor_backlog(self, record: ClusterRecord, donor: InstanceRecord) -> float:
-        """Return how many times the unfinished recipients on the host of `donor` fill its clone budget.
-
-        It is infinite if that host lacks the disk space for a donor.
-        """
+    def select_donors(
+        self, record: ClusterRecord, recipient: InstanceRecord, donors: list[InstanceRecord], is_urgent: bool
+    ) -> list[InstanceRecord]:
+        """Return those of `donors` whose budgets the clone may use, in order, and at least one if any."""
 
     def get_clone_queue_position(
         self,

@@ -55,9 +55,15 @@ class ClaimLedger:
         self._holder_counts: defaultdict[str, dict[str, int]] = defaultdict(dict)
         self._transaction_holders: set[str] = set()
         """The holders of the form `<cluster>/<transaction>`."""
+        self._uncommitted_counts: Counter[str] = Counter()
+
+    def count_uncommitted_claims(self, pool: str) -> int:
+        return self._uncommitted_counts[pool]
 
     def list_uncommitted_clusters(self, pool: str) -> list[str]:
         """Return the clusters whose transactions in flight add a claim to `pool`."""
+        if not self._uncommitted_counts[pool]:
+            return []
         return [
             holder.partition("/")[0]
             for holder in self._transaction_holders
@@ -74,6 +80,9 @@ class ClaimLedger:
         """Replace the claims of `holder`. Return the pools in which a claim became free."""
         previous_claims = self._claims_by_holder.pop(holder, frozenset())
         self._transaction_holders.discard(holder)
+        if "/" in holder:
+            self._uncommitted_counts.subtract(map(get_pool, previous_claims))
+            self._uncommitted_counts.update(map(get_pool, claims))
         if claims:
             self._claims_by_holder[holder] = claims
             if "/" in holder:

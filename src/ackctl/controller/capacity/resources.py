@@ -4,7 +4,7 @@ import bisect
 import math
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import EngineName
@@ -19,6 +19,7 @@ from ackctl.controller.capacity.claims import (
     get_clone_pools,
     get_pool,
 )
+from ackctl.controller.capacity.donors import DonorOptions, omit_backlogged_hosts
 from ackctl.controller.capacity.space import SpaceLedger
 from ackctl.controller.capacity.zones import rank_zones
 from ackctl.controller.state.schema import QueuedClone, StoredHost
@@ -50,6 +51,8 @@ class FleetResources:
         """Sorted: clones that writes wait for, other repairs, planned clones; each by age."""
         self._queued_clones: dict[str, tuple[QueuedClone, ...]] = {}
         self._queued_counts: Counter[str] = Counter()
+        self.donor_options: dict[str, dict[str, DonorOptions]] = {}
+        """By cluster and recipient, from this controller's last pass."""
 
     def copy_resources(self) -> "FleetResources":
         """Return an independent copy for a dry run. Its clone queue is empty."""
@@ -106,6 +109,8 @@ class FleetResources:
     def track_record(self, cluster: str, record: ClusterRecord | None) -> None:
         """Update what is derived from the record of `cluster`, which is None after its deletion."""
         self.space.set_record(cluster, record)
+        if record is None:
+            self.donor_options.pop(cluster, None)
         if record and record.clone_timing:
             self._clone_timings[cluster] = (record.spec.engine, record.clone_timing)
         else:
@@ -134,14 +139,31 @@ class FleetResources:
     def find_admissible_clusters(self, is_owned: Callable[[str], bool]) -> Iterator[str]:
         """Yield, in queue order, the owned clusters whose queued clones the free budgets admit together."""
         admitted_counts: Counter[str] = Counter()
+
+        def is_free(pool: str) -> bool:
+            return admitted_counts[pool] < self._count_free(pool)
+
         for clone in self.queue:
-            if admitted_counts[FLEET_CLONE_POOL] >= self._count_free(FLEET_CLONE_POOL):
+            if not is_free(FLEET_CLONE_POOL):
                 return
-            if is_owned(clone.cluster) and all(
-                admitted_counts[pool] < self._count_free(pool) for pool in clone.pools
-            ):
-                admitted_counts.update(clone.pools)
-                yield clone.cluster
+            if not is_owned(clone.cluster):
+                continue
+            for pools in self._list_alternative_pools(clone, is_free):
+                if all(map(is_free, pools)):
+                    admitted_counts.update(pools)
+                    yield clone.cluster
+                    break
+
+    def _list_alternative_pools(
+        self, clone: QueuedClone, is_free: Callable[[str], bool]
+    ) -> list[tuple[str, ...]]:
+        options = self.donor_options.get(clone.cluster, {}).get(clone.instance)
+        if options is None or not options.donors:
+            return [clone.pools]
+        if not is_free(HOST_CLONE_POOL + options.recipient.host):
+            return []
+        donors = self._omit_backlogged_hosts(options.donors) if clone.is_planned else options.donors
+        return [get_clone_pools(options.recipient, donor) for donor in donors]
 
     def create_queue_entry(
         self,
@@ -236,12 +258,13 @@ class FleetResources:
             load = (self.ledger.count_claims(pool) + uncommitted_counts.get(pool, 0)) / host.spec.slots
             if load < 1 and (not zones or host.spec.zone in zones):
                 candidates.append((name, host.spec.zone, load))
-        space, limits = self.space, self.limits
-        zone_ranks = rank_zones(record, self._count_zone_waves({zone for _, zone, _ in candidates}))
+        recipient_counts = self._count_recipients()
+        zone_waves = self._count_zone_waves({zone for _, zone, _ in candidates}, recipient_counts)
+        zone_ranks = rank_zones(record, zone_waves)
         ranks = (
             (
                 zone_ranks[zone],
-                space.recipients_by_host.get(name, 0) // limits.clones_per_host,
+                recipient_counts[name] // self.limits.clones_per_host,
                 load,
                 zlib.crc32(f"{record.name}/{name}".encode()),
                 name,
@@ -250,11 +273,21 @@ class FleetResources:
         )
         return [rank[-1] for rank in sorted(ranks)]
 
-    def _count_zone_waves(self, zones: set[str]) -> dict[str, int]:
-        """Return how many times the unfinished clones of each zone fill its budget, or those of its hosts."""
-        host_counts = Counter(host.spec.zone for host in self.hosts.values() if not host.is_cordoned)
+    def _count_recipients(self) -> dict[str, int]:
+        """By host. Without the transactions in flight, concurrent passes would all choose the same host."""
         return {
-            zone: self.space.recipients_by_zone[zone]
+            name: self.space.recipients_by_host[name] + self.ledger.count_uncommitted_claims(SLOT_POOL + name)
+            for name in self.hosts
+        }
+
+    def _count_zone_waves(self, zones: set[str], recipient_counts: dict[str, int]) -> dict[str, int]:
+        """Return how many times the unfinished clones of each zone fill its budget, or those of its hosts."""
+        host_counts, zone_counts = Counter[str](), Counter[str]()
+        for name, host in self.hosts.items():
+            host_counts[host.spec.zone] += not host.is_cordoned
+            zone_counts[host.spec.zone] += recipient_counts[name]
+        return {
+            zone: zone_counts[zone]
             // min(self.limits.clones_per_zone, host_counts[zone] * self.limits.clones_per_host)
             for zone in zones
         }
@@ -301,10 +334,17 @@ class FleetResources:
             return None
         return failed_at + self.limits.mass_failure_grace
 
-    def get_donor_backlog(self, record: ClusterRecord, donor: InstanceRecord) -> float:
-        if not self.space.can_donate(record, donor):
-            return math.inf
-        return self.space.recipients_by_host.get(donor.placement.host, 0) // self.limits.clones_per_host
+    def select_donors(
+        self, record: ClusterRecord, recipient: InstanceRecord, donors: list[InstanceRecord], is_urgent: bool
+    ) -> list[InstanceRecord]:
+        if is_urgent or recipient.is_repair:
+            return donors
+        placements = [donor.placement for donor in donors if self.space.can_donate(record, donor)]
+        placements = self._omit_backlogged_hosts(placements)
+        return [donor for donor in donors if donor.placement in placements] or donors
+
+    def _omit_backlogged_hosts(self, donors: Sequence[Placement]) -> Sequence[Placement]:
+        return omit_backlogged_hosts(donors, self.space.recipients_by_host, self.limits.clones_per_host)
 
     def get_clone_queue_position(
         self,
@@ -363,7 +403,6 @@ class RecordingResources:
         self.is_host_registered = resources.is_host_registered
         self.get_unchecked_hosts = resources.get_unchecked_hosts
         self.get_rebuild_hold = resources.get_rebuild_hold
-        self.get_donor_backlog = resources.get_donor_backlog
         self.find_disk_shortage = resources.find_disk_shortage
         self.get_mysqld_version = resources.get_mysqld_version
         self.should_evict = resources.should_evict
@@ -371,6 +410,15 @@ class RecordingResources:
         self._resources = resources
         self._now = now
         self._refused_clones: dict[str, QueuedClone] = {}
+        self.donor_options: dict[str, DonorOptions] = {}
+
+    def select_donors(
+        self, record: ClusterRecord, recipient: InstanceRecord, donors: list[InstanceRecord], is_urgent: bool
+    ) -> list[InstanceRecord]:
+        space = self._resources.space
+        placements = (donor.placement for donor in donors if is_urgent or space.can_donate(record, donor))
+        self.donor_options[recipient.name] = DonorOptions(recipient.placement, tuple(placements))
+        return self._resources.select_donors(record, recipient, donors, is_urgent)
 
     def choose_host(
         self, record: ClusterRecord, requested_host: str | None, engine_version: str = ""

@@ -56,7 +56,6 @@ class SpaceLedger:
     def __init__(self) -> None:
         self.disks: dict[str, HostDisk] = {}
         self.recipients_by_host: Counter[str] = Counter()
-        self.recipients_by_zone: Counter[str] = Counter()
         """The instances whose clones are running or have yet to start."""
         self._clusters: dict[str, ClusterSummary] = {}
         self._reservations: defaultdict[str, dict[str, list[Reservation]]] = defaultdict(dict)
@@ -90,7 +89,6 @@ class SpaceLedger:
             for instance in counted.instances if counted else ():
                 if not instance.has_data:
                     self.recipients_by_host[instance.placement.host] += increment
-                    self.recipients_by_zone[instance.placement.zone] += increment
         self._update_reservations(cluster)
 
     def estimate_clone(self, record: ClusterRecord) -> CloneSpace:

@@ -70,6 +70,7 @@ class ClusterRun:
             return None
         self._record, self._reason = progress.record, progress.outcome.reason
         resources.set_queued_clones(self._record.name, recording.get_queued_clones(self._record))
+        resources.donor_options[self._record.name] = recording.donor_options
         if progress.steps:
             resources.put_record(self._record)
             self.step_count += len(progress.steps)

@@ -213,6 +213,7 @@ class Reconciler:
             self.schedule_pass(RESEND_INTERVAL)
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
+        context.resources.donor_options[self.name] = resources.donor_options
         self.awaits_host = resources.was_host_refused or isinstance(progress.outcome.reason, AwaitingHosts)
         self.ready_primary, self.max_replica_lag = None, record.spec.max_replica_lag
         if resources.has_requested_host and context.has_pending_host():

@@ -76,8 +76,10 @@ class ModelResources:
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         return 0.0
 
-    def get_donor_backlog(self, record: ClusterRecord, donor: InstanceRecord) -> float:
-        return 0
+    def select_donors(
+        self, record: ClusterRecord, recipient: InstanceRecord, donors: list[InstanceRecord], is_urgent: bool
+    ) -> list[InstanceRecord]:
+        return donors
 
     def get_clone_queue_position(
         self, record: ClusterRecord, recipient: InstanceRecord, donor: InstanceRecord, is_urgent: bool = False

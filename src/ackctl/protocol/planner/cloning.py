@@ -28,8 +28,6 @@ from ackctl.protocol.view import ClusterView, get_peer
 BLOCKED_TIMEOUT_FACTOR = 30
 """Multiplies `clone_stall_timeout` for a wait whose cause is known. MySQL's own limit is 30 minutes."""
 CHAIN_RETRY_DELAY = 2.0
-BACKLOG_TOLERANCE = 1
-"""In clone durations. journal/fleet-growth.md compares it with other values."""
 
 
 def plan_clones(
@@ -158,9 +156,7 @@ def _plan_clone_start(
     }
     positions, is_urgent = [], _is_needed_for_writes(view, recipient)
     ranked_donors = donors_by_recipient.get(recipient.name, [])
-    if not (is_urgent or recipient.is_repair):
-        ranked_donors = _omit_backlogged_donors(view, ranked_donors, resources)
-    for donor in ranked_donors:
+    for donor in resources.select_donors(view.record, recipient, ranked_donors, is_urgent):
         if position := resources.get_clone_queue_position(view.record, recipient, donor, is_urgent):
             positions.append(position)
             continue
@@ -169,15 +165,6 @@ def _plan_clone_start(
         ]
         return _plan_chain(view, primary, donor, candidates, resources)
     return Wait(CloneQueued(recipient.name, min(positions)) if positions else WaitingForDonor(recipient.name))
-
-
-def _omit_backlogged_donors(
-    view: ClusterView, donors: list[InstanceRecord], resources: Resources
-) -> list[InstanceRecord]:
-    """Recipients cannot choose their host, so a donor leaves them the budget of a host where many wait."""
-    backlogs = [resources.get_donor_backlog(view.record, donor) for donor in donors]
-    max_backlog = min(backlogs, default=0) + BACKLOG_TOLERANCE
-    return [donor for donor, backlog in zip(donors, backlogs, strict=True) if backlog <= max_backlog]
 
 
 def _get_retry_time(view: ClusterView, recipient: InstanceRecord) -> float:
