@@ -8,13 +8,19 @@ from msgspec.structs import replace
 from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.config.validation import ValidationError
 from ackctl.controller.capacity.claims import HOST_CLONE_POOL
+from ackctl.controller.capacity.donors import omit_backlogged_hosts
 from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.state.schema import CLAIM_PREFIX
 from ackctl.protocol.disk import FileSystem, HostDisk, InstanceDisk
 from ackctl.protocol.reasons import Blocked
 from ackctl.protocol.record_updates import update_instance
-from tests.support.controller_records import create_placed_record, create_resources, start_clone
+from tests.support.controller_records import (
+    create_placed_record,
+    create_resources,
+    get_placement,
+    start_clone,
+)
 from tests.support.fleet_files import format_fleet_file
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
@@ -241,6 +247,13 @@ def test_planned_clone_takes_no_donor_from_a_host_on_which_many_recipients_wait(
     cluster.declare(replicas=3)
     donors = [step.order.donor.instance for step in cluster.run_for(10) if step.kind == "start_clone"]
     assert donors == list({"db-2", "db-3"} - {backlogged_donor})
+
+
+@pytest.mark.parametrize(("other_count", "expected_hosts"), [(0, "c1"), (8, "b1 c1")])
+def test_host_with_recipients_donates_unless_they_outlast_those_of_the_fleet(other_count, expected_hosts):
+    recipient_counts = Counter({"b1": 10, "a1": other_count, "a2": other_count})
+    donors = omit_backlogged_hosts([get_placement("b1"), get_placement("c1")], recipient_counts, 4, 2)
+    assert [donor.host for donor in donors] == expected_hosts.split()
 
 
 @pytest.mark.parametrize("free_donor", ["db-2", "db-3"])

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from ackctl.protocol.record import Placement
 
-BACKLOG_TOLERANCE = 1
-"""In clone durations. journal/fleet-growth.md compares it with other values."""
+BUDGET_USES_PER_CLONE = 2
+"""One at its sender's host and one at its receiver's."""
 
 
 class DonorOptions(NamedTuple):
@@ -18,9 +18,13 @@ class DonorOptions(NamedTuple):
 
 
 def omit_backlogged_hosts(
-    donors: Sequence[Placement], recipient_counts: Counter[str], clones_per_host: int
+    donors: Sequence[Placement], recipient_counts: Counter[str], host_count: int, clones_per_host: int
 ) -> list[Placement]:
-    """Recipients cannot choose their host, so a donor leaves them the budget of a host where many wait."""
-    backlogs = [recipient_counts[donor.host] // clones_per_host for donor in donors]
-    max_backlog = min(backlogs, default=0) + BACKLOG_TOLERANCE
-    return [donor for donor, backlog in zip(donors, backlogs, strict=True) if backlog <= max_backlog]
+    """Recipients cannot choose their host, so they keep its budget if they alone outlast the fleet's clones.
+
+    Any stricter rule leaves budgets unused (journal/fleet-growth.md). At least one of `donors` remains.
+    """
+    mean_use_count = BUDGET_USES_PER_CLONE * recipient_counts.total() / max(1, host_count)
+    min_count = min((recipient_counts[donor.host] for donor in donors), default=0)
+    max_count = max(mean_use_count, min_count + clones_per_host)
+    return [donor for donor in donors if recipient_counts[donor.host] <= max_count]

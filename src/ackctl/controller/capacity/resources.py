@@ -343,8 +343,9 @@ class FleetResources:
         placements = self._omit_backlogged_hosts(placements)
         return [donor for donor in donors if donor.placement in placements] or donors
 
-    def _omit_backlogged_hosts(self, donors: Sequence[Placement]) -> Sequence[Placement]:
-        return omit_backlogged_hosts(donors, self.space.recipients_by_host, self.limits.clones_per_host)
+    def _omit_backlogged_hosts(self, donors: Sequence[Placement]) -> list[Placement]:
+        recipient_counts = self.space.recipients_by_host
+        return omit_backlogged_hosts(donors, recipient_counts, len(self.hosts), self.limits.clones_per_host)
 
     def get_clone_queue_position(
         self,
