@@ -90,6 +90,15 @@ def test_nobody_leaves_on_links_that_vary_below_the_cap(duration, seed):
     assert ChainModel("ab", duration, outbound=outbound).run_clone().removed_names == ""
 
 
+@pytest.mark.parametrize("resource", ["outbound", "inbound"])
+@pytest.mark.parametrize("start_time", [7.5, 9, 10.5])
+def test_trial_is_not_wasted_while_the_throttle_limits_the_source(resource, start_time):
+    model = ChainModel(
+        NAMES, get_share=lambda now: 0.2 if 0 < now - start_time < 2.5 else 1, **{resource: {"b": SLOW_RATE}}
+    )
+    assert model.run_clone().duration < 1.08
+
+
 def test_rare_pauses_of_a_disk_do_not_remove_its_member():
     result = ChainModel(NAMES, disks={"b": lambda now: 0 if now % 20 < 3 else 1.25}).run_clone()
     assert result.removed_names == ""

@@ -40,6 +40,7 @@ class ChainModel:
     outbound: dict = field(default_factory=dict)
     inbound: dict = field(default_factory=dict)
     disks: dict = field(default_factory=dict)
+    get_share: object = lambda now: 1
     is_silent: object = lambda name, now: False
 
     def run_clone(self):
@@ -54,13 +55,14 @@ class ChainModel:
 
         for step in range(1, int(MAX_DURATION_FACTOR * self.duration / STEP)):
             now = step * STEP
+            permitted_rate = CAP * self.get_share(now)
             order = [name for name in chain.get_order(now) if not self.is_silent(name, now)]
             max_offset = min(data_size, chain.get_retained_offset() + chain.get_read_ahead_size(limits, now))
             for sender, name in itertools.pairwise(["donor", *order]):
                 size = min(get_step_size(self.outbound, sender), get_step_size(self.inbound, name))
                 if sender == "donor":
-                    link_seconds += STEP * (size < min(CAP * STEP, max_offset - received[name]))
-                    size = min(size, CAP * STEP)
+                    link_seconds += STEP * (size < min(permitted_rate * STEP, max_offset - received[name]))
+                    size = min(size, permitted_rate * STEP)
                     received[sender] = max(received[sender], min(max_offset, received[name] + size))
                 received[name] += max(0, min(size, received[sender] - received[name]))
                 consumed[name] = min(received[name], consumed[name] + get_step_size(self.disks, name))
@@ -73,6 +75,8 @@ class ChainModel:
             if chain.get_retained_offset() >= data_size:
                 return CloneResult("".join(chain.removal_causes), "".join(order), now / self.duration)
             if step % STEPS_PER_EVALUATION == 0:
-                chain.evaluate_interval(Interval(EVALUATION_INTERVAL, link_seconds, CAP), limits, now)
+                chain.evaluate_interval(
+                    Interval(EVALUATION_INTERVAL, link_seconds, permitted_rate), limits, now
+                )
                 link_seconds = 0
         raise AssertionError(f"the clone has not finished after {now} s")

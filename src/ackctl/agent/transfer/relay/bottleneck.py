@@ -83,6 +83,9 @@ class Trial:
         for name in earlier:
             del self.suspects[name]
         self.suspects[bottleneck.member if earlier else bottleneck.sender or bottleneck.member] = bottleneck
+        self.extend_probe(now)
+
+    def extend_probe(self, now: float) -> None:
         self.probe_ends_at = self.ends_at = now + PROBE_DURATION
 
 
@@ -221,6 +224,9 @@ class BottleneckMonitor:
         limits: StreamLimits,
         now: float,
     ) -> Decision:
+        # Nothing can be faster while the throttle keeps the source near the chain's rate.
+        if interval.permitted_rate < MIN_SLOWDOWN * min(trial.start_throughput, self._throughput):
+            trial.extend_probe(now)
         others = [report for report in reports if report.member not in trial.suspects]
         other_rate = min((self._peak_meters[report.member].rate for report in others), default=0.0)
         possible_rate = min(interval.permitted_rate, other_rate)
