@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from ackctl.agent.host import Host, open_host
 from ackctl.agent.main import tune_garbage_collector
@@ -37,7 +38,8 @@ async def serve_agent(settings: AgentSettings, table: StateTable) -> None:
 
 
 if __name__ == "__main__":
-    agent_settings = load_settings(sys.argv[-1], AgentSettings)
+    # In-memory instances have no connection that a proxy could pace.
+    agent_settings = replace(load_settings(sys.argv[-1], AgentSettings), paces_clones=False)
     configure_logging(agent_settings.log_level)
     tune_garbage_collector()
     uvloop.run(serve_agent(agent_settings, StateTable(Path(sys.argv[1]))))
