@@ -13,7 +13,8 @@ the primary held everything. On 8.4.2, with a backlog in two files, one run each
 | An older file truncated | No error in this run: the applier runs, and 10 received transactions stay unapplied | Cloned |
 
 When an older file ends at a transaction boundary, the applier continues with the next file. Receiving the skipped part again would apply old row
-images over newer ones, so a replica with an applied transaction after an unapplied one is not repaired.
+images over newer ones, so a replica with an applied transaction after an unapplied one is not repaired. The first version compared within each origin, and
+a review made a replica diverge with a backlog from two primaries. The whole backlog must now come from the replica's last source.
 
 ## Options
 

@@ -1,6 +1,7 @@
 """Relay logs that a power loss has damaged."""
 
 import os
+import uuid
 
 import pytest
 
@@ -16,15 +17,25 @@ def erase_block(path, offset):
         relay_log.write(bytes(4096))
 
 
-async def stop_with_backlog(cluster):
-    """Return the primary, its stopped replica, and three relay log files with unapplied transactions."""
+async def stop_with_backlog(cluster, later_origin=None):
+    """Return the primary, its stopped replica, and three relay log files with unapplied transactions.
+
+    Those after the first file have `later_origin`, as after a promotion.
+    """
     primary, replica = await cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
     await replica.set_applier_stalled(is_stalled=True)
     for file_index in range(3):
         await replica.execute_as_root("FLUSH LOCAL RELAY LOGS")
         for row_index in range(6):
-            assert await primary.write_row(f"{file_index}-{row_index}", "x" * 3000)
+            row = (f"{file_index}-{row_index}", "x" * 3000)
+            if later_origin and file_index:
+                gtid = f"{later_origin}:{6 * (file_index - 1) + row_index + 1}"
+                await primary.execute_as_root(
+                    "SET gtid_next = %s; INSERT INTO app.items VALUES (%s, %s)", gtid, *row
+                )
+            else:
+                assert await primary.write_row(*row)
     await replica.engine.stop()
     return primary, replica, sorted(replica.context.data_directory.glob("relay.0*"))[-3:]
 
@@ -61,8 +72,11 @@ async def test_unreadable_relay_log_is_kept_until_it_is_received_again(mysql_clu
     assert not copy_directory.parent.exists()
 
 
-async def test_relay_log_is_not_replaceable_once_the_applier_has_skipped_transactions(mysql_cluster):
-    _, replica, paths = await stop_with_backlog(mysql_cluster)
+@pytest.mark.parametrize("later_origin", [None, str(uuid.UUID(int=1))])
+async def test_relay_log_is_not_replaceable_once_the_applier_has_skipped_transactions(
+    mysql_cluster, later_origin
+):
+    _, replica, paths = await stop_with_backlog(mysql_cluster, later_origin)
     os.truncate(paths[0], read_relay_header_size(paths[0]))
     erase_block(paths[1], 8192)
     assert not (await wait_for_applier_failure(replica)).is_relay_log_damaged

@@ -29,8 +29,9 @@ def is_replaceable(channel: Row | None) -> bool:
         return False
     applied_intervals = GtidSet.parse(channel["Executed_Gtid_Set"]).iterate_intervals()
     last_applied_numbers = {origin: last for origin, _, last in applied_intervals}
+    # GTIDs give no order between origins, so the skipped end of an earlier primary would look like a backlog.
     return all(
-        first > last_applied_numbers.get(origin, 0)
+        origin == channel["Source_UUID"] and first > last_applied_numbers.get(origin, 0)
         for origin, first, _ in get_unapplied_set(channel).iterate_intervals()
     )
 
