@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sys
 import tracemalloc
 import uuid
 
@@ -12,14 +13,22 @@ from ackctl.controller.main import serve_controller
 from ackctl.controller.settings import ControllerSettings
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.waiting import wait_until
+from ackctl.protocol.record import ClusterRecord
 from ackctl.transport.settings import load_settings
 from benchmarks.fleet.in_memory.fleet import InMemoryFleet
 from tests.support.fleet_files import format_fleet_file
 
 CLUSTERS = tuple(f"c{index}" for index in range(8))
 ROUND_COUNT = 10
-MAX_BLOCKS_PER_RESIZE = 3
+MAX_BLOCKS_PER_RESIZE = 1
 """One retained observation, record or event for each resize exceeds this."""
+SAMPLE_COUNT = 5
+SAMPLE_INTERVAL = 0.25
+TIMEOUT = 60
+
+
+def count_records():
+    return sum(isinstance(item, ClusterRecord) for item in gc.get_objects())
 
 
 async def test_resizes_leave_nothing_in_memory(tmp_path):
@@ -34,12 +43,16 @@ async def test_resizes_leave_nothing_in_memory(tmp_path):
         wait_until(lambda: not fleet.get_events(), "the pruning of the event log")
 
     async def count_blocks():
-        """The minimum excludes the requests that are in progress."""
+        """A pass in progress holds an earlier record. The minimum excludes the requests in progress."""
         counts = []
-        for _ in range(3):
-            await asyncio.to_thread(fleet.wait_until_ready)
-            gc.collect()
-            counts.append(len(tracemalloc.take_snapshot().traces))
+        async with asyncio.timeout(TIMEOUT):
+            while len(counts) < SAMPLE_COUNT:
+                await asyncio.sleep(SAMPLE_INTERVAL)
+                await asyncio.to_thread(fleet.wait_until_ready)
+                sys._clear_type_cache()
+                gc.collect()
+                if count_records() == len(CLUSTERS):
+                    counts.append(len(tracemalloc.take_snapshot().traces))
         return min(counts)
 
     with InMemoryFleet.start(tmp_path, format_fleet_file(*CLUSTERS), FleetOptions(host_count=4)) as fleet:
