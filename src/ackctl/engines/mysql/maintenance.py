@@ -11,7 +11,7 @@ from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import EngineWarning, InstanceContext
 from ackctl.engines.mysql import allow_list, donor, files, replication
 from ackctl.engines.mysql.backlog_tuning import BacklogTuner
-from ackctl.engines.mysql.buffer_pool import BufferPool
+from ackctl.engines.mysql.buffer_pool import BufferPool, set_load_throttle
 from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.credentials import ADMIN_USER, get_replica_instance
@@ -65,6 +65,7 @@ class Maintenance:
                 ("scheduled_event", self.events.reconcile_events),
                 ("receiver", lambda: self._repair_receiver(control)),
                 ("buffer_pool", self.buffer_pool.dump_page_list),
+                ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("unmanaged_copy", self._find_copies),
                 ("commit_histogram", self.commit_reader.update_histogram),
@@ -84,6 +85,7 @@ class Maintenance:
         )
         await self._limiter.restore_user_limits(session)
         await self.backlog_tuner.apply_settings(session, is_tuned=False)
+        await set_load_throttle(session, is_enabled=True)
 
     def handle_gate_change(self, *, is_open: bool) -> None:
         if is_open:
