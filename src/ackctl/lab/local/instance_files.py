@@ -16,6 +16,7 @@ from ackctl.lab.local.layout import Node
 from ackctl.lab.local.nodes import NodeLauncher
 from ackctl.lab.local.processes import is_process_alive
 from ackctl.protocol.configuration import Configuration, Lifecycle
+from ackctl.transport.addresses import format_address
 from ackctl.transport.settings import SettingsError
 
 
@@ -110,7 +111,7 @@ class InstanceScanner:
         state = StateFile.load(Path(path)).current
         instance = LocalInstance(
             host=node.name,
-            address=f"{node.host}:{state.port}",
+            address=format_address(node.host, state.port),
             directory=Path(path).parent,
             configuration=state.configuration,
             has_data=state.provisioning.has_had_data,

@@ -14,7 +14,7 @@ from msgspec import Meta, Struct
 from ackctl.config.fleet_file import Fleet
 from ackctl.config.spec import MAX_REPLICA_COUNT, HostSpec
 from ackctl.lab.errors import InvalidLabInputError, LabError
-from ackctl.transport.addresses import parse_address
+from ackctl.transport.addresses import format_address, parse_address
 
 LAYOUT_FORMAT_VERSION = 1
 MAX_HOST_COUNT = 200
@@ -56,7 +56,7 @@ class Node(Struct, frozen=True, kw_only=True):
 
     @property
     def address(self) -> str:
-        return f"{self.host}:{self.port}"
+        return format_address(self.host, self.port)
 
     @property
     def ports(self) -> tuple[int, ...]:
@@ -134,7 +134,7 @@ class Layout(Struct, kw_only=True):
 
 
 def is_port_free(host: str, port: int) -> bool:
-    with socket.socket() as probe:
+    with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as probe:
         try:
             probe.bind((host, port))
         except OSError:
@@ -144,7 +144,7 @@ def is_port_free(host: str, port: int) -> bool:
 
 def is_loopback_address(address: str) -> bool:
     try:
-        return ipaddress.IPv4Address(address.rpartition(":")[0]).is_loopback
+        return ipaddress.ip_address(address.rpartition(":")[0].strip("[]")).is_loopback
     except ValueError:
         return False
 

@@ -72,7 +72,7 @@ def is_process_stopped(process: psutil.Process) -> bool:
 def is_listening(process: psutil.Process, port: int) -> bool:
     """An answer on `port` is no proof of that, since another program may have taken the port."""
     try:
-        connections = process.net_connections("tcp4")
+        connections = process.net_connections("tcp")
     except psutil.Error:
         return False
     return any(
