@@ -1,23 +1,27 @@
 """What prevents or blocks a clone on a MySQL donor."""
 
 import asyncio
+import contextlib
 import dataclasses
 import json
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from ackctl.agent.program_version import MysqldVersion
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql import files
-from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until
+from ackctl.lab.tools import find_program
+from tests.support.engine_cluster import TIMEOUT, UNLIMITED_RATE, get_result, wait_until
 from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
 
 LOW_RATE = 1024**2
+BUILT_IN_REDO_CAPACITY = 100 * 1024**2
 
 
 async def wait_for_thread(instance, condition, *, exists=True):
@@ -79,6 +83,61 @@ async def test_deadlock_of_a_clone_with_the_applier_ends_and_an_abandoned_clone_
     await abandoned.engine.stop()
     await donor.engine.abort_donor_sessions()
     await wait_for_thread(donor, "user = 'ackctl_clone'", exists=False)
+
+
+@contextlib.contextmanager
+def stall_thread(thread_id):
+    """strace holds the thread at its next write, as a busy disk would."""
+    calls = "write,pwrite64,sendfile"
+    options = (f"--trace={calls}", f"--inject={calls}:delay_enter=3600s", f"--output={os.devnull}")
+    command = [find_program("strace"), *options, f"--attach={thread_id}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            yield
+        finally:
+            tracer.kill()
+
+
+async def test_donor_commits_and_finishes_its_clone_while_the_redo_archiver_lags(mysql_cluster, monkeypatch):
+    """With BUILT_IN_REDO_CAPACITY, these commits wait for as long as the archiver does."""
+    monkeypatch.setattr("ackctl.engines.mysql.status.DATA_SIZE_INTERVAL", 0)
+    (donor,), recipient = await asyncio.gather(
+        mysql_cluster.start_members(0, ack_count=None), mysql_cluster.start_recipient()
+    )
+    # The server allocates its whole capacity, so the test uses a quarter of the default.
+    await donor.execute_as_root(
+        "SET GLOBAL innodb_redo_log_capacity = %s", int(files.DEFAULT_REDO_CAPACITY) // 4
+    )
+
+    async def rewrite_rows(characters):
+        for character in characters:
+            rows = ",".join(f"('{key}', REPEAT('{character}', 7000))" for key in range(3000))
+            await donor.execute_as_root(f"SET sql_log_bin = OFF; REPLACE INTO app.items VALUES {rows}")
+
+    await rewrite_rows("a")
+    proxy = PacedProxy(donor, LOW_RATE)
+    await recipient.engine.start_clone(await proxy.start_server(), UNLIMITED_RATE)
+    await recipient.wait_for_clone(lambda status: status.copied_bytes)
+    await donor.engine.read_status()
+    # The donor archives redo while it sends the pages that these writes change.
+    await rewrite_rows("bc")
+    proxy.rate = 40 * LOW_RATE
+    query = "SELECT MAX(thread_os_id) FROM performance_schema.threads WHERE INSTR(name, 'log_archiver')"
+    archiver_id = await wait_until(lambda: donor.execute_as_root(query))
+    recipient.send_signal(signal.SIGSTOP)
+    with stall_thread(archiver_id):
+        await get_result(rewrite_rows("def"))
+        # `plan` computes the page copy and the redo copy from these three values.
+        status = await donor.engine.read_status()
+        assert status.page_write_rate and status.redo_rate > BUILT_IN_REDO_CAPACITY / (2 * TIMEOUT)
+        await donor.wait_for_status(lambda status: status.recovery_size > BUILT_IN_REDO_CAPACITY)
+
+    proxy.rate = UNLIMITED_RATE
+    recipient.send_signal(signal.SIGCONT)
+    clone_status = await recipient.finish_clone()
+    assert clone_status.is_complete and clone_status.recovery_size > BUILT_IN_REDO_CAPACITY
+    assert await recipient.execute_as_root("SELECT SUM(LEFT(value, 1) = 'f') FROM app.items") == 3000
 
 
 async def test_donor_names_what_no_clone_can_copy(mysql_cluster, tmp_path, monkeypatch):

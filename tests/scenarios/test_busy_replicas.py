@@ -11,7 +11,7 @@ from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.tools import find_program
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
-from tests.support.scenario import CLUSTER, TIMEOUT
+from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
 
 
 @contextlib.contextmanager
@@ -129,6 +129,27 @@ def test_failover_ends_the_locks_that_block_every_candidate(start_scenario):
         scenario.wait_for_events("promote")
         scenario.wait_for_writes()
         assert scenario.get_events("locks_preempted")
+        outage.heal()
+
+
+@pytest.mark.parametrize("fault_type", [faults.StallApplier, faults.HoldReadLock])
+def test_failover_does_not_wait_for_the_blocked_replica_that_received_most(start_scenario, fault_type):
+    with start_scenario(replicas=3, ack_count=2) as scenario:
+        advanced, *ready = scenario.replicas
+        with scenario.inject(fault_type(advanced)):
+            scenario.wait_for_writes(200)
+            # A controller would lower K, and `advanced` alone would then hold acknowledged writes.
+            with scenario.inject(faults.Kill("controllers")):
+                partition = scenario.inject(faults.Partition(tuple(ready), peers=scenario.primary))
+                assert scenario.write(scenario.primary) != SUCCESS
+                outage = scenario.inject(faults.Destroy(scenario.primary))
+            [promotion] = scenario.wait_for_events("promote")
+            partition.heal()
+            scenario.wait_for_writes()
+            # Ending a lock takes less time than the rebuild of a replica that is ahead of the new primary.
+            assert promotion.details["member"][0] in ready or scenario.get_events("locks_preempted")
+            # The cluster then becomes ready without a clone.
+            scenario.resize(replicas=1, ack_count=1)
         outage.heal()
 
 
