@@ -92,6 +92,51 @@ At K=2 the old primary must be demoted and admitted before a write succeeds. The
 | `warm-up`, six new replicas | p99 of 4.19, 4.96, 4.53, 3.91, 3.27 and 2.40 ms, which is at most 1.32 times a peer's |
 | `cold`, three new replicas | 9.56, 7.89 and 6.73 ms, which is 2.4 to 4.2 times a peer's |
 
+## Shortening the critical path
+
+The result above missed the target, so every statement, fsync, message and health check was traced again, with mysqld's error log
+beside it. No single item exceeded 12 ms. The path had 7 to 9 status reads, and two chains of equal length after the promotion was
+stored: the target's own promotion, and the replica's change of source and login. No protocol rule changed.
+
+Each row adds to the previous one. It is one traced run of 10 switchovers (the last has 16) on 32 cores of a host with some
+contention, so a difference under 2 ms is noise, and the last two rows show no gain in the total. The last column gives the interval that the change affects.
+
+| Change | Gate open, ms | Median stall, ms | Its interval, ms |
+|---|---|---|---|
+| Before | 79.3 | 89 | |
+| HAProxy's queue, `downinter 5ms`, one status read after read-only, and the agent's frozen garbage collector, measured together | 70.6 | 80 | Until the promotion is stored: 17.1 to 15.6 |
+| The target caches the replicas' passwords | 69.0 | 78 | From `START REPLICA` to the dump: 9.9 to 8.7 |
+| No search for denied sessions after an unlock, and no disabling of a disabled plugin | 68.4 | 78.5 | From the unlock to `START REPLICA`: 3.6 to 1.9 |
+| A replica reuses a status younger than 25 ms, and postpones its list of old sessions | 70.8 | 79.5 | From the stored promotion to the unlock: 20.3 to 16.3 |
+
+- The queue ([dba-trial.md](dba-trial.md)) replaces the clients' loop of refused logins. Refused writes fell from 367-383 to 307-318 in a run.
+- `caching_sha2_password` caches a correct password before the server refuses a locked account. In a separate test, the first
+  login took 15.5 to 17.7 ms without that attempt, and 12.0 to 15.0 ms after it.
+- A reused status only selects the statements. The role is confirmed by a later read, as before.
+
+Untraced runs alternated on an idle 32-core host:
+
+| Version | Median, ms | Maximum, ms | Over 100 ms |
+|---|---|---|---|
+| Before | 87.5, 80, 87 | 115, 93, 92 | 2 of 60 |
+| After | 66.5, 63.5, 65.5 | 101, 77, 85 | **1 of 60** |
+| After, K=2, on the contended host | 107, 124 | 130, 156 | 32 of 40 |
+
+The slow switchovers have no common step. In the traced ones, several fsyncs and status reads each took two to four times their
+usual time, and two markers took 63 and 93 ms. On a host whose virtual CPUs waited 193 s in a run of 95 s, the medians were 114 ms with
+the first row's changes and 151 ms with all but the status reuse, which says nothing about the changes.
+
+The lower bound of this protocol is about 30 ms: 0.5 for read-only, 2.8 for the store, 2.9 for the agent's fsyncs, 5.5 to stop, change and start
+the receiver, 7 for its login, 2.6 for the marker, and 9 from the open gate to the first acknowledged write. The other 35 ms
+are five or six status reads, about 25 single statements, planning and polls.
+
+| Option | Why it was not built |
+|---|---|
+| Write the first marker before an acker has connected | It would save about 6 ms at K=1. A failed attachment would leave a waiting commit on the new primary, and at K=2 the ack receiver does not poll a second replica until the first acks again. |
+| Read the status during the configuration's fsync | The reuse gains as much, and the agent's loop never waits for the disk. |
+| Stop the target's receiver on a second session during the unlock | About 3 ms, but it races with the check for a partial transaction. |
+| At K=2, admit the former primary in the promotion's record | It would save one round of store write and configuration, but an admission requires a confirmed detachment. |
+
 ## Waits
 
 A timeout that ends a three-hour `ALTER` is the original fault with a delay, so a switchover gives up instead. A removal goes on
