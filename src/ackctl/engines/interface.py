@@ -226,9 +226,6 @@ class Engine(ABC):
     called concurrently with any operation.
     """
 
-    needs_catch_up_pacing: bool = False
-    """A source sends its log to a replica that is behind as fast as the connection accepts it."""
-
     def __init__(self, context: InstanceContext) -> None:
         self.context = context
 

@@ -91,8 +91,6 @@ class _Connection:
 
 
 class MysqlEngine(Engine):
-    needs_catch_up_pacing = True
-
     def __init__(self, context: InstanceContext) -> None:
         super().__init__(context)
         self._imported_server = load_imported_server(context.runtime_directory)
