@@ -27,8 +27,8 @@ SAMPLE_INTERVAL = 0.25
 TIMEOUT = 60
 
 
-def count_records():
-    return sum(isinstance(item, ClusterRecord) for item in gc.get_objects())
+def list_records():
+    return [item for item in gc.get_objects() if isinstance(item, ClusterRecord)]
 
 
 async def test_resizes_leave_nothing_in_memory(tmp_path):
@@ -51,10 +51,12 @@ async def test_resizes_leave_nothing_in_memory(tmp_path):
                 await asyncio.to_thread(fleet.wait_until_ready)
                 sys._clear_type_cache()
                 gc.collect()
-                if count_records() == len(CLUSTERS):
+                if len(list_records()) == len(earlier_records) + len(CLUSTERS):
                     counts.append(len(tracemalloc.take_snapshot().traces))
         return min(counts)
 
+    # Other tests leave records in this process. The list keeps their number constant.
+    earlier_records = list_records()
     with InMemoryFleet.start(tmp_path, format_fleet_file(*CLUSTERS), FleetOptions(host_count=4)) as fleet:
         [node] = fleet.layout.get_nodes("controller")
         fleet.kill_nodes([node])
