@@ -165,3 +165,8 @@ Of 80,000 schedules with the durations of 2 TB, two failed the liveness check. N
 Two changes of the product could avoid the second block, and were not built. Resuming a primary whose log is continuous, without
 the paused acker, would turn an unnoticed rollback of that primary from a block into a lost write. Storing the union of a fenced
 quorum in the record would help in this schedule, but not if the acker pauses before it confirms its fence.
+
+The next 180,000 schedules, a third of each kind, had one violation, at seed 1801032225. A controller restarted just after a
+switchover and heard first from the demoted primary, which was caught up but not yet connected. It took that as the loss of the new
+primary and fenced the ackers of a healthy cluster. A replica is now a witness only if it holds a transaction of the current primary.
+A primary that dies before its first transaction is replicated therefore fails over up to 3 s later.

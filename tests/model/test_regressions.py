@@ -36,6 +36,16 @@ def test_detached_replica_is_no_witness_of_a_lost_primary():
     assert world.record.failover is None
 
 
+def test_demoted_primary_is_no_witness_before_it_has_received_from_its_successor():
+    world = liveness.create_ready_world(2, 1, 1)
+    commands.request_switchover(world, "db-3")
+    run_until(world, lambda: world.record.primary.instance == "db-3")
+    faults.restart_controller(world, 0)
+    controller.send_report(world, "db-1", 0)
+    controller.run_planner(world, 0)
+    assert world.record.failover is None
+
+
 def test_primary_does_not_resume_without_a_write_that_an_errant_acker_holds():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)

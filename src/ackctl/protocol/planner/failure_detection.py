@@ -28,7 +28,8 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
     receivers = [live for _, live in replicas if _is_receiving(live, is_agent_reachable)]
     # A replica that was never attached, or has been detached, is disconnected from a healthy primary too.
     has_attached_replica = any(
-        replica.is_caught_up or view.is_past_grace_period(primary) for replica, _ in replicas
+        (replica.is_caught_up and _has_received_from(live, primary)) or view.is_past_grace_period(primary)
+        for replica, live in replicas
     )
     if has_attached_replica and not receivers:
         return StartFailover(f"the controller and the replicas have lost {primary.name}")
@@ -48,6 +49,11 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
 def has_stuck_backlog(primary: Observation) -> bool:
     """A recovery can continue a promotion that never took effect, of a member that has replicated since."""
     return primary.is_applier_failed and primary.held_set != primary.applied_set
+
+
+def _has_received_from(replica: Observation, primary: InstanceRecord) -> bool:
+    """A replica stays caught up through a switchover, before it has connected to the new primary."""
+    return primary.configuration.incarnation in dict(replica.held_set.entries)
 
 
 def _is_receiving(replica: Observation, is_primary_agent_reachable: bool) -> bool:
