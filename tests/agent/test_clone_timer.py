@@ -2,9 +2,10 @@
 
 import json
 
+import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.clone_timer import CloneTimer
+from ackctl.agent.transfer.clone_timer import CloneTimer, CopyMeter
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import CloneProgress, CloneTiming, InstanceState, Observation
 from tests.support.agent_harness import REPLICA
@@ -80,3 +81,26 @@ async def test_timing_survives_an_agent_restart_and_an_older_state_file_opens_wi
     await agent.start_agent()
     after = await agent.wait_for_state(REPLICA, InstanceState.RUNNING)
     assert after.clone_timing is None and before.applied_set <= after.applied_set
+
+
+def test_rate_of_a_running_copy_is_steady_although_its_counter_moves_in_steps():
+    meter, rates = CopyMeter(), []
+    for index in range(1200):
+        # The counter moves every 1.3 s, and the copy pauses once for as long.
+        step_count = index // 13 - (index >= 650)
+        meter.add_sample(step_count * 1300, max_rate=4000, now=index / 10)
+        rates.append(meter.rate)
+
+    assert rates[100:] == pytest.approx([1000] * 1100, rel=0.07)
+
+
+def test_rate_follows_a_new_cap_and_a_stall_does_not_count_as_copying():
+    meter = CopyMeter()
+    for second in range(1, 21):
+        meter.add_sample(second * 100, max_rate=100, now=second)
+    for second in range(1, 3):
+        meter.add_sample(2000 + second * 900, max_rate=900, now=20 + second)
+    assert (meter.rate, meter.copy_seconds) == (900, 21)
+
+    meter.add_sample(3800, max_rate=900, now=60)
+    assert (meter.rate, meter.copy_seconds) == (0, 21)

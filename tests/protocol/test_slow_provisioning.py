@@ -130,6 +130,15 @@ def test_clone_without_progress_restarts_only_when_that_costs_less_than_the_wait
     assert "fail_clone" in cluster.list_kinds(0.2 * timeout)
 
 
+def test_stalled_clone_below_its_cap_is_kept_for_as_long_as_it_has_copied():
+    cluster, _ = start_clone()
+    progress = CloneProgress(attempt=1, copied_bytes=HOUR * CLONE_RATE, copy_seconds=4 * HOUR)
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.STALLED) | {"clone": progress}
+
+    assert cluster.list_kinds(3.9 * HOUR) == ""
+    assert "fail_clone" in cluster.list_kinds(0.2 * HOUR)
+
+
 def test_stalled_clone_of_an_exited_donor_restarts_at_once():
     cluster, donor = start_clone()
     cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.STALLED, 2 * HOUR)

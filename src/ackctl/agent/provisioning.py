@@ -7,8 +7,8 @@ import time
 from msgspec.structs import replace
 
 from ackctl.agent.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
-from ackctl.agent.timing import RateMeter, get_wait_poll_interval
-from ackctl.agent.transfer.clone_timer import CloneTimer
+from ackctl.agent.timing import get_wait_poll_interval
+from ackctl.agent.transfer.clone_timer import CloneTimer, CopyMeter
 from ackctl.agent.transfer.recipient import ChainMembership
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays, stop_relays
@@ -117,7 +117,7 @@ class CloneAttempt:
         self._throttle = Throttle(instance, CLONE_START_SHARE)
         self._chain = ChainMembership(instance, order)
         self._rate_limit = 0.0
-        self._rate_meter = RateMeter()
+        self._copy_meter = CopyMeter()
         self._status = CloneStatus(copied_bytes=0, total_bytes=0)
         self._progress: ActivityProgress | None = None
         self._start_count = 0
@@ -243,13 +243,14 @@ class CloneAttempt:
         )
         if activity.state is ActivityState.STALLED and sample.blocker:
             activity = Activity(ActivityState.BLOCKED, sample.blocker)
-        self._rate_meter.add_sample(now, status.copied_bytes)
+        self._copy_meter.add_sample(status.copied_bytes, self._order.max_rate, now)
         progress = CloneProgress(
             attempt=self._order.attempt,
             copied_bytes=status.copied_bytes,
             total_bytes=status.total_bytes,
             recovery_size=status.recovery_size,
-            rate=self._rate_meter.rate,
+            rate=self._copy_meter.rate,
+            copy_seconds=self._copy_meter.copy_seconds,
             rate_limit=self._rate_limit,
         )
         self._instance.publish_observation(

@@ -33,7 +33,9 @@ class CloneProgress(Struct, frozen=True, kw_only=True):
     total_bytes: int = 0
     recovery_size: int = 0
     rate: float = 0.0
-    """Measured bytes per second."""
+    """The mean bytes per second of the last 30 s."""
+    copy_seconds: float = 0.0
+    """From the first to the latest byte that this agent has seen."""
     rate_limit: float = 0.0
     error: str | None = None
     """Set when this attempt has failed. The agent does not retry it."""

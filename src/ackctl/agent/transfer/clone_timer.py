@@ -1,11 +1,42 @@
-"""Times the phases of an instance's clone from its observations. Only time estimates use the result."""
+"""Times an instance's clone, for time estimates and timeouts."""
+
+from collections import deque
 
 from msgspec.structs import replace
 
+from ackctl.agent.timing import RATE_WINDOW
 from ackctl.protocol.observation import CloneProgress, CloneTiming, Observation
 
 MIN_RATE_DURATION = 3.0
 """Seconds. A shorter copy or catch-up measures its start and the poll interval, not a rate."""
+MEAN_RATE_DURATION = 30.0
+"""Seconds. MySQL counts the copied bytes only once a second, and the pacing varies from second to second."""
+
+
+class CopyMeter:
+    """Measures a running copy, whose rate can be far below its cap."""
+
+    def __init__(self) -> None:
+        self.rate = 0.0
+        self.copy_seconds = 0.0
+        self._first_byte_at: float | None = None
+        self._max_rate = 0
+        self._samples: deque[tuple[float, int]] = deque()
+        """When each new count of copied bytes was first seen under the current cap."""
+
+    def add_sample(self, copied_bytes: int, max_rate: int, now: float) -> None:
+        samples = self._samples
+        if copied_bytes > (samples[-1][1] if samples else 0):
+            if max_rate != self._max_rate:
+                self._max_rate = max_rate
+                samples.clear()
+            samples.append((now, copied_bytes))
+            self._first_byte_at = now if self._first_byte_at is None else self._first_byte_at
+            self.copy_seconds = now - self._first_byte_at
+        while len(samples) > 1 and samples[1][0] <= now - MEAN_RATE_DURATION:
+            samples.popleft()
+        if samples and (duration := max(samples[-1][0], now - RATE_WINDOW) - samples[0][0]) >= RATE_WINDOW:
+            self.rate = (samples[-1][1] - samples[0][1]) / duration
 
 
 class CloneTimer:

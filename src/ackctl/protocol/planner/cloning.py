@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
-from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import (
     Blocked,
@@ -108,16 +108,20 @@ def _supervise_clone(
         and activity
         and activity.state is not ActivityState.PROGRESSING
     ):
-        return _plan_stall(view, recipient, order, activity, progress.copied_bytes)
+        return _plan_stall(view, recipient, order, activity, progress)
     if recipient.clone_stalled_since is not None:
         return UpdateCloneStall(recipient.name, is_stalled=False)
     return Wait(Cloning(recipient.name, donor.name))
 
 
 def _plan_stall(
-    view: ClusterView, recipient: InstanceRecord, order: CloneOrder, activity: Activity, copied_bytes: int
+    view: ClusterView,
+    recipient: InstanceRecord,
+    order: CloneOrder,
+    activity: Activity,
+    progress: CloneProgress,
 ) -> Decision:
-    """Wait for as long as a new clone needs to copy `copied_bytes`. That at most doubles the least delay."""
+    """Wait for as long as a new clone needs to reach `progress`. That at most doubles the least delay."""
     if recipient.clone_stalled_since is None:
         return UpdateCloneStall(recipient.name, is_stalled=True)
     donor_name, is_blocked = order.donor.instance, activity.state is ActivityState.BLOCKED
@@ -125,7 +129,7 @@ def _plan_stall(
     if not is_blocked and donor and donor.state is InstanceState.DOWN:
         return FailClone(recipient.name, donor_name, "the donor's process has exited")
     min_timeout = order.stall_timeout * (BLOCKED_TIMEOUT_FACTOR if is_blocked else 1)
-    timeout = max(min_timeout, copied_bytes / order.max_rate)
+    timeout = max(min_timeout, progress.copied_bytes / order.max_rate, progress.copy_seconds)
     if view.now >= (deadline := recipient.clone_stalled_since + timeout):
         detail = f": {activity.detail}" if activity.detail else ""
         return FailClone(recipient.name, donor_name, f"it was {activity.state} for {timeout:.0f} s{detail}")
