@@ -72,9 +72,69 @@ Wrong guesses:
 - Counting a probe's queue as the first of two made a limit cycle with periodic spikes, at 66% of the link in the model.
 - Cruising at 92% gains two points of the link, but fails the model's bound on the queue after a drop in capacity.
 - A noise limit of 20 or 30 ms instead of 10 gained two points under heavy noise in the model, and raised the p99 of the queue from 16 ms to 33 or
-  50 ms. So on hosts with saturated CPUs a clone still runs at only 15 to 25% of its cap.
+  50 ms. So on hosts with saturated CPUs a clone ran at only 15 to 25% of its cap, until the changes of the next section.
 - A replay of the traces in the model gave the old law 85 to 90% where the machines gave 29%. Noise that does not depend on the sender
   misses causes 2 and 3, so the model is good only for regressions.
+
+## Clones far below their cap
+
+Copies of 15 GB between 8-core machines reached 38 to 53 MB/s of a cap of 200 MB/s. A copy of 3 GB between 6-core machines reproduced that, at 44 MB/s.
+`ACKCTL_BENCHMARK_TRACE_DIRECTORY` makes `benchmarks.relay` log each window of both laws. The link law was the limit nearly throughout.
+
+| Roofline | MB/s |
+|---|---|
+| Plain TCP between those machines, through their user-space tunnel. It queues for 12 to 19 ms at the higher rates. | 54 to 90, changing within seconds |
+| The source's sender with TLS, on one core | 380 to 440 |
+| A whole MySQL clone on one 8-core machine, at 600 writes/s and a cap of 200 | 192 |
+
+So I was wrong to assume that the cap was reachable there: the clone used 50 to 80% of its path. The traces showed three faults all the same.
+
+1. **A relay's wait for a CPU looked like a queue.** The sender now asks the kernel how much is unacknowledged (`TIOCOUTQ`), and a delay counts only
+   up to twice the age of that backlog. A delay that lasts 0.2 s counts in full, because a proxy can hide the link.
+2. **A delayed sender could not make up for the delay.** Its rate was at most 1.25 times the cap. That factor is now 4, and the cap's own bucket still bounds each second.
+3. **On a link whose capacity varies, the law learned its own queue as noise.** The threshold reached 14.5 ms within 10 s, and the p90 of the
+   round trip was 12 to 14 ms against a base of 2. The noise limit is now 3 ms instead of 10, which change 1 makes affordable.
+
+The step on a full link also grows with the base round trip, because the tunnel's cost is partly for each packet. Below a few MB/s chunks have 4 KiB instead of 1 KiB,
+unless the link is full.
+
+```
+unshare -rn python -m benchmarks.relay.pacer --busy-processes 16
+... --ignore-backlog --set MAX_RATE_FACTOR=1.25 MAX_NOISE=0.01 STEP_BASE_TIME_FACTOR=0    # the earlier law
+```
+
+Each cell has one value for each run of 10 to 20 s on an 8-core virtual machine. The cap is 200 MB/s, and the link 1,250 MB/s unless stated.
+
+| Case | Earlier law | Change 1 alone | Change 2 alone | All, on any link | All (chosen) |
+|---|---|---|---|---|---|
+| 16 busy processes, MB/s | 84, 118, 95, 117 | 131 | 114 | 168, 180 | 139, 163, 127 |
+| 32 busy processes, MB/s | 1.6, 1.7 | | | 69 | 28 |
+| Link of 40 MB/s, BBR: share, p99 of the queue | 88%, 1.8 ms; 90%, 1.2 ms | | | 89%, 1.3 ms | 89%, 1.0 ms |
+| Link of 40 MB/s, 16 busy processes | 59%, 2.8 ms; 59%, 3.7 ms | | | 64%, 4.3 ms | 67%, 2.8 ms |
+
+Changes 1 and 2 on any link are the fastest, but on a full link the rate then rose to three times the capacity: the queue emptied whenever the sender waited, so no
+window showed it. MySQL's p99 in the first 5 s of a copy was 13 to 17 ms instead of 6 to 9. Both changes therefore end for 30 s whenever a queue in the network confirms
+the capacity. That costs speed on busy hosts, where a false confirmation is possible.
+
+In the fluid model with a capacity that changes every 50 ms, change 3 alone lowers the p99 of the queue from 27 to 10 ms, and the share from 84 to 78%.
+MySQL between the 6-core machines, with one run in each row:
+
+| Law | K | MB/s | p90 of the round trip, ms | p99 ratio |
+|---|---|---|---|---|
+| Earlier, just after the preload | 1 | 44 | 8 to 14 | 2.42 |
+| Changes 1 and 2 on any link | 1 | 63 | 5 to 14 | 0.81 |
+| Earlier | 2 | 51 | 12 to 14 | 1.19 |
+| Also change 3 and the longer step | 2 | 46 | 4 to 6 | 1.13 |
+
+The path's own variation exceeds these differences in rate. In the run with 2.42 the ack wait rose only from 1.6 to about 2 ms, so the delay was elsewhere in the primary, where
+neither law looks. No run showed a rise after the copy, so the earlier ratio of 2.19 remains unexplained.
+
+What failed:
+
+- The kernel's smoothed round trip (`TCP_INFO`) keeps each delayed ACK for many windows, and so showed standing queues that did not exist.
+- The backlog's size over the rate shrinks as the rate grows, so in the model the rate and the queue ran away together. Its age does not depend on the rate.
+- I could not attribute the ratio of 1.3 in MySQL's `high-cap`. With four servers on one 8-core machine both laws gave 1.0 to 2.8, and p99 was as high at half
+  of the link without a queue, which points to shared CPUs.
 
 ## Results
 

@@ -5,6 +5,7 @@ import sys
 
 from ackctl.agent.transfer.relay import sender, source
 from ackctl.agent.transfer.relay.link_control import QUEUE_MARGIN, START_GROWTH, Delivery, LinkController
+from benchmarks.relay import tracing
 
 LAWS = ("product", "fixed", "ack-wait-only", "round-trip-only", "aimd", "proportional")
 """`aimd` and `proportional` replace the law of `round-trip-only`, on the same signal."""
@@ -49,10 +50,11 @@ def patch_agent(law: str) -> None:
 def patch_relay(law: str) -> None:
     sender.LinkController = {"aimd": AdditiveIncrease, "proportional": Proportional}.get(law, LinkController)
     if law in ("fixed", "ack-wait-only"):
-        source.PacedSender = lambda get_rate, stopwatch, _: sender.PacedSender(get_rate, stopwatch, False)
+        source.PacedSender = lambda get_rate, stopwatch, _: sender.PacedSender(get_rate, stopwatch, None)
 
 
 if __name__ == "__main__":
     law_name, module_name = sys.argv.pop(1), sys.argv.pop(1)
     (patch_agent if module_name == "ackctl" else patch_relay)(law_name)
+    tracing.trace_laws()
     runpy.run_module(module_name, run_name="__main__")

@@ -7,27 +7,40 @@ from collections import deque
 
 import pytest
 
-from ackctl.agent.transfer.relay.link_control import FULL_LINK_STEP_DURATION, Delivery, LinkController
+from ackctl.agent.transfer.relay.link_control import Delivery, LinkController
 
 CAP = 200e6
 TICK = 0.001
 
 
-def simulate_clone(get_capacity, get_base_time=lambda now: 0.0003, duration=30):
+def simulate_clone(
+    get_capacity,
+    get_base_time=lambda now: 0.0003,
+    duration=30,
+    get_scheduling_delay=lambda now: 0.0,
+    has_proxy=False,
+):
     """Return the share of the cap and the queue's delay at each millisecond. A capacity is a share too."""
-    controller, idle_at, offset, deliveries = LinkController(), 0.0, 0, deque()
+    controller, idle_at, offset, deliveries, in_network = LinkController(), 0.0, 0, deque(), deque()
     shares, delays = [], []
     for index in range(round(duration / TICK)):
         now = index * TICK
+        while in_network and (has_proxy or in_network[0].acknowledged_at <= now):
+            in_network.popleft()
+        backlog_size = offset - in_network[0].offset if in_network else 0
+        backlog_age = now - in_network[0].acknowledged_at + in_network[0].round_trip_time if in_network else 0
         while deliveries and deliveries[0].acknowledged_at <= now:
-            controller.add_delivery(deliveries.popleft(), CAP, is_rate_limited=True)
-        is_window_full = deliveries and offset - deliveries[0].offset > controller.get_window_size()
+            delivery = deliveries.popleft()._replace(backlog_age=backlog_age)
+            controller.add_delivery(delivery, CAP, is_rate_limited=True)
+        unacknowledged_size = offset - deliveries[0].offset if deliveries else 0
+        is_window_full = controller.is_window_full(unacknowledged_size, backlog_size)
         shares.append(0 if is_window_full else min(1, controller.rate / CAP))
         delays.append(max(0.0, idle_at - now))
         if shares[-1]:
-            acknowledged_at = now + delays[-1] + get_base_time(now)
-            acknowledged_at = max(acknowledged_at, deliveries[-1].acknowledged_at if deliveries else 0.0)
-            deliveries.append(Delivery(acknowledged_at - now, acknowledged_at, offset))
+            arrived_at = now + delays[-1] + get_base_time(now)
+            for queue, time in (in_network, arrived_at), (deliveries, arrived_at + get_scheduling_delay(now)):
+                acknowledged_at = max(time, queue[-1].acknowledged_at if queue else 0.0)
+                queue.append(Delivery(acknowledged_at - now, acknowledged_at, offset))
             offset += shares[-1] * CAP * TICK
             idle_at = now + delays[-1] + shares[-1] * TICK / get_capacity(now)
     return shares, delays
@@ -91,9 +104,34 @@ def test_delay_spikes_do_not_lower_the_capacity():
     assert get_p99(delays) < 0.01
 
 
-def test_chunks_stay_short_while_the_rate_exceeds_a_known_capacity():
+@pytest.mark.parametrize(("base_time", "expected"), [(0.0005, 0.00025), (0.001, 0.0005), (0.004, 0.001)])
+def test_chunks_stay_short_while_the_rate_exceeds_a_known_capacity(base_time, expected):
     controller = LinkController()
     for index in range(200):
-        round_trip_time = 0.005 if 10 <= index < 15 else 0.001
+        round_trip_time = base_time + (0.004 if 10 <= index < 15 else 0)
         controller.add_delivery(Delivery(round_trip_time, index * 0.011, index * 20_000), CAP, True)
-    assert controller.rate > CAP and controller.get_step_duration() == FULL_LINK_STEP_DURATION
+    assert controller.rate > CAP and controller.get_step_duration() == expected
+
+
+@pytest.mark.parametrize(("capacity", "min_share"), [(2.0, 0.95), (0.2, 0.07)])
+def test_member_that_waits_for_a_cpu_slows_the_clone_only_on_a_full_link(capacity, min_share):
+    """The member runs during one of each three periods of 13 ms."""
+    shares, delays = simulate_clone(
+        lambda now: capacity, get_scheduling_delay=lambda now: max(0.0, 0.026 - now % 0.039)
+    )
+    assert statistics.mean(shares) > min_share
+    assert get_p99(delays[2000:]) < 0.002
+
+
+def test_queue_behind_a_proxy_is_found():
+    _, delays = simulate_clone(lambda now: 0.2, has_proxy=True)
+    assert get_p99(delays[2000:]) < 0.002
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_queue_on_a_link_whose_capacity_varies_is_not_learned_as_noise(seed):
+    generator = random.Random(seed)
+    capacities = [generator.uniform(0.2, 0.45) for _ in range(601)]
+    shares, delays = simulate_clone(lambda now: capacities[int(now * 20)], lambda now: 0.002)
+    assert statistics.mean(shares) > 0.7 * statistics.mean(capacities)
+    assert get_p99(delays) < 0.015

@@ -62,3 +62,7 @@ class CloneEndpoint(Struct, frozen=True, kw_only=True, tag=True):
             await writer.drain()
 
         return send_bytes
+
+    def create_link_delay_reader(self) -> Callable[[], float]:
+        """Return the function that tells for how many seconds that sender now holds data back."""
+        return lambda: 0.0

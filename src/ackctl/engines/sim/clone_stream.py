@@ -6,6 +6,7 @@ import hmac
 import mmap
 import socket
 from collections import deque
+from collections.abc import Callable
 from time import monotonic
 
 from ackctl.engines.clone_stream import CloneEndpoint, DonorConnection, RecipientPort, SendBytes
@@ -34,12 +35,16 @@ class SimDonorConnection:
         self._writer.close()
 
 
+def _map_link(path: str) -> "memoryview[float]":
+    with open(path, "r+b") as file:
+        return memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+
+
 class LinkSender:
     """Delays each write as the FIFO queue of the instance's link would, and so delays the instance's acks."""
 
     def __init__(self, link_path: str, writer: asyncio.StreamWriter) -> None:
-        with open(link_path, "r+b") as file:
-            self._link = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+        self._link = _map_link(link_path)
         self._writer = writer
         self._queue: deque[tuple[float, bytes]] = deque()
 
@@ -106,3 +111,10 @@ class SimCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
         except FileNotFoundError:
             # A process of release 0.2 does not share its link.
             return CloneEndpoint.create_network_sender(self, writer)
+
+    def create_link_delay_reader(self) -> Callable[[], float]:
+        try:
+            link = _map_link(self.link_path)
+        except FileNotFoundError:
+            return CloneEndpoint.create_link_delay_reader(self)
+        return lambda: max(0.0, max(link[_INSTANCE_IDLE_AT], link[_RELAY_IDLE_AT]) - monotonic())

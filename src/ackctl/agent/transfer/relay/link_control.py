@@ -15,8 +15,10 @@ WINDOW_DURATION = 0.01
 START_RATE = 2e6
 MIN_RATE = 512e3
 """Five chunks in each window. The minimum of fewer filters no noise."""
-MAX_RATE_FACTOR = 1.25
-"""The rate may exceed the cap by this factor, at which the sender makes up for its own delays."""
+MAX_RATE_FACTOR = 4.0
+"""The rate may exceed the cap by this factor, at which the sender makes up for its waits for a CPU."""
+FULL_LINK_RATE_FACTOR = 1.25
+"""Replaces it once the capacity is confirmed, and always bounds the data in flight."""
 QUEUE_MARGIN = 0.001
 NOISE_FACTOR = 1.25
 STANDING_NOISE_FACTOR = 0.5
@@ -28,7 +30,8 @@ MAX_JITTER = 0.005
 NOISE_WINDOW_COUNT = 20
 NOISE_DECAY = 0.999
 """For each window, which gives a half-life of 7 s."""
-MAX_NOISE = 0.01
+MAX_NOISE = 0.003
+"""On a link whose capacity varies, the clone's own queue also falls by itself and so counts as noise."""
 NOISE_GROWTH = 1.3
 NOISE_STEP = 0.0001
 SETTLING_DURATION = 0.08
@@ -58,8 +61,16 @@ MIN_PROBED_CAPACITY_FACTOR = 0.97
 STEADY_DURATION = 0.3
 """A sudden queue at a rate that has been harmless for this long is noise, unless it returns."""
 SURGE_DELAY = 0.001
+MAX_SCHEDULING_DELAY = 0.03
+"""The sender continues, and its rate grows, during a delay outside the network of up to this length."""
+BACKLOG_AGE_FACTOR = 2.0
+"""Acknowledgements arrive in batches, so even a queue's backlog can be younger than the round-trip time."""
+MAX_UNEXPLAINED_DURATION = 0.2
+"""A delay outside the network that lasts longer is a queue: the member is slow, or a proxy hides the link."""
 STEP_DURATION = 0.001
 FULL_LINK_STEP_DURATION = 0.00025
+STEP_BASE_TIME_FACTOR = 0.5
+"""Each chunk costs CPU time on every hop, and an ack on a long path does not notice a longer one."""
 FULL_LINK_DURATION = 30.0
 """The step stays short for this long after a queue: the round trip of a longer chunk looks like another."""
 BURST_DURATION = 0.001
@@ -69,6 +80,8 @@ class Delivery(NamedTuple):
     round_trip_time: float
     acknowledged_at: float
     offset: int
+    backlog_age: float = math.inf
+    """Of the oldest data that is still in the network. A queue keeps it near the round-trip time."""
 
 
 def compute_delivery_rate(start: Delivery, end: Delivery) -> float:
@@ -79,24 +92,39 @@ class PathEstimator:
     """The round-trip time of the path without the clone's queue, and how much it varies."""
 
     def __init__(self) -> None:
-        self.jitter = self._noise = self._period_end = 0.0
+        self.jitter = self._noise = self._period_end = self.undelayed_at = 0.0
         self._recent_times: deque[float] = deque(maxlen=NOISE_WINDOW_COUNT)
         self._base_times: deque[float] = deque([math.inf], maxlen=BASE_PERIOD_COUNT)
 
+    def get_base_time(self) -> float:
+        return min(self._base_times)
+
     def get_threshold(self, noise_factor: float = NOISE_FACTOR) -> float:
         """Return the round-trip time above which the link has a queue."""
-        return min(self._base_times) + QUEUE_MARGIN + noise_factor * self._noise
+        return self.get_base_time() + QUEUE_MARGIN + noise_factor * self._noise
 
     def raise_noise(self) -> None:
         """`add_window` never sees the noise above the threshold."""
         self._noise = min(NOISE_GROWTH * self._noise + NOISE_STEP, MAX_NOISE)
 
-    def add_window(self, round_trip_time: float, now: float, has_slowed: bool) -> None:
-        """Only a lower rate shortens the clone's own queue, so any decrease without `has_slowed` is noise."""
-        if now >= self._period_end:
-            self._period_end = now + BASE_PERIOD
+    def add_delivery(self, delivery: Delivery, step_duration: float) -> float:
+        """Return the part of the round-trip time that the network explains, without waits for a CPU."""
+        round_trip_time = delivery.round_trip_time
+        if delivery.acknowledged_at >= self._period_end:
+            self._period_end = delivery.acknowledged_at + BASE_PERIOD
             self._base_times.append(math.inf)
         self._base_times[-1] = min(self._base_times[-1], round_trip_time)
+        if round_trip_time <= self.get_threshold():
+            self.undelayed_at = delivery.acknowledged_at
+        if delivery.acknowledged_at > self.undelayed_at + MAX_UNEXPLAINED_DURATION:
+            return round_trip_time
+        return min(
+            round_trip_time,
+            max(self.get_base_time(), BACKLOG_AGE_FACTOR * delivery.backlog_age + step_duration),
+        )
+
+    def add_window(self, round_trip_time: float, has_slowed: bool) -> None:
+        """Only a lower rate shortens the clone's own queue, so any decrease without `has_slowed` is noise."""
         if has_slowed:
             self._recent_times.clear()
             return
@@ -129,26 +157,42 @@ class LinkController:
         self._drained_at = self._slowed_at = self._probed_at = -math.inf
         self._surged_at = -math.inf
         """The end of the last queue that a probe does not explain."""
-        self._window_minimum = math.inf
+        self._window_minimum = self._network_minimum = math.inf
+        self._network_queue_at = self._confirmed_at = -math.inf
+        """When the network last had a queue, and when such a queue last confirmed the capacity."""
 
     def get_threshold(self) -> float:
         return self._path.get_threshold()
 
-    def get_window_size(self) -> float:
-        """Return the unacknowledged bytes at which the sender stops, as after a drop in capacity."""
-        return self.rate * (self.get_threshold() + SURGE_DELAY)
+    def is_window_full(self, unacknowledged_size: float, backlog_size: float) -> bool:
+        """Return whether the sender must stop, as after a drop in capacity. The backlog is in the network."""
+        rate = max(MIN_RATE, min(self.rate, FULL_LINK_RATE_FACTOR * self._max_rate))
+        size = unacknowledged_size
+        if not self._is_capacity_confirmed():
+            size = max(min(size, backlog_size), size - rate * MAX_SCHEDULING_DELAY)
+        return size > rate * (self.get_threshold() + SURGE_DELAY)
+
+    def is_link_full(self) -> bool:
+        return self._window_end < self._drained_at + FULL_LINK_DURATION
+
+    def _is_capacity_confirmed(self) -> bool:
+        """On such a link every delay counts, because the bursts that make up for one would build a queue."""
+        return self._window_end < self._confirmed_at + FULL_LINK_DURATION
 
     def get_step_duration(self) -> float:
         """Return how long one chunk may occupy the link. An ack can wait that long behind it."""
-        is_link_full = self._window_end < self._drained_at + FULL_LINK_DURATION
-        return FULL_LINK_STEP_DURATION if is_link_full else STEP_DURATION
+        short_duration = max(FULL_LINK_STEP_DURATION, STEP_BASE_TIME_FACTOR * self._path.get_base_time())
+        return min(short_duration, STEP_DURATION) if self.is_link_full() else STEP_DURATION
 
     def get_burst_size(self) -> float:
         return self.rate * (self.get_step_duration() + BURST_DURATION + JITTER_FACTOR * self._path.jitter)
 
     def add_delivery(self, delivery: Delivery, max_rate: float, is_rate_limited: bool) -> None:
         """`is_rate_limited` means that the sender had more data than the pacing let it send."""
-        self._window_minimum = round_trip_time = min(self._window_minimum, delivery.round_trip_time)
+        network_time = self._path.add_delivery(delivery, self.get_step_duration())
+        self._network_minimum = min(self._network_minimum, network_time)
+        round_trip_time = delivery.round_trip_time if self._is_capacity_confirmed() else network_time
+        self._window_minimum = round_trip_time = min(self._window_minimum, round_trip_time)
         now, start = delivery.acknowledged_at, self._queue_start
         # A pause of either relay delays all data in flight, but only a queue also delays what is sent next.
         is_inconclusive = (
@@ -156,18 +200,23 @@ class LinkController:
         )
         if now < self._window_end or is_inconclusive:
             return
-        self._window_minimum, self._window_end = math.inf, now + WINDOW_DURATION
+        if self._network_minimum > self._path.get_threshold(noise_factor=0):
+            self._network_queue_at = now
+        self._window_minimum = self._network_minimum = math.inf
+        self._window_end = now + WINDOW_DURATION
         if max_rate < self._max_rate:
             self._slowed_at = now
         self._max_rate = max_rate
-        self._path.add_window(round_trip_time, now, bool(start) or now < self._slowed_at + SETTLING_DURATION)
+        self._path.add_window(round_trip_time, bool(start) or now < self._slowed_at + SETTLING_DURATION)
         self._queue_start = (start or delivery) if round_trip_time > self.get_threshold() else None
         if self._queue_start is delivery:
             rate = self.rate * SUSPICION_FACTOR
         else:
             rate = self.choose_rate(round_trip_time, delivery)
         if rate > self.rate:
-            rate = max(self.rate, min(rate, MAX_RATE_FACTOR * max_rate)) if is_rate_limited else self.rate
+            may_grow = is_rate_limited and now <= self._path.undelayed_at + MAX_SCHEDULING_DELAY
+            factor = FULL_LINK_RATE_FACTOR if self._is_capacity_confirmed() else MAX_RATE_FACTOR
+            rate = max(self.rate, min(rate, factor * max_rate)) if may_grow else self.rate
         if min(rate, max_rate) > max(self.rate, MIN_PROBED_CAPACITY_FACTOR * self._capacity):
             self._probed_at = now
         self.rate = max(MIN_RATE, rate)
@@ -230,6 +279,8 @@ class LinkController:
         is_confirmed = self._probed_at > self._drained_at and (
             abs(capacity - self._capacity) < CONFIRMATION_TOLERANCE * self._capacity
         )
+        if is_confirmed and self._network_queue_at > now - STEADY_DURATION:
+            self._confirmed_at = now
         duration = self._cruise_duration * 4 if is_confirmed else MIN_CRUISE_DURATION
         self._capacity, self._cruise_duration = max(capacity, MIN_RATE), min(duration, MAX_CRUISE_DURATION)
         self._probe_at = now + self._cruise_duration

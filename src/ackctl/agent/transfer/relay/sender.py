@@ -1,32 +1,48 @@
 """The source's paced connection to the first member."""
 
 import asyncio
-import contextlib
 import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from time import monotonic
+from typing import NamedTuple
 
-from ackctl.agent.transfer.relay.link_control import WINDOW_DURATION, Delivery, LinkController
+from ackctl.agent.transfer.relay.link_control import QUEUE_MARGIN, WINDOW_DURATION, Delivery, LinkController
 from ackctl.agent.transfer.relay.messages import OFFSET_SIZE
+from ackctl.agent.transfer.relay.network_path import NetworkPath
 from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, Stopwatch, TokenBucket
 from ackctl.engines.clone_stream import SendBytes
 
 CAP_BURST_DURATION = 0.03
 """A delayed sender makes up for at most this, so no second exceeds the cap by more than 3%."""
-MIN_CHUNK_SIZE = 1024
+MIN_CHUNK_SIZE = 4096
+"""Each chunk wakes every relay of the chain."""
+FULL_LINK_MIN_CHUNK_SIZE = 1024
+
+
+class Backlog(NamedTuple):
+    """The data that is still in the network."""
+
+    size: int
+    age: float
 
 
 class PacedSender:
-    def __init__(self, get_max_rate: Callable[[], float], link_stopwatch: Stopwatch, is_paced: bool) -> None:
+    def __init__(
+        self, get_max_rate: Callable[[], float], link_stopwatch: Stopwatch, path: NetworkPath | None
+    ) -> None:
+        """Without `path`, only the cap limits the rate."""
         self._get_max_rate = get_max_rate
         self._link_stopwatch = link_stopwatch
-        self._controller = LinkController() if is_paced else None
+        self._controller = LinkController() if path else None
+        self._path = path
         self._cap_bucket, self._link_bucket = TokenBucket(), TokenBucket()
         self._unacknowledged: deque[tuple[int, float]] = deque()
         """The start offset and the send time of each chunk."""
+        self._sent_offset = 0
         self._waited_at = -math.inf
+        """When the link's rate or window, and not the cap, last held data back."""
 
     def get_rate_limit(self) -> float:
         return min(self._get_max_rate(), self._controller.rate if self._controller else math.inf)
@@ -35,11 +51,11 @@ class PacedSender:
         self, offset: int, read_chunk: Callable[[int, int], Awaitable[bytes]], send_bytes: SendBytes
     ) -> None:
         while True:
-            chunk = await read_chunk(offset, await self._acquire_tokens(offset))
+            chunk = await read_chunk(offset, await self._acquire_tokens())
             self._cap_bucket.token_count -= len(chunk)
             self._link_bucket.token_count -= len(chunk)
             self._unacknowledged.append((offset, monotonic()))
-            offset += len(chunk)
+            self._sent_offset = offset = offset + len(chunk)
             with self._link_stopwatch:
                 await send_bytes(chunk)
             await asyncio.sleep(0)
@@ -50,32 +66,55 @@ class PacedSender:
             sent_at = None
             while self._unacknowledged and self._unacknowledged[0][0] < received_offset:
                 _, sent_at = self._unacknowledged.popleft()
-            if self._controller and sent_at is not None:
+            if self._controller and self._path and sent_at is not None:
                 delivery = Delivery(now - sent_at, now, received_offset)
+                if delivery.round_trip_time > QUEUE_MARGIN:
+                    delivery = delivery._replace(backlog_age=self._read_backlog(self._path, now).age)
                 is_rate_limited = sent_at - self._waited_at < WINDOW_DURATION
                 self._controller.add_delivery(delivery, self._get_max_rate(), is_rate_limited)
 
-    async def _acquire_tokens(self, offset: int) -> int:
+    def _read_backlog(self, path: NetworkPath, now: float) -> Backlog:
+        kernel_offset = self._sent_offset - path.read_backlog_size()
+        simulated_delay, backlog = path.get_simulated_delay(), Backlog(0, 0.0)
+        for offset, sent_at in reversed(self._unacknowledged):
+            if self._sent_offset - backlog.size <= kernel_offset and now - sent_at >= simulated_delay:
+                break
+            backlog = Backlog(self._sent_offset - offset, now - sent_at)
+        return Backlog(backlog.size, max(backlog.age, simulated_delay))
+
+    def _is_window_full(self, controller: LinkController, path: NetworkPath, now: float) -> bool:
+        """The first check saves a system call for most chunks."""
+        size = self._sent_offset - self._unacknowledged[0][0] if self._unacknowledged else 0
+        return controller.is_window_full(size, size) and controller.is_window_full(
+            size, self._read_backlog(path, now).size
+        )
+
+    def _get_min_chunk_size(self) -> int:
+        controller = self._controller
+        is_link_limit = controller and (controller.is_link_full() or controller.rate < self._get_max_rate())
+        return FULL_LINK_MIN_CHUNK_SIZE if is_link_limit else MIN_CHUNK_SIZE
+
+    async def _acquire_tokens(self) -> int:
         """Wait until a chunk may be sent, and return its largest size."""
         while True:
             now, max_rate, controller = monotonic(), self._get_max_rate(), self._controller
             cap_burst_size = max(1.0, max_rate * CAP_BURST_DURATION)
             step_duration = controller.get_step_duration() if controller else TIMER_RESOLUTION
-            min_size = max(MIN_CHUNK_SIZE, self.get_rate_limit() * step_duration / 2)
+            min_size = max(self._get_min_chunk_size(), self.get_rate_limit() * step_duration / 2)
             min_size = max(1.0, min(min_size, cap_burst_size / 2, MAX_CHUNK_SIZE))
             size = cap_size = self._cap_bucket.refill_tokens(max_rate, cap_burst_size, now)
-            if controller:
-                burst_size = max(2 * MIN_CHUNK_SIZE, controller.get_burst_size())
+            if controller and self._path:
+                burst_size = max(2 * self._get_min_chunk_size(), controller.get_burst_size())
                 size = min(size, self._link_bucket.refill_tokens(controller.rate, burst_size, now))
-                if (
-                    self._unacknowledged
-                    and offset - self._unacknowledged[0][0] > controller.get_window_size()
-                ):
+                if self._is_window_full(controller, self._path, now):
                     size = 0
             if size >= min_size:
                 return int(min(size, MAX_CHUNK_SIZE))
             delay = min(max(step_duration, (min_size - size) / self.get_rate_limit()), WINDOW_DURATION)
-            with self._link_stopwatch if cap_size >= min_size else contextlib.nullcontext():
+            if cap_size < min_size:
+                await _sleep_precisely(delay)
+                continue
+            with self._link_stopwatch:
                 await _sleep_precisely(delay)
             self._waited_at = monotonic()
 

@@ -22,6 +22,7 @@ from ackctl.agent.transfer.relay.messages import (
     read_message,
     send_message,
 )
+from ackctl.agent.transfer.relay.network_path import NetworkPath
 from ackctl.agent.transfer.relay.pacing import Stopwatch
 from ackctl.agent.transfer.relay.sender import PacedSender
 from ackctl.agent.transfer.relay.stream_buffer import StreamBuffer
@@ -177,7 +178,8 @@ class SourceRelay:
         self._is_superseded.set()
         self._is_superseded = is_superseded = asyncio.Event()
         async with self._sender_lock:
-            self._sender = PacedSender(self._get_max_rate, self._link_stopwatch, self._settings.is_paced)
+            path = NetworkPath(writer, self._settings.endpoint) if self._settings.is_paced else None
+            self._sender = PacedSender(self._get_max_rate, self._link_stopwatch, path)
             send_bytes = self._settings.endpoint.create_network_sender(writer)
             await run_until_first_exit(
                 self._sender.send_stream(subscription.offset, self._read_chunk, send_bytes),
