@@ -85,7 +85,7 @@ Copies of 15 GB between 8-core machines reached 38 to 53 MB/s of a cap of 200 MB
 |---|---|
 | Plain TCP between those machines, through their user-space tunnel. It queues for 12 to 19 ms at the higher rates. | 54 to 90, changing within seconds |
 | The source's sender with TLS, on one core | 380 to 440 |
-| A whole MySQL clone on one 8-core machine, at 600 writes/s and a cap of 200 | 192 |
+| A whole MySQL clone on one 8-core machine, at 600 writes/s and a cap of 200. Four servers share the cores, and the p99 ratio was 2.5. | 192 |
 
 So I was wrong to assume that the cap was reachable there: the clone used 50 to 80% of its path. The traces showed three faults all the same.
 
