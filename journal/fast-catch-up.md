@@ -176,6 +176,8 @@ rose from 10.7 to **32.8 ms**, for a cause that I did not find. It has no estima
 ## What remains
 
 - A serving replica that is far behind after a backup stays durable, although a spare one could leave the ackers and catch up faster.
+  It delays no resize that K other replicas make safe. With the real planner and a lag of an hour, growths, raises of K, shrinks,
+  replacements and switchovers all completed, with 2 replicas at K=1 and with 3 at K=1 and K=2.
 - Until a clone has been timed, `plan` assumes that a copy reaches its cap. The agents could measure the link instead.
 - The choice between 8 and 64 workers is not measured on a cold buffer pool.
 

@@ -60,6 +60,8 @@ buffer and the sync at commit it took 4.1 and 2.9 s (chosen). Turning off the lo
 performance schema gained nothing. `nosync` with a crash-like shutdown gave 3.1 and 2.7 s, but leaves files that a
 power loss can damage. A cached template would save about 3 s more on a host's second clone; I did not build it.
 
+The [warm-up](buffer-pool-warm-up.md) follows these phases.
+
 1.2 T needs a T of five times the overhead, at least 100 s here. The one run with T = 122 s missed it, because
 one replica needed 25 s to catch up; the other served at 1.13 T.
 

@@ -53,6 +53,15 @@ transactions/s for catch-up where the replica applied 558. Large transactions no
 the third run includes. Redo was replayed at 23 to 58 MB/s, the start included, so the constant of 26 MiB/s is rough
 until a cluster has timed a clone of its own.
 
+## The redo archive at the peak
+
+With its archiver suspended, a donor with MySQL's default capacity of 100 MiB stopped committing for the whole 224 s. With 512 MiB it wrote
+131 MB of redo and finished its clone. A test keeps the second case.
+
+`benchmarks.mysql_main_job` ran once with `--replicas 1 2 --data-gb 1 --update-rate 5500 --write-rate 50 --clone-mb-per-second 100`, which rewrites
+20 MB/s, with a buffer pool of 2 GiB and the default capacity. It had three cores and tmpfs. One clone sufficed and no write failed. The growth took 74 s
+against an estimate of 113 s, and p99 rose from 83 to **176 ms**.
+
 ## A recovery of a minute
 
 I expected 870 MB of redo to take a minute. It took 16 s. In the same run I set `max_log_size` to 2.5 GB, below what

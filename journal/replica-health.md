@@ -56,6 +56,12 @@ Any quorum of fenced ackers holds every acknowledged write, so the least advance
 ready one at once would rebuild a replica in most failovers under load. Estimating the rest of a backlog from the apply rate fails
 for one long statement, whose rate is 0. The estimate is therefore the time waited so far, unless the rate promises less.
 
+On MySQL, a replica with a stalled applier was passed over 5.0 s after the failover began. One behind a read lock was itself promoted after 3.4 s,
+because ending the lock costs less than its rebuild. `benchmarks.mysql_large_writes backlog` has the case of a real backlog.
+
+The first version of that test paused the controller. On resuming, it read the dead primary's last report of a closed gate and lowered K, so only the
+stalled replica was safe to promote. The failover blocked and lost nothing. A primary that dies just after such a report has the same effect.
+
 ## Constants
 
 | Constant | Value | Why it holds at 2 TB |
