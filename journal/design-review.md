@@ -124,6 +124,7 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | The promise check's unsynced copy, and its writes to a restarting replica | The first is stricter: any clone used to satisfy it. The second exempts only an instance that is detached for its restart. | None |
 | The disk pressure test | It writes in smaller steps, and the bound after each step fell from 96% to 95.1%. | None |
 | The chain's removals | A slow sender now keeps its copy by design. The bounds on the duration are the same or tighter. | None |
+| The controller's memory test | Its limit is a third as high, and one retained event for each resize exceeds it 13 times. It also counted other tests' records, and so timed out in the whole suite. | It ignores the records that precede it. |
 
 ## Structure
 

@@ -242,6 +242,7 @@ puts cascaded changes in the log for change data capture. Copies that already di
 | Setup | Observed | Fix |
 |---|---|---|
 | `replica_parallel_workers = 0` on 9.6.0 | The server starts with 1, but rejects 0 in `SET GLOBAL`. A change of the applier's mode failed after it had stopped the applier. | The driver clamps the count. |
+| The first repair of a damaged relay log, on 8.4.2, with a backlog of two origins | The applier had skipped the last transaction of one and applied some of the other. The repair applied the skipped one over a newer row, without an error. | Only a backlog from the last source is received again. |
 | The relay's ACK session is killed on the donor | Closing the relay left the data session running, because its `KILL` uses the ACK session. | None. The abort that follows a failed clone ended it. |
 
 ## Suspicions that were wrong

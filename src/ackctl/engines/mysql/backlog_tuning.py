@@ -30,7 +30,7 @@ _WORKERS_QUERY = (
 class BacklogTuner:
     """Valid for one run of the server.
 
-    Without log writer threads a commit occasionally stalls for 100 ms, so a primary always has them.
+    Without log writer threads a commit on 8.4 can stall for 100 ms, so a primary has the server's default.
     """
 
     def __init__(
