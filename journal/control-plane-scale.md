@@ -123,4 +123,4 @@ Eight controllers created the 4,000 clusters in 59 s. A status request took at m
 after 1.7 s and had every cluster ready after 6.2 s.
 
 Throughput is lower than before, and no longer rises from four controllers to eight. The idle agents take half of the machine, which was 86% busy with eight.
-Their exchange of leases is the likely cause, but was not measured alone.
+[The agent's idle CPU time](idle-cpu.md) has the causes and the later figures.

@@ -46,3 +46,41 @@ most of the time. The cause is not known. Unlike the dry run, three controllers 
 placements, and a queued clone is woken only for the budgets of its first donor. The 22 shared cores were also nearly all busy.
 
 That run reached its time limit before the history check and the latency report, so **the hot cluster's p99 ratio was not measured**.
+
+## Why the budget was idle
+
+Real controllers and agents with in-memory instances, whose clones I delayed to 10.3 s, reproduced it without overload: 373 s, with 57% of
+the budget in use. A chart of each host's claims showed the small zone always busy and the others mostly idle.
+
+The dry run had placed all primaries first. Real clusters are created a few at a time, so about 80% had their primary in the large zone and
+two replicas in each other zone, and the small zone ran out of slots. It then got almost no recipients, its hosts had the shortest queues,
+and the donor rule sent nearly every clone there: 52 to 68 for each host. The rule that had helped the dry run was the cause.
+
+These dry runs create 8 or all 400 clusters at a time, and a clone takes 10.4 s ± 1 s. A cell has the time over the bound for each seed.
+All rows but the first wake a queued clone for any of its donors.
+
+| Donor rule | Created 8 at a time | Created at once |
+|---|---|---|
+| The fewest waiting recipients, woken only for the first donor (before) | not run | 1.25, 1.20, 1.24 |
+| The fewest waiting recipients | 1.69 | 1.15, 1.12, 1.14 |
+| No more than on the recipient's host | 1.39 | 1.15, 1.11, 1.12 |
+| Any donor | 1.29 | 1.15 |
+| Any donor, and the longest queues first | 1.25, 1.31 | 1.13, 1.14 |
+| Any host whose recipients do not outlast the fleet's clones (chosen) | 1.16, 1.16 | 1.14, 1.15 |
+| The same, and the longest queues first | 1.17, 1.18 | 1.13 |
+
+A host's recipients outlast the fleet's clones if they exceed twice the mean, because each clone uses two budgets. A factor of 1.75 gave 1.22.
+The alternative donors are kept only in the owner's memory, so a change of them needs no transaction.
+
+My first guess was that concurrent passes all choose the same hosts. In a dry run whose placements lag by 72 clusters, one host got 69
+recipients and the growth took 2.3 times the bound. Placement now counts a controller's transactions in flight, but the in-memory run above already had
+that change and the new wake-ups. Its gain alone on real processes is unknown.
+
+| Single runs with all changes | Time | Over the bound | Mean clone | Budget in use |
+|---|---|---|---|---|
+| In-memory instances | 244 s | 1.22 | 10.6 s | 87% |
+| `--grow-all --other-rate 500 --baseline-duration 15`, idle 32-core machine | 266 s | **1.33** | 12.1 s | 91% |
+
+The second run also has the [cheaper agent](idle-cpu.md), whose 40 processes used 4.7 cores before the resize. Its clones alone explain 1.21:
+they include the starts of the relays and the instance, and the throttle. The hot cluster's p99 rose from 7.5 to 17.9 ms, with 149 ms in the worst
+5 s and a stall of 137 ms. I did not find the cause; the machine used 21 of 32 cores, of which 10 are reserved.
