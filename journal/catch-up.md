@@ -67,11 +67,44 @@ It would need pacing too, and an allow list on replicas, which the safety argume
 - The simulator queues a frame on its link before any socket can push back, so it limits itself. A frame was 32 KiB, which is
   10 ms of the narrow link; it is now what was logged meanwhile plus 1 ms of the link.
 
+## One pacer for both engines
+
+`six-catch-ups` had a worst 5 s ratio of 8.1 on the simulator, whose catch-up used no proxy. Its own limit holds for each session, so six sessions queue six frames.
+
+**That case has almost no catch-up.** A clone is consistent at its end, so the backlog is only the 0.3 s of the new process's start. The peak lasts about 200 ms, while six processes start.
+The benchmarks' `recovery_duration` now lengthens the start, which gives a real backlog.
+
+Three changes were measured together, not each alone:
+
+- The simulator uses the proxy. Its link precedes its socket, so its source now sends a backlog only within the peer's TCP window, as a kernel would.
+- The proxy reads at most one window in 2 ms, which is 1.5 to 98 MB/s. On a short path even the smallest window limits the link's queue, but no CPU or disk.
+- The throttle raised its share regardless of latency during its first second, because a receive rate that was not yet measured counted as too low.
+
+`python -m benchmarks.relay six-catch-ups --set baseline_duration=6 ...` ran alternately before and after, on 10 or 11 reserved cores of a 32-core AMD EPYC virtual machine without steal.
+In the last two rows the new hosts had five of those cores to themselves.
+
+| Settings | Worst 5 s ratio before | After | p99 before the growth, ms | From the start to `ready`, s |
+|---|---|---|---|---|
+| `clone_duration=12` | **3.14**, 1.50, 1.25 | 1.34, 1.24, 1.32 | 3.2 to 3.6 | 0.2, then 0.3 |
+| The same | **2.19**, 1.37, 1.33 | 1.58, 1.58, 1.29 | 3.1 to 3.3 | 0.2, then 0.3 |
+| `clone_duration=3 recovery_duration=8` | 0.99\*, **2.71**, **3.11** | 1.72, 1.88, 1.73 | 3.1 to 3.5 | 1.5 to 1.7, then 2.2 to 3.0 |
+
+\* Its baseline was 9.5 ms. During the catch-up, p99 was about 10 ms in all three runs before, and 4 to 8 ms after.
+
+Only the last row shows a gain. The two misses in the first rows are from the same minute as that baseline, so they and the earlier 8.1 are probably the machine.
+
+At commit 0bee62e, on 12 cores, the case with its defaults had worst 5 s ratios of 1.41 and 1.52. With settings that I had not tuned on (`clone_duration=5 recovery_duration=12 link_bandwidth=25000000 write_rate=1200`)
+they were **3.13** and **2.46**. Each miss is one stall of 30 ms, at the end of the copy and at the start of the catch-up, whose cause I did not find. The other seconds of the catch-up had a p99 of 4 to 8 ms
+against 3.3. A third pair of runs exceeded my time limit, which was 2 s above the others' duration, and printed nothing.
+
+**Catch-ups of one source share a signal, not a counter**, on both engines. Each has its own window, but all follow the primary's one verdict, and both the back-off and the growth are
+multiplicative, so their sum behaves as one transfer. Only the start (3 MB/s) and the minimum (1.5 MB/s) count for each replica. Dividing those by the number of replicas would gain little, because each must
+exceed 1.25 times the log's rate to finish. MySQL has not been measured with these changes.
+
 ## What remains
 
 - The first window of a connection is the kernel's default, and the law starts at 24 KiB. In the one trace that I took
   at 3 MiB/s, the first quarter second had a p99 of 49 ms and most others 10 to 15 ms, against a baseline of 3 ms.
-- Without a round-trip time, as on loopback, even the smallest window keeps the link busy. A real network is untested.
 - The largest window limits catch-up to 192 KiB for each round trip: 47 MiB/s at 4 ms, but under 4 MiB/s at 50 ms.
   `paces_clones = false` removes the limit.
 - A replica that returns after an outage still serves reads, so its catch-up on MySQL is not paced.

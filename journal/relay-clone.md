@@ -27,8 +27,8 @@ platform and integrity.
 - **Relays are processes.** A clone of hours has to survive restarts of agents and controllers.
 - **One buffer bound.** The source reads at most 64 MiB ahead of the slowest recipient. Every relay keeps that range, so a member can
   resume at its offset from any earlier member.
-- **A slow member leaves.** In the staged prototype one link at a quarter of the cap delayed all six recipients to 4.22 T. Now a member may
-  delay the others by 5% of T. Either end of a slow hop can be its cause, so the source moves one end to the tail of the chain to find out.
+- **A slow member moves or leaves.** In the staged prototype one link at a quarter of the cap delayed all six recipients to 4.22 T.
+  [Who leaves](#who-leaves) has the rule.
 - **The source paces.** That gives one control loop for each cluster, and an actuator far finer than MySQL's limiter
   ([clone-throttle.md](clone-throttle.md)).
 
@@ -64,6 +64,8 @@ in a control of 220 s without a resize, p99 fell from 32 to 14 ms.
 
 ### Faults
 
+These runs had the first rule for slow members.
+
 ```
 python -m benchmarks.relay 2-to-8 dead-recipient slow-recipient chain-faults --set write_rate=300 clone_duration=120 link_bandwidth=12000000
 unshare -rn python -m benchmarks.relay ... --set engine=mysql write_rate=50 clone_duration=120 link_bandwidth=12000000
@@ -83,7 +85,67 @@ A dead host costs 0.06 T by design: 1 s until it is bypassed, and its delay of 5
 1.7 and 5.5 times, which slows the clone. With the ack-wait law off and T = 60 s, where the limit of 5 s applies, the simulator's delays were 0.10 T for the dead host and 0.05 T for the slow link, twice each.
 The donor never sent more than 1.03 times its cap over a second.
 
+## Who leaves
+
+### Problem
+
+With a cap above every link, and links that varied between 30 and 80 MB/s, the second of two MySQL recipients left the chain in four of six growths of 1 GB, and started again.
+I had called the rule right and only the clone too short. It had four faults:
+
+- It compared the chain with the cap, not with what the others could reach without the member.
+- If the donor's link was slow during a trial, it blamed the receiver of the suspected hop.
+- It removed a slow sender, although its own trial had just shown that the chain is fast with that member at the end.
+- It ignored how much of the copy remained, and what the second copy costs.
+
+### The rule
+
+1. A member that has delayed the others by 2.5% of T starts a trial. The source then reads up to 64 MiB further ahead for 2.5 s, which shows each other member's own rate,
+   whether a link, a disk or a CPU limits it. That replaced the members' reports of their busy time, which covered only disks.
+2. The sender of a slow hop moves to the end first. If the chain is then 1.5 times as fast, it stays there. Otherwise the receiver is tried, and then further suspects, up to half of the members.
+3. A suspect leaves after a delay of 5% of T, and only if its delay until the end of the copy would exceed 10%. T is taken at the others' measured rate.
+4. The others must also be three times as fast without it, or together gain twice the time that it loses.
+
+Removing a member that receives or stores slowly never ends the whole growth sooner, because its second copy is as slow as its first. It only serves the others, hence step 4.
+
+`tests/support/chain_model.py` is a fluid model around the real decisions. Each link carries a random 30 to 80 MB/s under a cap of 200 MB/s. The table counts the runs, of 40, that
+removed a recipient, and in parentheses the recipients.
+
+| Recipients, data | Uneven links | Before | Steps 1 to 4, gain equal to the loss | Now |
+|---|---|---|---|---|
+| 2, 1 GB | Outbound, changing every 10 s | 14 | 0 | 0 |
+| 2, 10 GB | The same | 36 | 0 | 0 |
+| 2, 10 GB | Outbound, constant | 18 | 0 | 0 |
+| 2, 10 GB | Inbound, constant | 17 | 3 | 0 |
+| 6, 10 GB | Outbound, changing every 10 s | 37 (125) | 0 | 0 |
+| 6, 10 GB | Outbound, constant | 12 (27) | 6 (19) | 3 (7) |
+| 6, 10 GB | Inbound, constant | 19 (38) | 9 (12) | 3 (3) |
+
+The price is that the first copies finish later, by 1 to 25% in the mean of a row. The new rule has not run on separate machines.
+
+Options that I rejected without building them:
+
+- **The source's blocked time as the others' rate.** The token bucket refills while the source is blocked, and the figure says nothing about later hops.
+- **Draining the buffer before a probe, instead of extending it.** It needs no more memory, but a stopped member never drains.
+
+### Where the time goes after a fault
+
+The delays of 0.20 and 0.13 T [above](#faults) compare whole runs. I sampled the source's offset and permitted rate instead, on the simulator with `--set write_rate=100 clone_duration=120 link_bandwidth=6000000`.
+Three runs at a time shared five cores of a busy 32-core machine. The table gives the first copy's time over T, at commit b3ca11c.
+
+| Fault | `--laws fixed` | `--laws product` | Lost by the source just after the fault, s | Copies that restart |
+|---|---|---|---|---|
+| None | 1.03, 1.02, 1.03 | 1.15, 1.17, 1.21 | | 0 |
+| Dead host | 1.07, 1.06, 1.07 | 1.18, 1.23, 1.25 | 4.7, 5.1, 4.7 | 1 |
+| Outbound link at a quarter of the cap | 1.04, 1.04, 1.04 | 1.20, **1.39**, **1.40** | 1.8, 1.8, 1.9 | 0 |
+
+The chain itself costs 0.04 T for a dead host, which is the wait for its return, and 0.02 T for a slow link. The rest is the pacing, which backs off when the machine's load raises commit latency.
+The two bold runs had lost 42 and 30 s before their fault. So I did not shorten the wait: it lets a member survive a partition of 9 minutes in a clone of 3 hours.
+
+One earlier run lost 15 s after its fault, and I had no trace of it. The model showed a way: a back-off during the trial hid the gain, and the chain returned to the slow order. A trial
+now lasts until the throttle permits more. That changed the model's case from 1.09 T to under 1.08 T.
+
 ### What remains
 
-With a cap above every link, and links that vary between 30 and 80 MB/s, the second of two recipients left the chain in four of six growths of 1 GB, and started again. The rule is right to fire
-when one hop is a third slower, but in so short a clone the restart costs more than it saves.
+- The budgets count the planned order, so a sender that moves to the end can add one hop between zones.
+- Only one member can be last. Of two slow senders one still leaves, if step 4 holds.
+- A slow member that step 4 keeps delays the others by more than 0.1 T.
