@@ -89,7 +89,7 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | Only a controller readmits a drained replica | The agent readmits while no controller is connected; the role carries the limit | The limit, because a connected controller can have lost its store. |
 | Growth puts the K-th acker in the primary's zone | Block the growth; `cross_zone_acks` by default; the new replica stands by | It stands by while there is another spare acker. Blocking fails every fleet with full zones, and the default would change all commit latencies. A cluster's only spare still acks there, and `plan` warns. |
 | A compaction drops other programs' history in etcd | A setting; a check for foreign keys | The check, before each compaction. |
-| An agent notices a silently lost controller after up to 45 s, and a replica beside a primary without an agent serves until then | A shorter heartbeat; `TCP_USER_TIMEOUT` on the stream; a ping on demand | On demand, only while a source's agent is lost. A shorter heartbeat costs idle CPU and closes the streams of a busy controller. The socket option misses a paused controller and any proxy. Both also trust a controller that is isolated from the store or does not drive the cluster, which had no bound at all. |
+| An agent notices a silently lost controller after up to 45 s, and a replica beside a primary without an agent serves until then | A shorter heartbeat; `TCP_USER_TIMEOUT` on the stream; a ping on demand | On demand, only while a source's agent is lost. A shorter heartbeat costs idle CPU and closes the streams of a busy controller. The socket option misses a paused controller and any proxy. Both also trust a controller that is isolated from the store or does not drive the cluster, which had no bound at all. In one run on an overloaded machine, a MySQL replica served through 25 s without its primary's agent, and stopped 4.2 s after a partition. |
 | A second promotion drops the remote fence of the first deposed primary | A list in the primary's role; fence every detached member; a mark on the deposed instance, sent in the manifest | The mark. A role is also lost in an ordered or aborted failover and in a recovery, and the second option costs each promotion a login for each member. The mark ends when the instance is admitted or promoted, so no later primary closes its gate. Two more gaps appeared: a primary whose agent failed just after its fence was recorded got no remote fence, and a restarted former primary still ran its own, against an instance that could have succeeded it. |
 
 ## Limits that stay
