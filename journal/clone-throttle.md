@@ -134,7 +134,8 @@ What failed:
 - The kernel's smoothed round trip (`TCP_INFO`) keeps each delayed ACK for many windows, and so showed standing queues that did not exist.
 - The backlog's size over the rate shrinks as the rate grows, so in the model the rate and the queue ran away together. Its age does not depend on the rate.
 - I could not attribute the ratio of 1.3 in MySQL's `high-cap`. With four servers on one 8-core machine both laws gave 1.0 to 2.8, and p99 was as high at half
-  of the link without a queue, which points to shared CPUs.
+  of the link without a queue, which points to shared CPUs. Side by side on 16 cores each and without steal, the earlier law gave 1.92 and 1.59, and the chosen one
+  1.84 and 1.59, at 72 to 80% of the link. Both are worse than the figures below. In all four runs p99 had risen by a quarter or more in the third second, while the recipients initialized.
 
 ## Results
 
