@@ -141,6 +141,9 @@ Three runs at a time shared five cores of a busy 32-core machine. The table give
 The chain itself costs 0.04 T for a dead host, which is the wait for its return, and 0.02 T for a slow link. The rest is the pacing, which backs off when the machine's load raises commit latency.
 The two bold runs had lost 42 and 30 s before their fault. So I did not shorten the wait: it lets a member survive a partition of 9 minutes in a clone of 3 hours.
 
+At commit 1a296d1, whose link law ignores a relay's wait for a CPU, `--laws product` gave 1.17 and 1.12 without a fault, 1.23 and 1.16 with the slow link, and 1.17 with the dead host.
+I stopped the second run with a dead host during its second copy, before the checker.
+
 One earlier run lost 15 s after its fault, and I had no trace of it. The model showed a way: a back-off during the trial hid the gain, and the chain returned to the slow order. A trial
 now lasts until the throttle permits more. That changed the model's case from 1.09 T to under 1.08 T.
 
