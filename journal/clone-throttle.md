@@ -216,3 +216,13 @@ of its copy. Every acknowledged row was read back from every instance.
 
 The second run at 40 MB/s stayed at 14 to 22 ms for 180 s, and then rose to 57 ms, mostly after the copy had ended. I did not find the cause. The windows of 4.67, 2.42 and 5.71 are each one stall of 57 to 87 ms. The last two came
 after the copy, and a baseline without a resize had one of 89 ms. The release could not load its data under the disk limit, so that case has no comparison.
+
+## The high cap on MySQL did not regress
+
+Ratios of 1.59 and 1.84 for `high-cap` with BBR were above the 1.30 to 1.37 measured earlier on 10 reserved cores. Three alternating runs of each
+commit on 32 cores show that the commits between them are not the cause. The first pair had 60 to 80 s of steal. No write failed.
+
+| Commit | p99 before, ms | Ratio | Worst 5 s ratio | Link used, % | Longest stall, ms |
+|---|---|---|---|---|---|
+| 4d631d4 | 5.6, 5.1, 4.9 | 2.18, 1.57, 1.59 | 4.21, 1.81, 1.95 | 80, 81, 79 | 12, 13, 12 |
+| 32e0300 | 8.0, 4.8, 5.5 | 2.68, 1.58, 1.53 | 5.99, 1.73, 1.98 | 60, 80, 79 | 20, 14, 16 |

@@ -99,6 +99,34 @@ def test_errant_copy_is_promoted_only_with_accepted_data_loss():
     assert not cluster.record.primary_instance.is_defective
 
 
+@pytest.mark.parametrize(("has_old_disk", "expected_primary"), [(False, "db-3"), (True, "db-2")])
+def test_accepted_data_loss_prefers_an_errant_copy_to_one_without_the_checkpoint(
+    has_old_disk, expected_primary
+):
+    cluster = PlannedCluster()
+    assert cluster.record.durability.checkpoint
+    cluster.record = steps.MarkErrant("db-2", GtidSet.parse("other:1")).apply(cluster.record, cluster.now)
+    cluster.unreachable = {"db-1"}
+    get_observations = cluster.get_observations
+
+    def get_observations_with_sets():
+        observations = get_observations()
+        history = observations["db-3"].held_set
+        sets = {
+            "db-2": history | GtidSet.parse("other:1"),
+            "db-3": GtidSet.parse("") if has_old_disk else history,
+        }
+        return {
+            name: replace(observations[name], held_set=held_set, applied_set=held_set)
+            for name, held_set in sets.items()
+        }
+
+    cluster.get_observations = get_observations_with_sets
+    cluster.record = commands.order_failover(cluster.record, True, cluster.now)
+    promotions = [step for step in cluster.run_for(6) if isinstance(step, steps.Promote)]
+    assert promotions[0].member.instance == expected_primary
+
+
 def test_ordered_failover_fences_the_primary_before_the_replicas():
     cluster = PlannedCluster()
     cluster.record = commands.order_failover(cluster.record, False, cluster.now)

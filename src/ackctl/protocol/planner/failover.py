@@ -212,13 +212,13 @@ class _Election:
             return None
         candidates = self._get_holders(self.usable_replicas, EMPTY_GTID_SET)
         candidates += self._get_primary_candidates(EMPTY_GTID_SET)
-        if not candidates and self._has_elapsed(FAILOVER_TIMEOUT):
-            # An errant or outdated copy is the last one left.
-            candidates = [
-                replica
-                for replica in self.view.replicas
-                if replica.is_defective and replica.name in self.fenced
-            ]
+        defective = [replica for replica in self.view.replicas if replica.is_defective]
+        if defective and not self._get_holders(candidates, self.durability.checkpoint):
+            if not self._has_elapsed(FAILOVER_TIMEOUT):
+                return None
+            # An errant or outdated copy is the last one with the checkpoint, or the last one left.
+            defective = [replica for replica in defective if replica.name in self.fenced]
+            candidates = list(filter(self._can_apply_checkpoint, defective)) or candidates or defective
         if not candidates:
             return None
         if self._has_elapsed(FAILOVER_TIMEOUT):
@@ -232,6 +232,11 @@ class _Election:
             member, evidence.held_set, missing_instances=self._get_missing_instances(), lost_set=lost_set
         )
         return self._await_apply(evidence) or step
+
+    def _can_apply_checkpoint(self, instance: InstanceRecord) -> bool:
+        evidence = self.fenced[instance.name]
+        is_failed = evidence.is_applier_failed or evidence.is_log_failed
+        return not is_failed and self.durability.checkpoint <= evidence.held_set
 
     def _choose_candidate(self, candidates: list[InstanceRecord]) -> tuple[Member, Observation]:
         elapsed = self.view.now - self.failover.started_at
