@@ -7,6 +7,7 @@ import socket
 import subprocess
 import tempfile
 import threading
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -85,7 +86,7 @@ def test_example_queues_new_connections_until_the_primarys_agent_answers(tmp_pat
         descriptors = [listener.fileno() for listener in listeners]
         socket_path = f"{cleanup.enter_context(tempfile.TemporaryDirectory())}/admin.sock"
         text = format_haproxy_configuration(socket_path, *descriptors).replace("bind 127.0.0.1:", "bind fd@")
-        (tmp_path / "haproxy.cfg").write_text(text)
+        (tmp_path / "haproxy.cfg").write_text(text.replace("inter 200ms", "inter 5ms"))
         command = [find_utility("haproxy"), "-f", tmp_path / "haproxy.cfg"]
         cleanup.callback(cleanup.enter_context(subprocess.Popen(command, pass_fds=descriptors)).kill)
 
@@ -108,3 +109,13 @@ def test_example_queues_new_connections_until_the_primarys_agent_answers(tmp_pat
         for _ in clients:
             cleanup.enter_context(database.accept()[0]).sendall(b"greeting")
         assert [client.recv(8) for client in clients] == [b"greeting"] * 3
+
+        # A connection that arrives as the check passes must not stay in the queue.
+        for _ in range(200):
+            with contextlib.ExitStack() as connections:
+                haproxy.run_commands(socket_path, "set server payments-primary/ackctl1 health down")
+                for _ in range(25):
+                    connections.enter_context(socket.create_connection(address, timeout=30))
+                    time.sleep(0.0003)
+                for _ in range(25):
+                    connections.enter_context(database.accept()[0])
