@@ -69,6 +69,27 @@ After 100 of 100 simulator and 64 of 64 MySQL runs had passed, 3 of 60 further s
 that read a configuration before it was stored. In the third, a shrink discarded finished clones just after the only replica was destroyed,
 which left the writes on the primary alone. Both are fixed, and the same 60 seeds then passed, as did 27 more on MySQL.
 
+## Campaigns at 32e0300 and 4bb1b36
+
+All seeds were new, and each campaign had an 8-core machine. The source of the two commits differs only by 874c89b, which is described below.
+
+| Campaign | Commit | First seeds | Faults | Passed |
+|---|---|---|---|---|
+| Simulator | 32e0300 | 7310000 | 416 | **49 of 50** |
+| MySQL 8.4 | 32e0300 | 7311000, 7312000 | 289 | 36 of 36 |
+| Recovery, simulator; MySQL | 32e0300 | 7313000; 7313500 | | 40 of 40; 9 of 9 |
+| Simulator | 4bb1b36 | 7320000 | 161 | 18 of 18 |
+| MySQL 8.4 | 4bb1b36 | 7321000, 7322000 | 95 | **11 of 12** |
+
+- **Seed 7310009 blocked, which is open.** The cluster had one replica. An ordered failover left unacknowledged commits on the old primary, and the new
+  primary's disk was rolled back just after its promotion. The only copy with the checkpoint was then errant, so no promotion was provably safe.
+  The status advised `failover --accept-data-loss`. In three runs that command promoted the rolled-back copy and lost 296 to 309 acknowledged writes.
+  874c89b prefers an errant copy that holds the checkpoint, and three runs with it lost none.
+- **Seed 7322002 logged a traceback.** MySQL returned NULL for `Replica_SQL_Running_State` on a newly promoted primary, and `discard_partial_transaction`
+  raised `TypeError`. Every promise was kept, and the cluster became ready.
+
+[The model's searches](model-checking.md#searches-at-32e0300-and-4bb1b36) and [the promise check](promise-check.md#repeated-at-32e0300) ran beside them.
+
 ## MySQL's ack receiver can spin after a KILL
 
 `test_rolling_upgrade_from_8_4_to_9` failed once with a closed gate, because the primary read no acks after it had killed a detached acker's dump

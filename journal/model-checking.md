@@ -170,3 +170,16 @@ The next 180,000 schedules, a third of each kind, had one violation, at seed 180
 switchover and heard first from the demoted primary, which was caught up but not yet connected. It took that as the loss of the new
 primary and fenced the ackers of a healthy cluster. A replica is now a witness only if it holds a transaction of the current primary.
 A primary that dies before its first transaction is replicated therefore fails over up to 3 s later.
+
+## Searches at 32e0300 and 4bb1b36
+
+| Search | At 32e0300 (first seed) | At 4bb1b36 (first seed) | Violations |
+|---|---|---|---|
+| Random | 30,000 (874100000) | 60,000 (884100000) | 0 |
+| With `--restores` | 40,000 (873100000) | 60,000 (883100000) | 0 |
+| With the durations of 2 TB | 20,000 (1874100000) | 60,000 (1884100000) | **1** |
+| `exhaustive --faults 1 --writes 1 --delays 0` | 22,411,479 states, in 5,568 CPU seconds | | 0 |
+
+Seed 1884158257 fails the liveness check at both commits, and is open. During a failover a replica logged a no-op, purged it and was promoted.
+The other replicas, and a clone of one of them, lacked that GTID and never connected. Each was replaced as `lost` after `replace_after`, until no host
+had a free slot. No write was lost.

@@ -224,8 +224,43 @@ The hot cluster's primary was in no failed zone. A failed write of the other 247
 The resize is slower than with release 0.2.0, which took 1.18 times its bound on similar machines with single-row writes and uncapped links. Without
 zone faults, 80% of the budget was in use and the mean clone took 16.8 s. Pacing and the start of two relay processes on busy hosts are the likely causes; they were not separated.
 
+### The run with zone faults at 32e0300
+
+The load and the fault schedule were those of the final runs, on a new fleet of 53 machines with 46 database hosts. It ran once.
+
+| Measure | Result |
+|---|---|
+| Clusters ready | 245 after 330 s, and all 248 after 566 s |
+| Acknowledged writes checked; violations | 2,048,422; 0 |
+| Orphan processes, relays or data directories; tracebacks | 0; 0, without the destroyed host |
+| `apply` request | 0.98 s |
+| Clones; their median duration | 264; 14.5 s |
+| Last resize complete; the bound; their ratio (target 1.3) | 564 s; 110 s; **5.1** |
+| Failed writes | 2,984, of which 899 on the hot cluster |
+| Hot cluster's p99 before; during the resize until the partition | 20.5; 27.2 ms |
+| Its longest stall in the first power loss, which hit its primary; otherwise | 7.2 s; 40 ms |
+| Promotions; resumptions | 215; 23 |
+| Blocked with `failover_unsafe`: partition; each power loss | 8; 13 and 10 |
+| After the partition: deposed primaries that rejoined by a cut; errant replicas | 78 of 78; 41 |
+| Returning replicas scheduled for replacement at the heal | 0 |
+| MySQL replicas that lost power in catch-up, and were rebuilt | 14 |
+
+| Phase, for the other 247 clusters | Clusters stalled for over 1 s | Longest stall | Failed writes |
+|---|---|---|---|
+| Resize until the partition | 0 | | 0 of 36,640 |
+| Partition | 77 | 8.0 s | 234 of 75,808 |
+| Healed | 4 | 2.0 s | 15 of 30,463 |
+| Power loss | 130 | 29.6 s | 1,693 of 53,860 |
+| Second power loss | 13 | 11.4 s | 37 of 46,222 |
+| Controller C killed | 0 | | 0 of 19,781 |
+| Host destroyed | 14 | 4.2 s | 106 of 441,024 |
+
+Three MySQL rebuilds of 86 MB took 368 to 382 s each, and account for the last 236 s. In one sample their rate limit was about 0.5 MB/s and their rate 0.28 MB/s,
+against a cap of 10 MiB/s. All three donors were on one host, which was 96% busy in an earlier sample. Back-offs from that host's latency are the likely cause, but no trace was taken.
+
 ## Open
 
+- **Pacing can hold a rebuild near its minimum rate for minutes** on a busy host, as in the run at 32e0300.
 - **A corrupted relay log cost a clone** ([since repaired in place](damaged-relay-log.md)). After the two power losses, one MySQL replica's applier failed with "corrupted data in log event". Its syncs were
   relaxed and restored about 65 times in a minute, and `mysqld` exited twice. The agent refused to discard the relay log, although the primary held all of it,
   and the replica was rebuilt after `replace_after`. Its error log was deleted with it, so the cause of the corruption is not confirmed.

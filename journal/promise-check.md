@@ -59,6 +59,20 @@ repeated: three recoveries on the simulator (seed 52) and one on MySQL (seed 51)
 Before that commit, 11 runs on the simulator and 6 on MySQL recorded 1.0 million acknowledged writes and 2.2 million reads. Six of them failed, all
 on the first three wrong guesses below. The other two come from shorter trial runs.
 
+### Repeated at 32e0300
+
+Every run passed. Four simulator runs or three MySQL runs shared an 8-core machine.
+
+| | Simulator | MySQL |
+|---|---|---|
+| Seeds | 7314001 to 7314009 | 7315001 to 7315003 |
+| Acknowledged writes (transfers) | 594,979 | 157,468 (110,284) |
+| Refused writes; unknown outcomes | 31,529; 492 | 18,466; 463 |
+| Reads of a key (from a primary) | 1,075,385 (298,200) | 516,873 (152,473) |
+| Random and targeted faults | 265 | 73 |
+| Rejoins after a tail cut | 9 of 9 | 3 of 3 |
+| Unsynced copies replaced after a power loss | 3 of 3 | 3 of 3 |
+
 ## Wrong guesses
 
 - **An isolated replica stops within the lease.** I expected 4.75 s. One that is partitioned alone served for 5.0 to 6.5 s in the final runs. The docs gave no
