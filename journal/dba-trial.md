@@ -75,7 +75,6 @@ close or reset a queued connection cause no loop.
 The first version of that queue could stall. In one test run, new logins timed out for 60 s although the new primary had passed its check. My reading is that
 one thread queued a connection just after another had emptied the queue, and that later connections did not bypass it. With a mock server and 25 connections
 around the passing check, HAProxy 2.6 left one waiting for over 1.5 s in 36 of 984 rounds, and with `nbthread 1` in 0 of 2,712. The example now sets that.
-The switchover figures were taken with several threads.
 
 **A switchover aborted `pt-online-schema-change`**, whose transactions are short. It now waits while `pt_osc_` triggers exist and
 their definer has a session. The triggers alone would let a crashed run block every later switchover. The tool's comment in its

@@ -86,7 +86,7 @@ All seeds were new, and each campaign had an 8-core machine. The source of the t
   The status advised `failover --accept-data-loss`. In three runs that command promoted the rolled-back copy and lost 296 to 309 acknowledged writes.
   874c89b prefers an errant copy that holds the checkpoint, and three runs with it lost none.
 - **Seed 7322002 logged a traceback.** MySQL returned NULL for `Replica_SQL_Running_State` on a newly promoted primary, and `discard_partial_transaction`
-  raised `TypeError`. Every promise was kept, and the cluster became ready.
+  raised `TypeError`. Every promise was kept, and the cluster became ready. It now polls again.
 
 [The model's searches](model-checking.md#searches-at-32e0300-and-4bb1b36) and [the promise check](promise-check.md#repeated-at-32e0300) ran beside them.
 

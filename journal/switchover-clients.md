@@ -151,3 +151,13 @@ agent ends servers with SIGKILL. Periodic dumps lowered a new replica's p99 from
 - A log reader without autocommit looked like a backup, and blocked the switchover.
 - The model counted a demoted primary as caught up only after a transaction that followed its attachment. It holds the whole
   history at that point, so the model now counts it at the demotion.
+
+## One HAProxy thread
+
+[The queue needs `nbthread 1`](dba-trial.md). In alternating runs of 20 switchovers on 32 cores it cost nothing, and no write failed.
+The series before these also had one stall of 60 above the target, so the margin is small.
+
+| Commit | Median, ms | Maximum, ms | Slowest write, ms |
+|---|---|---|---|
+| 32e0300, several threads | 68.5, 64.5, 66.5 | **112**, 81, 98 | 113, 119, 138 |
+| 4bb1b36, one thread | 67, 68.5, 58.5 | 91, 85, 90 | 93, 88, 90 |

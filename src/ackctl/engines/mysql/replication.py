@@ -254,7 +254,7 @@ async def discard_partial_transaction(session: Session) -> None:
             or get_unapplied_set(channel)
         ):
             return
-        if _IDLE_APPLIER_STATE in channel["Replica_SQL_Running_State"]:
+        if _IDLE_APPLIER_STATE in (channel["Replica_SQL_Running_State"] or ""):
             break
         await asyncio.sleep(POLL_INTERVAL)
     for coordinator in await session.execute(_COORDINATOR_QUERY):
