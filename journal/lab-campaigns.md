@@ -94,3 +94,11 @@ All seeds were new, and each campaign had an 8-core machine. The source of the t
 
 `test_rolling_upgrade_from_8_4_to_9` failed once with a closed gate, because the primary read no acks after it had killed a detached acker's dump
 thread. [The ack receiver](mysql-ack-receiver.md) has the cause and the fix.
+
+## Tests that failed at random
+
+- **Disk pressure.** I first blamed a temporary snapshot file, and then a lost event. The logs had `log_hold_ended` instead: one step of the test wrote
+  about 2% of the disk and skipped the level whose event it expects. It now writes as much in smaller steps, with a bound of 95.1% instead of 96%.
+- **Controller memory.** Samples had two modes, 1,800 blocks apart, against a limit of 480. The test now samples between passes, with a limit of 160.
+  My first version counted other tests' records too, and timed out in the whole suite. Retaining one event for each resize gives 2,116 blocks.
+- **End of a MySQL clone.** A status read got error 1053, because the recipient was already shutting down. The clone's files now decide.
