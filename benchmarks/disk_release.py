@@ -16,8 +16,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ackctl.agent.disk.deletion import DeletionPacer
-from ackctl.engines.mysql.sessions import Session, connect_as_root
+from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.load import summarize_latency

@@ -12,10 +12,10 @@ from unittest import mock
 
 from ackctl.api.mysql_account import MysqlAccount
 from ackctl.config.spec import EngineName, MysqlSettings, SimSettings
-from ackctl.engines.interface import Engine, EngineError, EngineStatus, InstanceContext
+from ackctl.engines.interface import Engine, EngineError, InstanceContext
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.engines.mysql.engine import MysqlEngine
-from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.sessions import Session, connect_as_root
 from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
 from ackctl.lab.checker import Checker, Report
 from ackctl.lab.instances import InstanceLocation
@@ -23,6 +23,7 @@ from ackctl.lab.load import ClusterLoad, History, LoadGenerator, summarize_laten
 from ackctl.lab.load.sessions import RespConnection
 from ackctl.lab.local.mysql import ensure_application_account, get_bootstrap_path
 from ackctl.lab.tools import find_program
+from ackctl.protocol.node.engine_status import EngineStatus
 from benchmarks.deployment import CLUSTER, MIB
 
 UNLIMITED_RATE = 4000 * MIB

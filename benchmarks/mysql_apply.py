@@ -13,9 +13,9 @@ from unittest import mock
 
 import psutil
 
-from ackctl.engines.mysql import backlog_tuning
-from ackctl.engines.mysql.process import PID_FILE_NAME
-from ackctl.engines.mysql.sessions import Session
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.replica import backlog_tuning
+from ackctl.engines.mysql.server.process import PID_FILE_NAME
 from benchmarks.engine_cluster import Member, format_verdict, start_cluster
 
 VARIABLE_NAMES = {

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import tomli_w
 
-from ackctl.engines.mysql.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.lab import faults
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions

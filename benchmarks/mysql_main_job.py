@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ackctl.config.units import format_size
-from ackctl.engines.mysql.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.local.processes import send_signal

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import Client
-from ackctl.engines.mysql.sessions import connect_as_root
+from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.checker import Report
 from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment

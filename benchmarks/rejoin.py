@@ -15,7 +15,7 @@ import click
 import psutil
 import tomli_w
 
-from ackctl.engines.mysql.files import ERROR_LOG_NAME
+from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
 from ackctl.lab import faults
 from ackctl.lab.checker import mysql_source, sim_source
 from ackctl.lab.checker.evidence import Checksums

@@ -16,11 +16,12 @@ from typing import Any
 from unittest import mock
 
 from ackctl.config.spec import SimSettings
-from ackctl.engines.interface import EngineError, EngineStatus, InstanceContext
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
 from ackctl.lab.checker import Checker, Report
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator
+from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.sim.faults import call_admin
 from benchmarks.deployment import CLUSTER, Deployment, Parameters
 

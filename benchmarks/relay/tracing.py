@@ -19,7 +19,7 @@ def trace_laws() -> None:
     """Do nothing unless `DIRECTORY_VARIABLE` is set."""
     if DIRECTORY_VARIABLE not in os.environ:
         return
-    choose_rate, judge_window = LinkController.choose_rate, AckWaitHistory._judge_window
+    choose_rate, judge_window = LinkController.choose_rate, AckWaitHistory._classify_window
 
     def trace_rate(self, round_trip_time, delivery):
         rates = (self.rate, self._capacity, self._max_rate)
@@ -32,4 +32,4 @@ def trace_laws() -> None:
         write_line("ack-wait", latency, compute_latency_threshold(self._baseline), state, *counts)
         return state
 
-    LinkController.choose_rate, AckWaitHistory._judge_window = trace_rate, trace_window
+    LinkController.choose_rate, AckWaitHistory._classify_window = trace_rate, trace_window

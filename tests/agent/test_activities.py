@@ -1,7 +1,7 @@
 import pytest
 
-from ackctl.agent.activities import ActivityTracker
-from ackctl.protocol.activity import ActivityKind, ActivitySample
+from ackctl.agent.supervision.activities import ActivityTracker
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 
 APPLY = ActivityKind.APPLY
 FIRST, SECOND = ActivitySample(position=(1,)), ActivitySample(position=(2,))

@@ -7,12 +7,12 @@ from unittest import mock
 
 import pytest
 
-from ackctl.agent import incarnation
-from ackctl.agent.gate_policy import LEASE_DURATION, Lease
-from ackctl.agent.lease_watchdog import LeaseWatchdog
-from ackctl.agent.leases import LeaseExchange
-from ackctl.agent.state_file import StateFile
+from ackctl.agent.primary.lease_watchdog import LeaseWatchdog
+from ackctl.agent.primary.leases import LeaseExchange
+from ackctl.agent.storage.state_file import StateFile
+from ackctl.agent.supervision import incarnation
 from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.node.gate_policy import LEASE_DURATION, Lease
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 

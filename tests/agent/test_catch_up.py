@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from ackctl.agent.transfer import catch_up
-from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.throttle import POLL_INTERVAL
 from ackctl.agent.transfer.window_proxy import (
     MAX_BURST_DURATION,
@@ -148,7 +148,7 @@ def test_back_offs_apply_unless_the_receiver_is_measured_to_be_too_slow(monkeypa
     monkeypatch.setattr(catch_up, "time", SimpleNamespace(monotonic=lambda: len(shares) * POLL_INTERVAL))
     for step in range(round(3 / POLL_INTERVAL)):
         instance.last_held_set = range(int(step * POLL_INTERVAL * receive_rate))
-        verdict = LatencyVerdict(
+        verdict = LatencyFeedback(
             state=LatencyState.SLOW, back_off_count=step, transaction_count=10**6, commit_rate=1000
         )
         throttle._apply_verdicts({"orders": verdict})

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.agent.transfer import throttle
-from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.start_pacer import MARKER_FILE
 from ackctl.protocol.configuration import Bootstrap
 from ackctl.protocol.observation import InstanceState
@@ -31,8 +31,8 @@ async def shared_agent(agent, monkeypatch):
     other, counter = agent.host.instances[OTHER_PRIMARY], itertools.count()
 
     def get_verdict(instance):
-        slow = LatencyVerdict(state=LatencyState.SLOW, back_off_count=next(counter))
-        return slow if instance is other else LatencyVerdict()
+        slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=next(counter))
+        return slow if instance is other else LatencyFeedback()
 
     monkeypatch.setattr(throttle, "get_local_verdict", get_verdict)
     monkeypatch.setattr(throttle, "_get_dependent_commit_rate", lambda instance: 1000 * (instance is other))

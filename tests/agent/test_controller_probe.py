@@ -2,7 +2,7 @@
 
 import pytest
 
-from ackctl.agent.controller_probe import PROBE_TIMEOUT, ControllerProbe
+from ackctl.agent.replica.controller_probe import PROBE_TIMEOUT, ControllerProbe
 from ackctl.protocol.messages import KEEPALIVE_INTERVAL, Subscribe
 from tests.support.agent_harness import CLUSTER, REPLICA
 from tests.support.engine_cluster import wait_until
@@ -30,7 +30,7 @@ async def test_replica_stops_serving_although_the_stream_stays_open(agent, monke
         pass
 
     await agent.create_cluster(REPLICA)
-    monkeypatch.setattr("ackctl.agent.leases.AGENT_LOSS_TIMEOUT", 0.0)
+    monkeypatch.setattr("ackctl.agent.primary.leases.AGENT_LOSS_TIMEOUT", 0.0)
     await agent.wait_until(REPLICA, lambda seen: seen.is_source_agent_lost)
     await wait_until(is_serving)
 

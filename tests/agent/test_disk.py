@@ -3,14 +3,14 @@ import os
 
 import pytest
 
-from ackctl.agent.disk import deletion
-from ackctl.agent.disk.deletion import DELETION_RATE, DELETION_STEP_SIZE, DeletionPacer
-from ackctl.agent.disk.policy import OldestLogFile, decide_purge, should_pause_receiver
+from ackctl.agent.storage import deletion
+from ackctl.agent.storage.deletion import DELETION_RATE, DELETION_STEP_SIZE, DeletionPacer
 from ackctl.config.spec import SimSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.disk import DiskPressure, FileSystem
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log.purge import OldestLogFile, decide_purge, should_pause_receiver
 from ackctl.protocol.messages import LogPolicy
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 

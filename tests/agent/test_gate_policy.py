@@ -5,8 +5,13 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent import gate_policy
-from ackctl.agent.gate_policy import (
+from ackctl.agent.primary.leases import GRANT_DURATION
+from ackctl.lab.model.gate import EMPTY_ENGINE_STATUS
+from ackctl.protocol.configuration import PrimaryRole, WriteMode
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
+from ackctl.protocol.node import gate_policy
+from ackctl.protocol.node.gate_policy import (
     CloseGate,
     ClosureCause,
     GateState,
@@ -15,11 +20,6 @@ from ackctl.agent.gate_policy import (
     ReplicaProgress,
     WriteMarker,
 )
-from ackctl.agent.leases import GRANT_DURATION
-from ackctl.lab.model.gate import EMPTY_ENGINE_STATUS
-from ackctl.protocol.activity import ActivityKind, ActivitySample
-from ackctl.protocol.configuration import PrimaryRole, WriteMode
-from ackctl.protocol.gtid import GtidSet
 
 REPLICAS = frozenset("ab")
 POLL_INTERVAL = 1 / 16

@@ -5,9 +5,9 @@ import signal
 
 from msgspec.structs import replace
 
-from ackctl.agent.tombstones import RETAINED_TOMBSTONE_COUNT
-from ackctl.protocol.activity import ActivityKind, ActivityState
+from ackctl.agent.storage.tombstones import RETAINED_TOMBSTONE_COUNT
 from ackctl.protocol.configuration import Bootstrap, Lifecycle
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.messages import Configure
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, AgentHarness

@@ -4,8 +4,8 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent import log_continuity
-from ackctl.agent.log_continuity import continue_log
+from ackctl.agent.replica import log_continuity
+from ackctl.agent.replica.log_continuity import continue_log
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState

@@ -8,13 +8,12 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.activities import STALL_TIMEOUTS
-from ackctl.agent.state_file import StateFile
+from ackctl.agent.storage.state_file import StateFile
+from ackctl.agent.supervision.activities import STALL_TIMEOUTS
 from ackctl.engines.sim.engine import SimEngine
-from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import Bootstrap
-from ackctl.protocol.observation import InstanceState
-from ackctl.protocol.provisioning import (
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import (
     AttemptFailed,
     AttemptOrdered,
     ProvisioningEvent,
@@ -22,6 +21,7 @@ from ackctl.protocol.provisioning import (
     ProvisioningState,
     advance_provisioning,
 )
+from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA
 from tests.support.engine_cluster import get_result
 
@@ -99,7 +99,7 @@ async def test_clone_of_format_version_1_continues(agent, stage, monkeypatch):
     with monkeypatch.context() as patch:
         # That release cloned without a relay.
         patch.setattr(SimEngine, "get_clone_endpoint", lambda engine: None)
-        patch.setattr("ackctl.agent.provisioning.UNLIMITED_RATE", order.max_rate)
+        patch.setattr("ackctl.agent.supervision.provisioning.UNLIMITED_RATE", order.max_rate)
         await agent.send_configuration(REPLICA, provisioning=order)
         await agent.wait_until(REPLICA, lambda seen: seen.clone and seen.clone.copied_bytes)
     await agent.stop_agent()

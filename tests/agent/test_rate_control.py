@@ -9,8 +9,8 @@ import pytest
 from ackctl.agent.transfer.latency import (
     AckWaitHistory,
     AckWaitSample,
+    LatencyFeedback,
     LatencyState,
-    LatencyVerdict,
     compute_latency_threshold,
 )
 from ackctl.agent.transfer.rate_control import MIN_SHARE, RateController
@@ -106,8 +106,8 @@ def test_latency_that_rises_after_confirming_pauses_costs_only_seconds():
 
 def test_pause_of_the_other_end_is_not_taken_for_the_congested_share():
     controller = RateController(1.0)
-    controller.update_share({"orders": LatencyVerdict(state=LatencyState.NORMAL)}, 1.0, INTERVAL)
-    slow = LatencyVerdict(state=LatencyState.SLOW, back_off_count=1)
+    controller.update_share({"orders": LatencyFeedback(state=LatencyState.NORMAL)}, 1.0, INTERVAL)
+    slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=1)
     controller.update_share({"orders": slow}, MIN_SHARE, INTERVAL)
     assert controller.share > 0.6
 
@@ -123,8 +123,8 @@ def test_spikes_with_another_cause_do_not_lead_to_a_long_queue():
 def test_share_has_a_minimum_and_leaves_it_without_feedback():
     controller = RateController(START_SHARE)
     for count in range(20):
-        slow = LatencyVerdict(state=LatencyState.SLOW, back_off_count=count)
-        controller.update_share({"idle": LatencyVerdict(), "busy": slow}, 1.0, INTERVAL)
+        slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=count)
+        controller.update_share({"idle": LatencyFeedback(), "busy": slow}, 1.0, INTERVAL)
     assert controller.share == MIN_SHARE
     controller.update_share({}, 1.0, INTERVAL)
     assert controller.share == START_SHARE

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.worker_tuning import WorkerTuner
+from ackctl.agent.replica.worker_tuning import WorkerTuner
 from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.engines.sim.engine import SimEngine
 from tests.support.agent_harness import PRIMARY, REPLICA
@@ -21,7 +21,7 @@ async def test_lag_excludes_the_offset_between_clocks(agent, monkeypatch):
         return replace(status, lag_seconds=status.lag_seconds and status.lag_seconds - CLOCK_OFFSET)
 
     monkeypatch.setattr(SimEngine, "read_status", read_skewed_status)
-    monkeypatch.setattr("ackctl.agent.server.get_wall_time", lambda: get_wall_time() + CLOCK_OFFSET)
+    monkeypatch.setattr("ackctl.agent.http.server.get_wall_time", lambda: get_wall_time() + CLOCK_OFFSET)
     agent.set_faults(REPLICA, hold_read_lock=True)
     assert await agent.write_key() == "OK"
     observation = await agent.wait_until(REPLICA, lambda seen: (seen.lag_seconds or 0) > 1)
@@ -63,14 +63,14 @@ async def test_relaxed_applier_leaves_commit_order_only_for_a_long_lag(agent, mo
 
     async def read_lagging_status(engine):
         status = await read_status(engine)
-        return replace(status, lag_seconds=lag, is_applier_ordered=not (status.is_relaxed and modes))
+        return replace(status, lag_seconds=lag, is_applier_ordered=not (status.skips_fsync and modes))
 
     async def record_mode(engine, mode):
         modes.append(mode)
 
     monkeypatch.setattr(SimEngine, "read_status", read_lagging_status)
     monkeypatch.setattr(SimEngine, "set_applier_mode", record_mode)
-    await agent.change_role(REPLICA, acking=False, serving=False, relaxed=True)
+    await agent.change_role(REPLICA, acking=False, serving=False, skips_fsync=True)
     for lag, expected_modes in (
         (5.0, set()),
         (20.0, {ApplierMode.FEW_WORKERS}),

@@ -9,9 +9,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.health import HAPROXY_STATE_HEADER
-from ackctl.agent.host import open_host
+from ackctl.agent.http.health import HAPROXY_STATE_HEADER
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.supervision.host import open_host
 from ackctl.lab.local.nodes import write_toml_file
 from ackctl.protocol.configuration import FENCED_ROLE, Bootstrap, WriteMode
 from ackctl.protocol.messages import PROTOCOL_VERSION, Configure, Report, Subscribe
@@ -60,7 +60,7 @@ async def test_health_checks_follow_the_gate_and_the_role(agent):
 
 
 async def test_waiting_health_check_is_no_controller(agent, monkeypatch):
-    monkeypatch.setattr("ackctl.agent.health.LONG_POLL_TIMEOUT", WAIT_TIMEOUT)
+    monkeypatch.setattr("ackctl.agent.http.health.LONG_POLL_TIMEOUT", WAIT_TIMEOUT)
     await agent.bootstrap_primary()
     services = agent.host.instances[PRIMARY].host
     assert services.is_controller_connected()

@@ -5,10 +5,10 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent import gate_policy
 from ackctl.engines.interface import EngineError
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.node import gate_policy
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, AgentHarness, get_notice_kinds
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from ackctl.agent.log_tail import truncate_log
+from ackctl.agent.storage.log_tail import truncate_log
 from ackctl.engines.interface import EngineError
-from ackctl.protocol.log_tail import CutTail
+from ackctl.protocol.log.tail import CutTail
 
 
 async def create_order(instance):

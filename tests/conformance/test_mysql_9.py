@@ -6,7 +6,7 @@ import pytest
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import ApplierMode
-from ackctl.engines.mysql import files
+from ackctl.engines.mysql.configuration import files
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster
 

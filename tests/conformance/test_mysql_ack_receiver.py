@@ -2,7 +2,7 @@
 
 import pytest
 
-from ackctl.engines.mysql.credentials import derive_replica_password, get_replica_user
+from ackctl.engines.mysql.connection.credentials import derive_replica_password, get_replica_user
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
 

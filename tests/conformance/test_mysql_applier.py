@@ -9,11 +9,11 @@ import pytest
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import ApplierMode, EngineError
-from ackctl.engines.mysql.locks import list_applier_blockers
-from ackctl.engines.mysql.no_ops import is_no_op_statement
-from ackctl.engines.mysql.replication import read_channel
-from ackctl.protocol.activity import ActivityKind, ActivitySample
+from ackctl.engines.mysql.clients.locks import list_applier_blockers
+from ackctl.engines.mysql.replica.no_ops import is_no_op_statement
+from ackctl.engines.mysql.replica.replication import read_channel
 from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
@@ -130,7 +130,7 @@ async def test_channel_that_requires_row_events_is_converted_without_a_loss(mysq
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.detach()
     await replica.execute_as_root(f"STOP REPLICA; {REQUIRE_ROW_FORMAT}")
-    with mock.patch("ackctl.engines.mysql.replication._permit_statement_events", return_value=False):
+    with mock.patch("ackctl.engines.mysql.replica.replication._permit_statement_events", return_value=False):
         await replica.attach_to(primary)
     await primary.execute_as_root("SET binlog_format = STATEMENT; INSERT INTO app.items VALUES ('a', 'b')")
     assert await primary.write_row("later")
@@ -171,19 +171,19 @@ async def test_relaxed_settings_are_restored_with_a_running_applier(mysql_cluste
         "SELECT CONCAT_WS(' ', @@sync_binlog, @@innodb_flush_log_at_trx_commit, COUNT(thread_id)) "
         "FROM performance_schema.replication_applier_status_by_worker"
     )
-    for is_relaxed, expected in ((True, "0 2 8"), (False, await replica.execute_as_root(query))):
-        await replica.engine.set_applier_mode(ApplierMode.FEW_WORKERS if is_relaxed else ApplierMode.ORDERED)
-        await replica.engine.set_relaxed(is_relaxed=is_relaxed)
+    for skips_fsync, expected in ((True, "0 2 8"), (False, await replica.execute_as_root(query))):
+        await replica.engine.set_applier_mode(ApplierMode.FEW_WORKERS if skips_fsync else ApplierMode.ORDERED)
+        await replica.engine.set_skips_fsync(skips_fsync=skips_fsync)
         assert await primary.write_row("key", expected)
         status = await replica.wait_until_applied(primary)
-        assert (status.is_relaxed, status.unsafe_settings) == (is_relaxed, ())
+        assert (status.skips_fsync, status.unsafe_settings) == (skips_fsync, ())
         assert await replica.execute_as_root(query) == expected
-        assert status.is_applier_ordered != is_relaxed
+        assert status.is_applier_ordered != skips_fsync
 
 
 @pytest.mark.parametrize("end", ["promotion", "agent_restart", "timeout"])
 async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluster, monkeypatch, end):
-    monkeypatch.setattr("ackctl.engines.mysql.backlog_tuning.MIN_BACKLOG_COUNT", 2)
+    monkeypatch.setattr("ackctl.engines.mysql.replica.backlog_tuning.MIN_BACKLOG_COUNT", 2)
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
 
@@ -203,10 +203,10 @@ async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluste
         assert await primary.write_row("first") and await primary.write_row("second")
         await wait_until(read_settings, lambda settings: settings == (0, {os.SCHED_BATCH}))
         if end == "timeout":
-            monkeypatch.setattr("ackctl.engines.mysql.backlog_tuning.HOLD_DURATION", 0.0)
+            monkeypatch.setattr("ackctl.engines.mysql.replica.backlog_tuning.HOLD_DURATION", 0.0)
             await replica.engine.read_status()
     status = await replica.wait_until_applied(primary)
-    assert status.is_applier_ordered and not (status.is_relaxed or status.unsafe_settings)
+    assert status.is_applier_ordered and not (status.skips_fsync or status.unsafe_settings)
     if end == "promotion":
         await replica.detach()
         await replica.engine.set_read_only(is_read_only=False)
@@ -247,7 +247,7 @@ async def test_new_agent_does_not_search_the_log_for_proved_no_ops(mysql_cluster
     await replica.engine.disconnect()
     replica.engine = replica.engine_class(replica.context)
     await replica.engine.connect()
-    with mock.patch("ackctl.engines.mysql.no_ops.read_events_after_gtid", side_effect=AssertionError):
+    with mock.patch("ackctl.engines.mysql.replica.no_ops.read_events_after_gtid", side_effect=AssertionError):
         assert len(no_op_set) == 2 and (await replica.engine.read_status()).no_op_set == no_op_set
 
 
@@ -324,7 +324,7 @@ async def test_source_does_not_change_under_an_applier_that_has_failed_and_is_st
         return await read_channel(session) | {"Replica_SQL_Running": "Yes"}
 
     with (
-        mock.patch("ackctl.engines.mysql.replication.read_channel", read_exiting_channel),
+        mock.patch("ackctl.engines.mysql.replica.replication.read_channel", read_exiting_channel),
         pytest.raises(EngineError, match="would discard"),
     ):
         await replica.engine.set_source(replica.address, acking=False)

@@ -2,7 +2,7 @@
 
 from unittest.mock import AsyncMock
 
-from ackctl.engines.mysql.replication import discard_partial_transaction
+from ackctl.engines.mysql.replica.replication import discard_partial_transaction
 
 
 async def test_running_applier_without_a_state_is_polled_again():

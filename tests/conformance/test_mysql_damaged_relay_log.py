@@ -5,7 +5,7 @@ import uuid
 
 import pytest
 
-from ackctl.engines.mysql.damaged_relay_log import COPY_DIRECTORY_NAME
+from ackctl.engines.mysql.replica.damaged_relay_log import COPY_DIRECTORY_NAME
 from ackctl.lab.faults.engine_hooks import read_relay_header_size
 
 pytestmark = pytest.mark.mysql

@@ -11,9 +11,9 @@ import subprocess
 
 import pytest
 
-from ackctl.agent.program_version import MysqldVersion
+from ackctl.agent.supervision.program_version import MysqldVersion
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql import files
+from ackctl.engines.mysql.configuration import files
 from ackctl.lab.tools import find_program
 from tests.support.engine_cluster import TIMEOUT, UNLIMITED_RATE, get_result, wait_until
 from tests.support.paced_proxy import PacedProxy
@@ -31,7 +31,7 @@ async def wait_for_thread(instance, condition, *, exists=True):
 
 async def wait_for_obstacle(instance, text):
     async def get_obstacle():
-        return str(instance.engine.get_clone_obstacle())
+        return str(instance.engine.get_clone_precondition_error())
 
     await wait_until(get_obstacle, lambda obstacle: text in obstacle)
 

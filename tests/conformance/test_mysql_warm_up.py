@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql import buffer_pool
+from ackctl.engines.mysql.cloning import buffer_pool
 from tests.support.engine_cluster import wait_until
 
 pytestmark = pytest.mark.mysql

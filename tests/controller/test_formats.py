@@ -14,7 +14,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.lab.local.nodes import ACKCTL_COMMAND
 from ackctl.protocol.commands import create_record
-from ackctl.protocol.guard import Command
+from ackctl.protocol.safety.guard import Command
 from ackctl.store import StoreSettings, open_store
 from ackctl.store.interface import Put, StoreError, StoreUnavailableError
 from ackctl.transport.settings import SettingsError

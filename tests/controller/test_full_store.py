@@ -16,7 +16,7 @@ from ackctl.controller.state.event_log import EventLog
 from ackctl.controller.state.schema import REQUEST_PREFIX, StoredCluster, StoredRequest, create_put
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.commands import create_record
-from ackctl.protocol.guard import Command
+from ackctl.protocol.safety.guard import Command
 from ackctl.store.interface import Entry, StoreUnavailableError
 from tests.support.controller_records import SPEC, create_resources
 from tests.support.event_logs import read_event_log

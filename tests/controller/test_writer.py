@@ -9,7 +9,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import CLAIM_PREFIX, CLUSTER_PREFIX, NewEvent, StoredCluster, create_put
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.commands import create_record
-from ackctl.protocol.guard import Command, StepSequence, Transition, UnsafeTransitionError
+from ackctl.protocol.safety.guard import Command, StepSequence, Transition, UnsafeTransitionError
 from tests.support.controller_records import create_placed_record, create_resources, start_clone
 from tests.support.event_logs import read_event_log
 

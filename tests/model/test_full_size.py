@@ -5,7 +5,7 @@ import pytest
 from ackctl.lab.model import agent, commands, database, faults, liveness, state
 from ackctl.lab.model.campaign import replay_seed
 from ackctl.lab.model.execution import Execution
-from ackctl.protocol.log_tail import FindMarkers
+from ackctl.protocol.log.tail import FindMarkers
 from ackctl.protocol.planner.sizing import MAX_CLONE_ATTEMPTS
 from ackctl.protocol.reasons import FailoverUnsafe
 from ackctl.protocol.record_updates import update_instance

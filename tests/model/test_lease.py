@@ -7,8 +7,8 @@ import pytest
 from ackctl.lab.model import agent, faults, liveness
 from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.lab.model.state import ViolationError
-from ackctl.protocol.evidence import ClusterEvidence
 from ackctl.protocol.reasons import AwaitingLeaseExpiry
+from ackctl.protocol.safety.evidence import ClusterEvidence
 from ackctl.protocol.view import ClusterView
 
 

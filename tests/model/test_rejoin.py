@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from ackctl.lab.model import commands, controller, database, faults, liveness, log_tail
 from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.lab.model.state import ISOLATED, ViolationError
-from ackctl.protocol import guard
 from ackctl.protocol.planner import failover
+from ackctl.protocol.safety import guard
 from ackctl.protocol.steps import promotion
 
 ORDER_TAIL_CUT = promotion._order_tail_cut

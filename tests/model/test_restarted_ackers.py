@@ -7,8 +7,8 @@ import pytest
 from ackctl.lab.model import commands, database, faults, liveness
 from ackctl.lab.model.execution import Execution
 from ackctl.lab.model.state import ISOLATED, ViolationError
-from ackctl.protocol.evidence import ClusterEvidence
 from ackctl.protocol.reasons import FailoverUnsafe
+from ackctl.protocol.safety.evidence import ClusterEvidence
 
 
 def commit_write(world, *acker_names):

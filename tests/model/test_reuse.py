@@ -69,7 +69,7 @@ def order_reuse_from_stale_report(world):
 def test_mutant_that_checks_no_seal_at_the_start_attaches_corrupt_data():
     world = create_shrunk_world()
     faults.corrupt_retained_copy(world, "db-3")
-    with mock.patch.object(agent, "is_seal_broken", return_value=False):
+    with mock.patch.object(agent, "has_fingerprint_mismatch", return_value=False):
         order_reuse_from_stale_report(world)
         with pytest.raises(ViolationError, match="its data is corrupt"):
             regrow_cluster(world)

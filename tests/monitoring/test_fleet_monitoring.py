@@ -10,9 +10,9 @@ import pytest
 from playwright.async_api import Error, expect
 from prometheus_client.parser import text_string_to_metric_families
 
-from ackctl.agent.host import open_host
-from ackctl.agent.server import serve_host
+from ackctl.agent.http.server import serve_host
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.supervision.host import open_host
 from ackctl.api import types as api
 from ackctl.api.client import Client, ClientSettings
 from ackctl.config.spec import HostSpec

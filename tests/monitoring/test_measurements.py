@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.commit_meter import CommitMeter
+from ackctl.agent.primary.commit_meter import CommitMeter
 from ackctl.controller.monitoring.history import LatencyHistory
 from ackctl.controller.monitoring.measurement import ResizeMeasurement
 from ackctl.controller.monitoring.progress import estimate_remaining_seconds

@@ -1,6 +1,6 @@
 import pytest
 
-from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import pytest
 
-from ackctl.engines.mysql.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from benchmarks.clients.deployment import EXAMPLE_DIRECTORY, TIMEOUT, run_haproxy, run_process

@@ -4,10 +4,10 @@ import pytest
 
 from ackctl.protocol import steps
 from ackctl.protocol.configuration import Version
-from ackctl.protocol.evidence import ClusterEvidence
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.record import ReplacementCause
+from ackctl.protocol.safety.evidence import ClusterEvidence
 from tests.support.controller_records import get_placement
 from tests.support.guard_refusals import create_state, get_member, set_durability, set_instance, set_spec
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ackctl.controller.capacity.resources import RecordingResources
 from ackctl.protocol import steps
-from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner import advance_record, tracking
 from tests.support.planned_cluster import PlannedCluster

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from ackctl.protocol import guard, steps
+from ackctl.protocol import steps
 from ackctl.protocol.configuration import (
     Bootstrap,
     Disposition,
@@ -17,9 +17,8 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.guard import Command, StepSequence, check_transition, fields
 from ackctl.protocol.lifecycle_commands import request_restart
-from ackctl.protocol.log_tail import CutTail
+from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.record import (
     Decommission,
     Failover,
@@ -28,6 +27,8 @@ from ackctl.protocol.record import (
     ReplacementCause,
     RequestedRemoval,
 )
+from ackctl.protocol.safety import guard
+from ackctl.protocol.safety.guard import Command, StepSequence, check_transition, fields
 from ackctl.protocol.steps.decommission import DeleteCluster, ReleaseCluster, StopCluster
 from ackctl.protocol.steps.restart import RestartInstance
 from tests.support.controller_records import get_placement
@@ -106,7 +107,7 @@ RECORD_REFUSALS = [
         {"db-2": {"no_op_set": HISTORY}},
     ),
     Refusal("reported that other:1 changes no data", [configure_primary(no_op_set=ERRANT_SET)]),
-    Refusal("db-2 counts as a copy", [configure_instance("db-2", role=ReplicaRole(relaxed=True))]),
+    Refusal("db-2 counts as a copy", [configure_instance("db-2", role=ReplicaRole(skips_fsync=True))]),
     Refusal("db-4 counts as a copy", [steps.StartAcking(get_member("db-4"))], UNSYNCED),
     Refusal("rule 14: db-4 counts", [steps.MarkCaughtUp("db-4")], UNSYNCED),
     Refusal("db-4 has not confirmed its flush", [steps.MarkDurable("db-4")], UNSYNCED, {"db-4": UNCONFIRMED}),
@@ -252,16 +253,20 @@ REMOVAL_REFUSALS = [
     ),
     Refusal("rule 10: holder_count=1 is below ack_count=2", [STOP], REMOVAL, {"db-3": UNAPPLIED}),
 ]
-REUSE, RETAINED, SEALED = steps.ReuseInstance("db-4", "test"), [*REMOVAL, STOP], {"is_sealed": True}
+REUSE, RETAINED, FINGERPRINTED = (
+    steps.ReuseInstance("db-4", "test"),
+    [*REMOVAL, STOP],
+    {"has_fingerprint": True},
+)
 REUSE_REFUSALS = [
     Refusal("db-4 is removed and must not attach", [steps.AllowReplica("db-4")], RETAINED),
-    Refusal("db-4 is not confirmed as stopped", [REUSE], RETAINED, {"db-4": {"is_sealed": False}}),
-    Refusal("db-4 is errant", [REUSE], RETAINED, {"db-4": SEALED | {"held_set": ERRANT_SET}}),
+    Refusal("db-4 is not confirmed as stopped", [REUSE], RETAINED, {"db-4": {"has_fingerprint": False}}),
+    Refusal("db-4 is errant", [REUSE], RETAINED, {"db-4": FINGERPRINTED | {"held_set": ERRANT_SET}}),
     Refusal(
         "db-4 must return fenced",
         [REUSE],
         [*RETAINED, set_instance("db-4", is_caught_up=True)],
-        {"db-4": SEALED},
+        {"db-4": FINGERPRINTED},
     ),
 ]
 COMMAND_REFUSALS = [

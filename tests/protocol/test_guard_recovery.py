@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from ackctl.protocol.commands import create_record
 from ackctl.protocol.configuration import Disposition, Lifecycle, Version
-from ackctl.protocol.guard import recovery
 from ackctl.protocol.record import CreationDeferred, Decommission, Importing, Managed, Orphan, Recovering
 from ackctl.protocol.recovery.identity import attach_manifest
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.protocol.recovery.rebuild import recover_cluster
+from ackctl.protocol.safety.guard import recovery
 from tests.support.controller_records import get_placement
 from tests.support.guard_refusals import (
     NOW,

@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log_retention import get_released_set
+from ackctl.protocol.log.retention import get_released_set
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.record_updates import update_instance
 from ackctl.protocol.view import ClusterView

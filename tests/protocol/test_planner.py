@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from ackctl.protocol import commands, steps
 from ackctl.protocol.configuration import Version
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.guard import UnsafeTransitionError, check_step
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Blocked
+from ackctl.protocol.safety.guard import UnsafeTransitionError, check_step
 from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, get_kinds
 
 GROW = "add_instance start_clone finish_provisioning mark_caught_up start_acking"

@@ -7,10 +7,10 @@ from ackctl.config.spec import SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands, record_updates, steps
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log_retention import get_released_set
+from ackctl.protocol.log.retention import get_released_set
 from ackctl.protocol.planner import advance_record
-from ackctl.protocol.planner.relaxation import plan_relaxation
 from ackctl.protocol.planner.reuse import plan_fallback
+from ackctl.protocol.planner.unsynced import plan_fsync_changes
 from ackctl.protocol.reasons import CatchingUp, Wait
 from ackctl.protocol.record import ReplacementCause, ReuseProgress
 from ackctl.protocol.status import get_cluster_state
@@ -185,7 +185,9 @@ def test_only_a_small_backlog_is_first_applied_with_fsyncs(backlog_count, age, e
     record = record_updates.update_instance(cluster.record, "db-3", reuse=ReuseProgress(100, backlog_count))
     observations = cluster.get_observations()
     observations["db-3"] = replace(observations["db-3"], lag_seconds=60)
-    assert type(next(plan_relaxation(ClusterView(record, observations, 100 + age)))).__name__ == expected_type
+    assert (
+        type(next(plan_fsync_changes(ClusterView(record, observations, 100 + age)))).__name__ == expected_type
+    )
 
 
 def test_shared_delay_of_an_hour_is_stored_once():

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.controller.preview import preview_changes
-from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import CloneProgress, InstanceState
-from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.status import get_instance_state
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
@@ -191,7 +191,7 @@ def test_failing_clones_show_their_cause_in_every_pass_and_then_block():
 def test_abandoned_clone_is_aborted_on_its_donor_before_that_donates_again(ending):
     cluster, donor = start_clone()
     other_donors = {"db-1", "db-2", "db-3"} - {donor}
-    cluster.overrides |= {name: {"clone_obstacle": "obstacle"} for name in other_donors}
+    cluster.overrides |= {name: {"clone_precondition_error": "obstacle"} for name in other_donors}
     cluster.overrides[donor] = {"confirmed_version": cluster.record.instances[donor].configuration.version}
     version = cluster.record.version
     if ending == "failure":
@@ -210,7 +210,7 @@ def test_abandoned_clone_is_aborted_on_its_donor_before_that_donates_again(endin
 def test_resize_is_blocked_with_the_cause_while_no_member_can_be_cloned():
     cluster = LargeCluster()
     cluster.overrides = {
-        name: {"clone_obstacle": "a table is encrypted"} for name in cluster.record.instances
+        name: {"clone_precondition_error": "a table is encrypted"} for name in cluster.record.instances
     }
     cluster.declare(replicas=3)
 

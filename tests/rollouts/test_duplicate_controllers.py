@@ -17,7 +17,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.commands import create_record, set_paused
-from ackctl.protocol.guard import Command
+from ackctl.protocol.safety.guard import Command
 from ackctl.store import StoreSettings, open_store
 from tests.support.api_statuses import create_status
 from tests.support.controller_records import SPEC, create_resources

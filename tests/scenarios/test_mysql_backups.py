@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from ackctl.engines.mysql.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.lab import faults
 from tests.support.scenario import assert_throughout
 

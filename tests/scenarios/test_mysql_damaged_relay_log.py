@@ -3,7 +3,7 @@
 import pytest
 from asyncmy.errors import MySQLError
 
-from ackctl.engines.mysql.damaged_relay_log import COPY_DIRECTORY_NAME
+from ackctl.engines.mysql.replica.damaged_relay_log import COPY_DIRECTORY_NAME
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from tests.support.scenario import assert_throughout

@@ -6,8 +6,8 @@ import re
 import msgspec
 import pytest
 
-from ackctl.agent.seal import create_seal
-from ackctl.agent.state_file import STATE_FILE_NAME, StateFile
+from ackctl.agent.storage.fingerprint import create_fingerprint
+from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile
 from ackctl.lab import faults
 from tests.support.scenario import CLUSTER
 
@@ -106,8 +106,8 @@ def test_copy_with_damage_that_its_seal_misses_is_replaced(start_scenario, fault
         with scenario.inject(faults.Kill(f"agent:{name}")):
             scenario.inject(fault_type(name))
             state = StateFile.load(path := instance.directory / STATE_FILE_NAME).current
-            seal = create_seal(instance.data_directory, state.seal.applied_set)
-            path.write_bytes(msgspec.json.encode(msgspec.structs.replace(state, seal=seal)))
+            fingerprint = create_fingerprint(instance.data_directory, state.fingerprint.applied_set)
+            path.write_bytes(msgspec.json.encode(msgspec.structs.replace(state, fingerprint=fingerprint)))
             scenario.wait_for_status(lambda status: not status.retained_copies[0].is_reusable)
         shrink_cluster(scenario, 1)
         scenario.declare(replicas=2)

@@ -167,8 +167,8 @@ async def test_apply_rate_limits_the_applier_but_not_the_acks(cluster):
 
 async def test_relaxed_replica_keeps_its_writes_in_a_power_loss_after_the_flush(cluster):
     primary, replica = await cluster.start_members(1, ack_count=1)
-    await replica.set_relaxed(is_relaxed=True)
+    await replica.set_skips_fsync(skips_fsync=True)
     await (await primary.open_client()).write_rows(10)
-    await replica.set_relaxed(is_relaxed=False)
+    await replica.set_skips_fsync(skips_fsync=False)
     await replica.stop()
     assert drop_unsynced_data(replica.context.data_directory) == 0

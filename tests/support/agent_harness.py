@@ -12,12 +12,11 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from ackctl.agent.host import open_host
-from ackctl.agent.server import serve_host
+from ackctl.agent.http.server import serve_host
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.supervision.host import open_host
 from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.registry import create_engine
-from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import (
     Bootstrap,
     CloneOrder,
@@ -28,6 +27,7 @@ from ackctl.protocol.configuration import (
     Role,
     Version,
 )
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.messages import Configure, ControllerMessage, Report, Subscribe
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.sim import faults

@@ -5,7 +5,7 @@ import contextlib
 import ssl
 import struct
 
-from ackctl.engines.mysql import wire
+from ackctl.engines.mysql.connection import wire
 
 SERVER_ID = 4_000_000_000
 _COM_QUERY, _COM_BINLOG_DUMP, _ACK_MARKER = b"\x03", 0x12, 0xEF

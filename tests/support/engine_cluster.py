@@ -14,11 +14,12 @@ import asyncmy
 from asyncmy.errors import MySQLError
 
 from ackctl.config.spec import MysqlSettings, SimSettings
-from ackctl.engines.interface import CloneStatus, Engine, EngineError, EngineStatus, InstanceContext
+from ackctl.engines.interface import CloneStatus, Engine, EngineError, InstanceContext
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.engines.mysql.engine import MysqlEngine
-from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.sessions import Session, connect_as_root
 from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.sim.faults import call_admin, set_faults
 from tests.support.sim_cluster import RespClient
 

@@ -16,9 +16,9 @@ import psutil
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.imported import find_server_process
-from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.sessions import Row, Session
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.server.imported import find_server_process
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address

@@ -9,10 +9,11 @@ from unittest import mock
 from msgspec.structs import replace
 
 from ackctl.lab.model import agent, safety
-from ackctl.protocol import guard, record_updates, steps
+from ackctl.protocol import record_updates, steps
 from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.planner import acks, failover, removal, replication, switchover
+from ackctl.protocol.safety import guard
 from ackctl.protocol.steps import promotion
 from ackctl.protocol.view import ClusterView
 
@@ -182,6 +183,6 @@ def rule_12_fall_below_a_reached_floor(original, record, name, now):
     return original(replace(record, ack_count=record.durability.min_ack_count), name, now)
 
 
-@register_mutant(agent, "set_relaxed")
-def rule_14_count_without_flush(original, node, is_relaxed):
-    original(node, is_relaxed or node.is_unsynced)
+@register_mutant(agent, "set_skips_fsync")
+def rule_14_count_without_flush(original, node, skips_fsync):
+    original(node, skips_fsync or node.is_unsynced)

@@ -11,7 +11,7 @@ import redis
 from asyncmy.errors import MySQLError
 
 from ackctl.api.client import ApiError
-from ackctl.engines.mysql.sessions import connect_as_root
+from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.sim.faults import call_admin

@@ -6,8 +6,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from ackctl.config.spec import SimSettings
-from ackctl.engines.interface import EngineError, EngineStatus, InstanceContext
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.sim.faults import set_faults
 from ackctl.sim.resp import encode_array
 

@@ -11,10 +11,10 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
-from ackctl.agent.host import Host, open_host
+from ackctl.agent.http.server import serve_host
 from ackctl.agent.main import tune_garbage_collector
-from ackctl.agent.server import serve_host
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.supervision.host import Host, open_host
 from ackctl.protocol.observation import Observation
 from ackctl.transport.logs import configure_logging
 from ackctl.transport.settings import load_settings

@@ -11,7 +11,6 @@ from ackctl.engines.interface import (
     CloneStatus,
     Engine,
     EngineError,
-    EngineStatus,
     InstanceContext,
     LogFile,
     LogInventory,
@@ -19,7 +18,8 @@ from ackctl.engines.interface import (
     ProcessState,
 )
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log_tail import CutTail
+from ackctl.protocol.log.tail import CutTail
+from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.addresses import format_address
 from benchmarks.fleet.in_memory.state import EngineState, StateTable
 

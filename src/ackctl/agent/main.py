@@ -8,9 +8,9 @@ from pathlib import Path
 import structlog
 import uvloop
 
-from ackctl.agent.host import open_host
-from ackctl.agent.server import serve_host
+from ackctl.agent.http.server import serve_host
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.supervision.host import open_host
 from ackctl.transport.logs import configure_logging
 from ackctl.transport.settings import load_settings
 

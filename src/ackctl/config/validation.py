@@ -9,7 +9,7 @@ from msgspec import UNSET, Struct
 
 from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
 from ackctl.config.times import parse_window
-from ackctl.engines.mysql.options import validate_mysql_options
+from ackctl.engines.mysql.configuration.options import validate_mysql_options
 
 CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
 """Cluster names become directory and account names, so they are short and have one case."""

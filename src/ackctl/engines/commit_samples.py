@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from ackctl.protocol.activity import ActivityKind, ActivitySample
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 
 
 class CommitCounters(Struct, frozen=True, kw_only=True):

@@ -13,16 +13,12 @@ from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
-from ackctl.protocol.activity import ActivityKind, ActivitySample
-from ackctl.protocol.commit_statistics import Histogram
 from ackctl.protocol.configuration import Configuration
-from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.log_tail import CutTail
-from ackctl.protocol.observation import SettingsReport
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.instance.activity import ActivitySample
+from ackctl.protocol.log.tail import CutTail
+from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.files import sync_directory
-
-REPLICATION_TIMEOUT = 3.0
-"""A receiver that hears nothing for this many seconds treats the source as lost and reconnects."""
 
 
 def get_wall_time() -> float:
@@ -74,11 +70,6 @@ class ServiceState(StrEnum):
     UNAVAILABLE = "unavailable"
 
 
-class EngineWarning(Struct, frozen=True):
-    kind: str
-    message: str
-
-
 class ApplierMode(StrEnum):
     ORDERED = "ordered"
     """Transactions commit in the source's order. In the other modes a reader could see gaps."""
@@ -101,82 +92,6 @@ class ClientSession(Struct, frozen=True, kw_only=True):
     may_run_schema_change: bool = False
     """Its user has begun an online schema change of short transactions, which a demotion would abort."""
     was_write_refused: bool = False
-
-
-class EngineStatus(Struct, frozen=True, kw_only=True):
-    """Effective values, read from the running engine."""
-
-    incarnation: str
-    """The server UUID, which is random for each run."""
-    engine_version: str = ""
-    """The release of the running process, such as `8.4.2`. The simulator has none."""
-    held_set: GtidSet
-    applied_set: GtidSet
-    purged_set: GtidSet
-    no_op_set: GtidSet = EMPTY_GTID_SET
-    """The transactions that the instance has logged as a replica and that change no data."""
-    data_size: int
-    recovery_size: int = 0
-    redo_rate: int = 0
-    page_write_rate: int = 0
-    activities: dict[ActivityKind, ActivitySample] = {}
-    """The activities that have pending work."""
-    settings: SettingsReport | None = None
-    warnings: tuple[EngineWarning, ...] = ()
-    is_gate_open: bool
-    is_read_only: bool
-    keeps_readers: bool | None = None
-    """`admit_markers` has closed the gate, so clients still read. None if the process cannot do that."""
-    may_commit_read_only: bool = False
-    """On a read-only primary: its clients use transactions that only a closed gate keeps from committing."""
-    is_log_failed: bool
-    unsafe_settings: tuple[str, ...]
-    """Fixed settings that have drifted, such as the ack timeout, each as `name=value`."""
-
-    ack_count: int | None
-    """None when commits do not wait: semi-sync is disabled or has fallen back to async."""
-    fallback_count: int
-    """Rises whenever semi-sync falls back, even if it resumes between two reads."""
-    allowed_replicas: frozenset[str]
-    connected_replicas: frozenset[str]
-    replica_ports: frozenset[int] = frozenset()
-    """The remote TCP ports of the sessions that receive the log."""
-    connected_acker_count: int
-    has_waiting_commits: bool
-    ack_wait_count: int
-    ack_wait_seconds: float
-    """Cumulative with `ack_wait_count`; both count commit groups."""
-    commit_histogram: Histogram = ()
-    """Cumulative latencies of commits. Empty if the engine does not measure them."""
-    refused_write_count: int | None = None
-    retains_logs: bool
-    are_logins_blocked: bool = False
-    """A login waits for a lock that a waiting commit can hold, so no replica can attach to ack it."""
-    are_acks_blocked: bool = False
-    """The engine reads no ack for the rest of this run."""
-
-    source_address: str | None
-    """None when the receiver is stopped, by order or by an error."""
-    is_source_connected: bool
-    received_position: int = 0
-    """Changes with each received part of a transaction."""
-    heartbeat_count: int = 0
-    is_acking: bool
-    """The running receiver acks, or will when it connects."""
-    is_applier_running: bool
-    is_relay_log_damaged: bool = False
-    """The applier cannot read it, and could continue after `discard_relay_log`."""
-    replication_error: str | None
-    lag_seconds: float | None
-    """This host's wall time minus the source's commit time of the oldest transaction that is not applied.
-
-    None until the source sends something. Exactly 0 if no transaction is known to be pending.
-    """
-    is_draining: bool | None = None
-    """None if the process cannot drain its readers."""
-    is_applier_ordered: bool = True
-    is_relaxed: bool | None = None
-    """Applied transactions may be unsynced. None if the process cannot omit fsyncs."""
 
 
 class CloneStatus(Struct, frozen=True, kw_only=True):
@@ -266,7 +181,7 @@ class Engine(ABC):
         """Return None only if a clone transfers no bytes, and so needs no relay."""
         return None
 
-    def get_clone_obstacle(self) -> str | None:
+    def get_clone_precondition_error(self) -> str | None:
         """Return why no new instance can clone this one, with the remedy."""
         return None
 
@@ -352,18 +267,18 @@ class Engine(ABC):
         """
         raise EngineError(f"{type(self).__name__} cannot drain its readers")
 
-    async def set_relaxed(self, *, is_relaxed: bool) -> None:
-        """Omit the applier's fsyncs, or restore them and flush. It needs `EngineStatus.is_relaxed`."""
+    async def set_skips_fsync(self, *, skips_fsync: bool) -> None:
+        """Omit the applier's fsyncs, or restore them and flush. It needs `EngineStatus.skips_fsync`."""
         marker_path = self.context.unsynced_marker_path
-        if is_relaxed:
+        if skips_fsync:
             marker_path.touch()
             await asyncio.to_thread(sync_directory, marker_path.parent)
-        await self._set_syncs(is_relaxed=is_relaxed)
-        if not is_relaxed:
+        await self._set_syncs(skips_fsync=skips_fsync)
+        if not skips_fsync:
             marker_path.unlink(missing_ok=True)
             await asyncio.to_thread(sync_directory, marker_path.parent)
 
-    async def _set_syncs(self, *, is_relaxed: bool) -> None:
+    async def _set_syncs(self, *, skips_fsync: bool) -> None:
         raise EngineError(f"{type(self).__name__} cannot omit fsyncs")
 
     async def set_applier_mode(self, mode: ApplierMode) -> None:

@@ -4,11 +4,11 @@ import hashlib
 from enum import StrEnum
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from ackctl.config.spec import EngineSettings
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.log_tail import KeepTail, TailOrder
+from ackctl.protocol.log.tail import KeepTail, TailOrder
 
 
 class Version(NamedTuple):
@@ -128,7 +128,7 @@ class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Clients may read."""
     draining: bool = False
     """Readers are refused although the replica is `serving`. Running statements and backups continue."""
-    relaxed: bool = False
+    skips_fsync: bool = field(default=False, name="relaxed")
     """The applier omits fsyncs. Every other role is confirmed only after a flush."""
     max_lag: float | None = None
     """With `draining`: the agent readmits readers by itself while the replica is within this limit."""

@@ -2,13 +2,13 @@
 
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.commit_statistics import CommitStatistics
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.provisioning import ProvisioningPhase
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 
 
 class InstanceState(StrEnum):
@@ -103,7 +103,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The release of the running process, such as `8.4.2`. Empty if it is unknown."""
     continued_incarnations: tuple[str, ...] = ()
     """Earlier runs on the same files in the same boot. `held_set` includes all that they received."""
-    is_sealed: bool = False
+    has_fingerprint: bool = field(default=False, name="is_sealed")
     """The instance is stopped, and its files are those that its last process left."""
     client_address: str = ""
     peer_address: str = ""
@@ -120,7 +120,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     redo_rate: int = 0
     page_write_rate: int = 0
     """Bytes per second of recovery log, and of data pages. A clone copies what is written while it runs."""
-    clone_obstacle: str | None = None
+    clone_precondition_error: str | None = field(default=None, name="clone_obstacle")
     """Why no clone of this instance can succeed."""
     error: str | None = None
     """Why the last attempt to provision, start or configure the instance failed."""

@@ -146,12 +146,12 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
         return preparation if preparation and preparation.kind is kind else None
 
     @property
-    def is_relaxed(self) -> bool:
-        return isinstance(role := self.configuration.role, ReplicaRole) and role.relaxed
+    def skips_fsync(self) -> bool:
+        return isinstance(role := self.configuration.role, ReplicaRole) and role.skips_fsync
 
     @property
     def is_durable(self) -> bool:
-        return not (self.is_unsynced or self.is_relaxed)
+        return not (self.is_unsynced or self.skips_fsync)
 
     @property
     def is_removed(self) -> bool:

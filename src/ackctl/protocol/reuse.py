@@ -84,7 +84,9 @@ def estimate_reuse(view: ClusterView, primary: Observation, applied_set: GtidSet
         backlog_count,
         start_seconds + (backlog_count + start_seconds * commit_rate) / (durations.apply_rate - commit_rate),
         start_seconds + backlog_count / durations.apply_rate,
-        math.inf if primary.clone_obstacle else durations.estimate_clone(None) + durations.catch_up_seconds,
+        math.inf
+        if primary.clone_precondition_error
+        else durations.estimate_clone(None) + durations.catch_up_seconds,
     )
 
 
@@ -107,7 +109,7 @@ def _find_copy_obstacle(view: ClusterView, copy: InstanceRecord) -> Reason | Non
     if view.now >= (copy.stopped_at or 0.0) + view.record.spec.removal_retention:
         return CopyExpired()
     observation = _get_stopped_observation(view, copy)
-    if copy.retained_set is None or (observation and not observation.is_sealed):
+    if copy.retained_set is None or (observation and not observation.has_fingerprint):
         return (
             CopyUnverifiable(observation.error) if observation and observation.error else CopyUnverifiable()
         )

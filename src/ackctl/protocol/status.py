@@ -3,8 +3,8 @@
 from collections.abc import Mapping
 from enum import StrEnum
 
-from ackctl.protocol.activity import ActivityKind, ActivityState
 from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.lifecycle_reasons import Decommissioned
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining

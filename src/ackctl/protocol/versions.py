@@ -1,7 +1,7 @@
 """Orders instances by engine release. MySQL supports replication only to the same series or a newer one."""
 
-from ackctl.protocol.evidence import ClusterEvidence
 from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.safety.evidence import ClusterEvidence
 
 
 def parse_series(engine_version: str) -> tuple[int, ...]:

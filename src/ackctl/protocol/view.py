@@ -3,15 +3,15 @@
 import functools
 from collections.abc import Mapping
 
-from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import Peer, ReplicaRole
-from ackctl.protocol.evidence import ClusterEvidence
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import (
     ClusterRecord,
     InstanceRecord,
 )
+from ackctl.protocol.safety.evidence import ClusterEvidence
 
 FAILURE_GRACE_PERIOD = 3.0
 """Seconds for which a replica may be disconnected or unreachable before it counts as failed."""

@@ -37,7 +37,7 @@ class Admin:
         database = self._database
         storage, committer, receiver = database.storage, database.committer, database.receiver
         # As on MySQL, a transaction that is reported as applied survives a power loss.
-        if not storage.is_relaxed:
+        if not storage.skips_fsync:
             storage.sync_pending_records()
         return {
             "incarnation": database.incarnation,
@@ -74,7 +74,7 @@ class Admin:
             "replication_error": receiver.error,
             "lag_seconds": receiver.get_lag(),
             "is_draining": database.is_draining,
-            "is_relaxed": storage.is_relaxed,
+            "is_relaxed": storage.skips_fsync,
             "has_read_lock": database.faults.hold_read_lock,
             "activities": receiver.applier.sample_activity(),
         }
@@ -95,7 +95,7 @@ class Admin:
         await self.set_read_only(False)
 
     def set_relaxed(self, is_relaxed: bool) -> None:
-        self._database.storage.is_relaxed = is_relaxed
+        self._database.storage.skips_fsync = is_relaxed
         self._database.storage.sync_pending_records()
 
     def set_draining(self, is_draining: bool) -> None:

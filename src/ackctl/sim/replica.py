@@ -107,7 +107,7 @@ class Receiver:
         self._committer.flush_group()
         if self._committer.waiting_groups:
             raise ConnectionError("local commits are waiting for acks")
-        is_synced = self.options.sync_before_ack and not self.storage.is_relaxed
+        is_synced = self.options.sync_before_ack and not self.storage.skips_fsync
         self.storage.append_records(records, batches, is_synced=is_synced)
         self._forward_records(records)
 

@@ -64,7 +64,7 @@ class Storage:
         self.evidence = EvidenceWriter(options, incarnation, held_set)
         self.applied_position = self.log.end_position
         self.retains_logs = True
-        self.is_relaxed = False
+        self.skips_fsync = False
         """Received transactions are synced lazily, also if they are reported as applied."""
         self.cursors: set[LogCursor] = set()
         """Purging keeps the log from each of these positions."""

@@ -7,10 +7,10 @@ import time
 
 from msgspec.structs import replace
 
-from ackctl.agent.instance import Instance
-from ackctl.agent.roles import LocalPeer
+from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.supervision.roles import LocalPeer
 from ackctl.agent.timing import RATE_WINDOW, RateMeter
-from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.throttle import POLL_INTERVAL, Throttle
 from ackctl.agent.transfer.window_proxy import WindowProxy
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
@@ -31,7 +31,7 @@ class CatchUpThrottle(Throttle):
         self._measured_at = math.inf
         """The meter has no rate before this time."""
 
-    def _apply_verdicts(self, verdicts: dict[str, LatencyVerdict]) -> None:
+    def _apply_verdicts(self, verdicts: dict[str, LatencyFeedback]) -> None:
         controller, previous_share = self._controller, self._controller.share
         super()._apply_verdicts(verdicts)
         verdict, held_count = verdicts.get(self._instance.cluster), len(self._instance.last_held_set)

@@ -6,7 +6,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from ackctl.agent.instance import Instance
+from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.transfer.relay.messages import RelayLimits, RelaySettings, RelayUpdate
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, RelayProcess, list_relays

@@ -15,7 +15,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ackctl.agent.timing import RateMeter
-from ackctl.engines.interface import EngineStatus
+from ackctl.protocol.node.engine_status import EngineStatus
 
 WINDOW_DURATION = 0.09
 MAX_WINDOW_DURATION = 0.5
@@ -46,7 +46,7 @@ class LatencyState(StrEnum):
     MEASURING_BASELINE = "measuring_baseline"
 
 
-class LatencyVerdict(Struct, frozen=True, kw_only=True):
+class LatencyFeedback(Struct, frozen=True, kw_only=True):
     state: LatencyState = LatencyState.IDLE
     back_off_count: int = 0
     refutation_count: int = 0
@@ -77,7 +77,7 @@ class AckWaitHistory:
     def __init__(self) -> None:
         self._count_meter, self._seconds_meter, self._commit_meter = RateMeter(), RateMeter(), RateMeter()
         self._transaction_count = 0
-        self._verdict = LatencyVerdict()
+        self._verdict = LatencyFeedback()
         self._window_start: AckWaitSample | None = None
         self._baseline: deque[float] = deque(maxlen=BASELINE_WINDOW_COUNT)
         self._recent_back_off_count = 0
@@ -101,7 +101,7 @@ class AckWaitHistory:
     def get_recent_latency(self) -> float | None:
         return self._seconds_meter.rate / self._count_meter.rate if self._count_meter.rate else None
 
-    def request_verdict(self, now: float) -> LatencyVerdict:
+    def request_verdict(self, now: float) -> LatencyFeedback:
         self._requested_at = now
         return replace(
             self._verdict, transaction_count=self._transaction_count, commit_rate=self._commit_meter.rate
@@ -114,16 +114,16 @@ class AckWaitHistory:
             return
         self._window_start = sample
         if wait_count >= MIN_WINDOW_WAIT_COUNT:
-            state = self._judge_window(
+            state = self._classify_window(
                 (sample.wait_seconds - start.wait_seconds) / wait_count, sample.sampled_at
             )
         elif sample.has_waiting_commits and start.has_waiting_commits:
-            state = self._judge_window(duration / max(1, wait_count), sample.sampled_at)
+            state = self._classify_window(duration / max(1, wait_count), sample.sampled_at)
         else:
             state = LatencyState.IDLE
         self._verdict = replace(self._verdict, state=state)
 
-    def _judge_window(self, latency: float, now: float) -> LatencyState:
+    def _classify_window(self, latency: float, now: float) -> LatencyState:
         if now - self._requested_at > TRANSFER_TIMEOUT:
             self._baseline.append(latency)
             self._recent_back_off_count = 0

@@ -5,7 +5,7 @@ It protects commits from contention for disks and CPUs. journal/clone-throttle.m
 
 from collections.abc import Mapping
 
-from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 
 MIN_SHARE = 1 / 64
 """A clone never stops, so it finishes and does not reach its stall timeout."""
@@ -21,7 +21,7 @@ ACCELERATION = 0.1
 REFUTED_ACCELERATION = 2.0
 """Relative growth of the growth rate, once the share is at the cap or beyond that of the last episode."""
 REFUTATION_FACTOR = 1.02
-HARMLESS_SHARE = 2 * MIN_SHARE
+BASELINE_RATE_SHARE = 2 * MIN_SHARE
 """A back-off at this share or below has another cause."""
 USAGE_HALF_LIFE = 1.0
 """Seconds. The other end of a transfer may already have obeyed the same back-off, or be in a pause."""
@@ -41,9 +41,11 @@ class RateController:
         """Had one episode of back-offs, and is being tried again. 0 if there is none."""
         self._retry_seconds = 0.0
         self._is_backing_off = False
-        self._verdicts: Mapping[str, LatencyVerdict] = {}
+        self._verdicts: Mapping[str, LatencyFeedback] = {}
 
-    def update_share(self, verdicts: Mapping[str, LatencyVerdict], used_share: float, elapsed: float) -> None:
+    def update_share(
+        self, verdicts: Mapping[str, LatencyFeedback], used_share: float, elapsed: float
+    ) -> None:
         """`verdicts` omits unreachable primaries. Another limit can keep `used_share` below the share."""
         changes = [(self._verdicts.get(name, verdict), verdict) for name, verdict in verdicts.items()]
         states, self._verdicts = {verdict.state for verdict in verdicts.values()}, verdicts
@@ -84,12 +86,12 @@ class RateController:
 
     def _lower_share(self, share: float) -> None:
         if not self._is_backing_off:
-            self._begin_episode(share)
+            self._enter_congestion_state(share)
         self._is_backing_off = True
         self.share = max(MIN_SHARE, share * BACK_OFF_FACTOR)
 
-    def _begin_episode(self, share: float) -> None:
-        if share <= HARMLESS_SHARE:
+    def _enter_congestion_state(self, share: float) -> None:
+        if share <= BASELINE_RATE_SHARE:
             self._growth_rate, self._suspect_share = MAX_GROWTH_RATE, 0.0
         elif self._suspect_share:
             self._congested_share, self._suspect_share = share, 0.0

@@ -6,7 +6,7 @@ import http
 import aiohttp
 import msgspec
 
-from ackctl.agent.instance import Instance
+from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest, start_relay
 from ackctl.agent.transfer.relay.messages import RelayLimits, RelayStatus, RelayUpdate
 from ackctl.agent.transfer.relay_process import MEMBER_DIRECTORY_NAME, SOURCE_DIRECTORY_PREFIX, RelayProcess

@@ -8,11 +8,11 @@ import contextlib
 
 import psutil
 
-from ackctl.agent.instance import Instance
+from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.agent.transfer.throttle import Throttle
 from ackctl.protocol.configuration import CloneOrder, Lifecycle
-from ackctl.protocol.provisioning import ProvisioningPhase
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 
 PERIOD = 0.02
 PHASE_POLL_INTERVAL = 0.25

@@ -7,8 +7,8 @@ import time
 import aiohttp
 import msgspec
 
-from ackctl.agent.instance import Instance
-from ackctl.agent.transfer.latency import LatencyState, LatencyVerdict
+from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.rate_control import MIN_SHARE, RateController
 from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole
 from ackctl.transport.client import get_base_url
@@ -24,10 +24,10 @@ MAX_COLOCATED_CLUSTER_COUNT = 2
 MIN_COLOCATED_COMMIT_RATE = 50.0
 
 
-def get_local_verdict(instance: Instance) -> LatencyVerdict:
+def get_local_verdict(instance: Instance) -> LatencyFeedback:
     is_primary = isinstance(instance.state_file.current.configuration.role, PrimaryRole)
     is_serving = is_primary and instance.observation is not None and instance.observation.is_gate_open
-    return instance.ack_waits.request_verdict(time.monotonic()) if is_serving else LatencyVerdict()
+    return instance.ack_waits.request_verdict(time.monotonic()) if is_serving else LatencyFeedback()
 
 
 class Throttle:
@@ -54,10 +54,10 @@ class Throttle:
             is_idle = all(verdict.state is LatencyState.IDLE for verdict in verdicts.values())
             await asyncio.sleep(IDLE_POLL_INTERVAL if is_idle else POLL_INTERVAL)
 
-    def _apply_verdicts(self, verdicts: dict[str, LatencyVerdict]) -> None:
+    def _apply_verdicts(self, verdicts: dict[str, LatencyFeedback]) -> None:
         self._controller.update_share(verdicts, self.used_share, POLL_INTERVAL)
 
-    async def _fetch_verdicts(self) -> dict[str, LatencyVerdict]:
+    async def _fetch_verdicts(self) -> dict[str, LatencyFeedback]:
         """Return them by cluster."""
         own, verdicts, primaries = self._instance, {}, {}
         colocated = (item for item in own.host.list_instances() if item.cluster != own.cluster)
@@ -72,14 +72,14 @@ class Throttle:
         fetched = await asyncio.gather(*map(self._fetch_verdict, primaries.values()))
         return verdicts | {name: verdict for name, verdict in zip(primaries, fetched, strict=True) if verdict}
 
-    async def _fetch_verdict(self, primary: Peer) -> LatencyVerdict | None:
+    async def _fetch_verdict(self, primary: Peer) -> LatencyFeedback | None:
         host = self._instance.host
         try:
             address = host.settings.translate_address(primary.agent_address)
             url = get_base_url(address, host.settings.security.tls)
             url += VERDICT_PATH.format(instance=primary.instance)
             async with host.http_session.get(url, timeout=REQUEST_TIMEOUT, raise_for_status=True) as response:
-                return msgspec.json.decode(await response.read(), type=LatencyVerdict)
+                return msgspec.json.decode(await response.read(), type=LatencyFeedback)
         except (aiohttp.ClientError, TimeoutError, SettingsError, msgspec.DecodeError) as error:
             if not self._has_logged_failure:
                 self._has_logged_failure = True

@@ -10,7 +10,7 @@ import socket
 from collections.abc import Callable
 
 from ackctl.engines.clone_stream import write_bytes
-from ackctl.engines.interface import REPLICATION_TIMEOUT
+from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT
 from ackctl.transport.addresses import format_address, parse_address
 
 MAX_WINDOW_SIZE = 192 * 1024

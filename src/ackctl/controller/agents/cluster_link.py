@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 from ackctl.controller.agents.host_stream import HostStream
 from ackctl.protocol.configuration import INITIAL_VERSION
-from ackctl.protocol.log_retention import get_released_set
+from ackctl.protocol.log.retention import get_released_set
 from ackctl.protocol.messages import Configure, LogPolicy, Watch
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord

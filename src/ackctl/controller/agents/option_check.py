@@ -11,7 +11,7 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.state.cache import StoreCache
-from ackctl.engines.mysql.options import OPTION_CHECK_PATH, OptionCheck, normalize_option_name
+from ackctl.engines.mysql.configuration.options import OPTION_CHECK_PATH, OptionCheck, normalize_option_name
 from ackctl.protocol.record import ClusterRecord
 
 CHECK_TIMEOUT = 4.0

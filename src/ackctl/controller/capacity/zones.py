@@ -10,7 +10,7 @@ from ackctl.protocol.record import ClusterRecord
 class ZoneRank(NamedTuple):
     """The lowest rank is the best. Clone queues decide only between zones that tolerate the same failures."""
 
-    endangers_failover: bool
+    breaks_failover_quorum: bool
     is_single_point_of_failure: bool
     """Fewer than `ack_count` replicas are outside the zone."""
     is_unbalanced: bool
@@ -19,7 +19,7 @@ class ZoneRank(NamedTuple):
 
     @property
     def risks(self) -> tuple[bool, bool, bool]:
-        return self.endangers_failover, self.is_single_point_of_failure, self.is_unbalanced
+        return self.breaks_failover_quorum, self.is_single_point_of_failure, self.is_unbalanced
 
 
 def count_members(record: ClusterRecord) -> Counter[str]:

@@ -29,7 +29,7 @@ from ackctl.controller.state.schema import (
 )
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.commands import CommandError
-from ackctl.protocol.guard import Command, Transition, UnsafeTransitionError
+from ackctl.protocol.safety.guard import Command, Transition, UnsafeTransitionError
 from ackctl.store.interface import ABSENT, Delete, Entry, Put
 
 MAX_CONCURRENT_EDITS = 512

@@ -27,10 +27,10 @@ from ackctl.engines.mysql.takeover.report import ImportReport
 from ackctl.protocol import commands
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import Configuration, Peer, PrimaryRole, ReplicaRole, Role
-from ackctl.protocol.guard import Transition
-from ackctl.protocol.guard.recovery import ImportReservation, Rebuild
 from ackctl.protocol.record import ClusterRecord, Importing, Recovering
 from ackctl.protocol.recovery.rebuild import recover_cluster
+from ackctl.protocol.safety.guard import Transition
+from ackctl.protocol.safety.guard.recovery import ImportReservation, Rebuild
 
 AGENT_TIMEOUT = messages.STEP_TIMEOUT + 5.0
 

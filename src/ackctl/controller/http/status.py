@@ -23,9 +23,9 @@ from ackctl.controller.monitoring.reports import is_held
 from ackctl.controller.monitoring.writes import count_working_ackers, get_write_state
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import Lifecycle, ReplicaRole
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import Progress
-from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.settings import describe_differences
 from ackctl.protocol.status import get_cluster_state, get_instance_state

@@ -3,9 +3,9 @@
 import math
 from collections.abc import Collection
 
-from ackctl.protocol.activity import ActivityProgress
 from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.instance.activity import ActivityProgress
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.reuse import estimate_reuse
 from ackctl.protocol.view import ClusterView

@@ -1,8 +1,8 @@
 """Whether a cluster takes writes, and how many replicas can acknowledge them."""
 
 from ackctl.api.types import WriteState
-from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.view import ClusterView
 
 

@@ -5,7 +5,6 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from ackctl.protocol import reuse
-from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import (
     CloneOrder,
     Disposition,
@@ -16,8 +15,9 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import CloneTiming, InstanceState, Observation, SettingsReport
-from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.view import ClusterView
 
@@ -90,7 +90,7 @@ class ModeledAgents:
             return replace(observation, state=InstanceState.STOPPED)
         if configuration.lifecycle is Lifecycle.STOPPED and self._is_reusable(instance.name, now):
             # Modeled GTIDs have no backlog, so the planner repeats the choice that the real ones imply.
-            return replace(observation, is_sealed=True, applied_set=history)
+            return replace(observation, has_fingerprint=True, applied_set=history)
         if instance.reuse and instance.name not in self._catch_up_times:
             self._catch_up_times[instance.name] = now + self._estimate_reuse(instance, now)
         if instance.is_removed or not (instance.has_data or self._is_provisioned(record, instance, now)):
@@ -99,7 +99,7 @@ class ModeledAgents:
             observed
             and instance.has_data
             and observed.state not in (InstanceState.RUNNING, InstanceState.PROVISIONING)
-            and not observed.is_sealed
+            and not observed.has_fingerprint
             and not ClusterView(record, self._observed, now).is_starting(instance)
         ):
             return replace(observation, state=observed.state, error=observed.error)
@@ -119,7 +119,7 @@ class ModeledAgents:
             incarnation=incarnation,
             peer_address=instance.peer_address or instance.name,
             engine_version=observed.engine_version if observed else "",
-            clone_obstacle=observed.clone_obstacle if observed else None,
+            clone_precondition_error=observed.clone_precondition_error if observed else None,
             settings=self._predict_settings(instance.name, incarnation),
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,

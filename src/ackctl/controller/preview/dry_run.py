@@ -10,12 +10,12 @@ from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.controller.preview.convergence import find_divergence
 from ackctl.protocol import steps
-from ackctl.protocol.guard import UnsafeTransitionError
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Converged, Paused, Reason
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.reuse import assess_data
+from ackctl.protocol.safety.guard import UnsafeTransitionError
 from ackctl.protocol.view import ClusterView
 
 ROUND_TRIP_SECONDS = 0.03

@@ -9,8 +9,8 @@ from ackctl.controller.agents.client import INVENTORY_TIMEOUT, AgentClient
 from ackctl.controller.reconcile.reconciler import ReconcilerContext
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.state.writer import commit_cluster
-from ackctl.protocol.guard.recovery import ModeUpdate
 from ackctl.protocol.recovery.modes import choose_next_mode
+from ackctl.protocol.safety.guard.recovery import ModeUpdate
 from ackctl.store.interface import StoreError
 
 UPDATE_INTERVAL = 0.5

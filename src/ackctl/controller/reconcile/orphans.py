@@ -15,11 +15,11 @@ from ackctl.controller.reconcile.reconciler import ReconcilerContext
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.state.schema import HOST_PREFIX, NewEvent, create_put
 from ackctl.controller.state.writer import commit_cluster
-from ackctl.protocol.guard.recovery import OrphanListing, Suspension
 from ackctl.protocol.messages import Configure
 from ackctl.protocol.record import FIRST_EPOCH
 from ackctl.protocol.recovery.inventory import FoundInstance
 from ackctl.protocol.recovery.orphans import create_orphan_configuration, review_host
+from ackctl.protocol.safety.guard.recovery import OrphanListing, Suspension
 from ackctl.store.interface import StoreError
 
 CHECK_INTERVAL = 1.0

@@ -27,8 +27,8 @@ from ackctl.controller.state.retention import IDEMPOTENCY_KEY_RETENTION
 from ackctl.controller.state.schema import HOST_PREFIX, ROLLOUT_PREFIX, create_put
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.commands import CommandError
-from ackctl.protocol.guard import Command
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.safety.guard import Command
 from ackctl.store.interface import Delete, StoreError
 
 DONE_SAMPLE_SIZE = 32

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from ackctl.api.rollouts import EntryState, RolloutCommand, RolloutPhase
@@ -70,7 +70,7 @@ class Rollout(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     event_cursor: int = 0
     """Events up to this sequence do not halt the rollout."""
     estimate: Estimate | None = None
-    is_slipping: bool = False
+    is_behind_schedule: bool = field(default=False, name="is_slipping")
     """What the event log has last reported."""
     ready_at: float | None = None
     finished_at: float | None = None

@@ -125,7 +125,7 @@ def create_rollout_events(before: Rollout | None, after: Rollout, now: float) ->
         messages["skipped"] = f"skipped {summarize_items(causes)}"
     if (state := _get_state(after)) != (_get_state(before) if before else "changing"):
         messages[state] = f"{state}: {_describe_progress(after, now)}"
-    if after.is_slipping and not (before and before.is_slipping):
+    if after.is_behind_schedule and not (before and before.is_behind_schedule):
         messages["slipping"] = find_deadline_problem(after, now) or ""
     return [
         NewEvent(f"rollout_{kind}", f"rollout {after.name}: {message}", {"rollout": after.name})

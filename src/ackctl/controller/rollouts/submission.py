@@ -67,7 +67,7 @@ class RolloutSubmission:
                 if (cluster := self._cache.clusters.values.get(name))
                 and cluster.record.completed_generation == cluster.record.generation
             }
-            return self._neutralize_edits(edits, unstarted_names)
+            return self._defer_edits(edits, unstarted_names)
         if self._rollout and self._rollout.command == "drain":
             return [self._convert_to_cordon(edit) for edit in edits]
         staged_names = self._rollout.entries if self._rollout else {}
@@ -78,7 +78,7 @@ class RolloutSubmission:
     ) -> list[Edit]:
         """Return `edits` without the changes that an unfinished rollout will make."""
         self._divide_edits(uncommitted_edits, resources)
-        return self._neutralize_edits(edits, self._overlap.unchanged_names)
+        return self._defer_edits(edits, self._overlap.unchanged_names)
 
     def needs_estimate(self, is_dry_run: bool) -> bool:
         return bool(self._rollout and not self._is_stored and (is_dry_run or self._rollout.ready_by))
@@ -128,7 +128,7 @@ class RolloutSubmission:
             response = replace(response, plan=replace(response.plan, estimated_seconds=duration))
         return replace(response, rollout=create_rollout_status(rollout, time.time()))
 
-    def _neutralize_edits(self, edits: Sequence[Edit], names: set[str]) -> list[Edit]:
+    def _defer_edits(self, edits: Sequence[Edit], names: set[str]) -> list[Edit]:
         return [
             create_no_op_edit(self._cache, edit.name)
             if edit.kind == "cluster" and edit.name in names

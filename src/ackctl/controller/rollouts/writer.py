@@ -22,7 +22,7 @@ async def commit_rollout(cache: StoreCache, before: Rollout | None, after: Rollo
     stored, now = cache.rollouts.values.get(after.name), time.time()
     if (stored.rollout if stored else None) != before:
         return False
-    after = replace(after, is_slipping=find_deadline_problem(after, now) is not None)
+    after = replace(after, is_behind_schedule=find_deadline_problem(after, now) is not None)
     if after == before:
         return True
     key, events = ROLLOUT_PREFIX + after.name, create_rollout_events(before, after, now)

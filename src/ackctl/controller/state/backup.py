@@ -13,8 +13,8 @@ from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.writer import create_cluster_put
-from ackctl.protocol.guard.recovery import Suspension
 from ackctl.protocol.record import Recovering
+from ackctl.protocol.safety.guard.recovery import Suspension
 from ackctl.store import Store, open_store
 from ackctl.store.interface import Delete, Put, StoreError, write_batches
 from ackctl.transport.files import create_private_file

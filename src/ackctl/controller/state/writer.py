@@ -10,7 +10,7 @@ from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
-from ackctl.protocol.guard import Transition, check_transition
+from ackctl.protocol.safety.guard import Transition, check_transition
 from ackctl.store.interface import ABSENT, Delete, Put
 
 

@@ -18,7 +18,6 @@ from ackctl.engines.interface import (
     CloneStatus,
     Engine,
     EngineError,
-    EngineStatus,
     InstanceContext,
     LogFile,
     LogInventory,
@@ -26,51 +25,35 @@ from ackctl.engines.interface import (
     ProcessState,
     ServiceState,
 )
-from ackctl.engines.mysql import (
-    ack_receiver,
-    allow_list,
-    client_sessions,
-    clone,
-    damaged_relay_log,
-    donor,
-    export,
-    files,
-    filters,
-    gate,
-    initialization,
-    locks,
-    log_tail,
-    logs,
-    no_ops,
-    option_check,
-    password_upgrade,
-    relaxed,
-    remote_gate,
-    replication,
-    semi_sync,
-    standalone,
-)
-from ackctl.engines.mysql.commit_histogram import CommitHistogramReader
-from ackctl.engines.mysql.connection_limits import ConnectionLimiter
-from ackctl.engines.mysql.credentials import (
+from ackctl.engines.mysql.clients import client_sessions, locks
+from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
+from ackctl.engines.mysql.cloning import clone, donor
+from ackctl.engines.mysql.configuration import files, option_check
+from ackctl.engines.mysql.configuration.options import REPLICATION_OPTIONS
+from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     MARKER_USER,
     derive_replica_password,
     get_replica_user,
 )
-from ackctl.engines.mysql.dump_threads import ReplicaThreadCache
-from ackctl.engines.mysql.imported import load_imported_server, remove_server_uuid
-from ackctl.engines.mysql.maintenance import Maintenance
-from ackctl.engines.mysql.markers import MarkerWriter, are_markers
-from ackctl.engines.mysql.options import REPLICATION_OPTIONS
-from ackctl.engines.mysql.process import ServerProcess
-from ackctl.engines.mysql.readers import ReaderDrain
-from ackctl.engines.mysql.sessions import Connector, SerialSession
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession
+from ackctl.engines.mysql.log import export, log_tail, logs
+from ackctl.engines.mysql.primary import ack_receiver, allow_list, gate, remote_gate, semi_sync
+from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
+from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache
+from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
+from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
+from ackctl.engines.mysql.replica.readers import ReaderDrain
+from ackctl.engines.mysql.server import initialization, password_upgrade, standalone
+from ackctl.engines.mysql.server.imported import load_imported_server, remove_server_uuid
+from ackctl.engines.mysql.server.maintenance import Maintenance
+from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
-from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log_tail import CutTail
+from ackctl.protocol.instance.activity import ActivitySample
+from ackctl.protocol.log.tail import CutTail
+from ackctl.protocol.node.engine_status import EngineStatus
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -327,13 +310,13 @@ class MysqlEngine(Engine):
         async with connection.control.acquire() as session:
             await connection.reader_drain.set_draining(session, is_enabled=is_draining)
 
-    async def _set_syncs(self, *, is_relaxed: bool) -> None:
+    async def _set_syncs(self, *, skips_fsync: bool) -> None:
         async with self._connection.control.acquire() as session:
-            await (relaxed.relax_syncs(session) if is_relaxed else relaxed.restore_syncs(session))
+            await (unsynced.skip_fsync(session) if skips_fsync else unsynced.restore_syncs(session))
 
     async def set_applier_mode(self, mode: ApplierMode) -> None:
         async with self._connection.control.acquire() as session:
-            await relaxed.set_applier_mode(session, self.context, mode)
+            await unsynced.set_applier_mode(session, self.context, mode)
 
     async def list_client_sessions(self) -> list[ClientSession]:
         async with self._connection.status.acquire() as session:
@@ -502,7 +485,7 @@ class MysqlEngine(Engine):
     def get_clone_endpoint(self) -> CloneEndpoint:
         return clone.create_endpoint(self.context)
 
-    def get_clone_obstacle(self) -> str | None:
+    def get_clone_precondition_error(self) -> str | None:
         return self._current_connection.donor_monitor.obstacle if self._current_connection else None
 
     async def abort_donor_sessions(self) -> None:

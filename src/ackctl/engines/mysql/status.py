@@ -9,23 +9,24 @@ import time
 from pathlib import Path
 
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
-from ackctl.engines.interface import EngineStatus, InstanceContext
-from ackctl.engines.mysql.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
-from ackctl.engines.mysql.allow_list import UNLOCKED_USERS_QUERY
-from ackctl.engines.mysql.applier import ApplierReader
-from ackctl.engines.mysql.credentials import get_replica_instance
-from ackctl.engines.mysql.damaged_relay_log import is_replaceable
-from ackctl.engines.mysql.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
-from ackctl.engines.mysql.files import read_earlier_uuids
-from ackctl.engines.mysql.filters import FILTER_SETTING, list_filters
-from ackctl.engines.mysql.no_ops import NoOpReader
-from ackctl.engines.mysql.options import DURABILITY_OPTIONS
-from ackctl.engines.mysql.readers import is_draining
-from ackctl.engines.mysql.relaxed import RELAXED_OPTIONS
-from ackctl.engines.mysql.sessions import Row, Session
-from ackctl.engines.mysql.write_volume import WriteVolume
-from ackctl.protocol.activity import ActivityKind
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.cloning.write_volume import WriteVolume
+from ackctl.engines.mysql.configuration.files import read_earlier_uuids
+from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.connection.credentials import get_replica_instance
+from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.primary.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
+from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
+from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
+from ackctl.engines.mysql.replica.applier import ApplierReader
+from ackctl.engines.mysql.replica.damaged_relay_log import is_replaceable
+from ackctl.engines.mysql.replica.filters import FILTER_SETTING, list_filters
+from ackctl.engines.mysql.replica.no_ops import NoOpReader
+from ackctl.engines.mysql.replica.readers import is_draining
+from ackctl.engines.mysql.replica.unsynced import UNSYNCED_OPTIONS
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.addresses import format_address
 
 DATA_SIZE_INTERVAL = 5.0
@@ -120,13 +121,13 @@ def _get_replication_error(channel: Row) -> str | None:
     return channel.get("Last_SQL_Error") or receiver_error or None
 
 
-def _list_unsafe_settings(variables: Row, *, is_relaxed: bool) -> tuple[str, ...]:
+def _list_unsafe_settings(variables: Row, *, skips_fsync: bool) -> tuple[str, ...]:
     expected_values = SAFE_SETTINGS if variables["read_only"] else DURABILITY_OPTIONS
     return tuple(
         f"{name}={variables[name]}"
         for name, expected in expected_values.items()
         if str(variables[name]) != _BOOLEAN_VALUES.get(expected, expected)
-        and not (is_relaxed and name in RELAXED_OPTIONS)
+        and not (skips_fsync and name in UNSYNCED_OPTIONS)
     )
 
 
@@ -197,7 +198,7 @@ class StatusReader:
         apply_sample, lag_seconds = await self._applier_reader.read_progress(
             session, channel, len(applied_set), has_backlog=not received_set <= applied_set
         )
-        is_relaxed = self._context.unsynced_marker_path.exists()
+        skips_fsync = self._context.unsynced_marker_path.exists()
         return EngineStatus(
             incarnation=variables["server_uuid"],
             engine_version=variables["version"].partition("-")[0],
@@ -219,10 +220,10 @@ class StatusReader:
             ),
             is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=(
-                *_list_unsafe_settings(variables, is_relaxed=is_relaxed),
+                *_list_unsafe_settings(variables, skips_fsync=skips_fsync),
                 *(f"{FILTER_SETTING}={rule}" for rule in list_filters(channel)),
             ),
-            is_relaxed=is_relaxed,
+            skips_fsync=skips_fsync,
             is_applier_ordered=bool(variables["replica_preserve_commit_order"]),
             ack_count=variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None,
             fallback_count=self._count_fallbacks(int(counters["source_no_times"])),

@@ -14,12 +14,10 @@ import psutil
 from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import (
-    REPLICATION_TIMEOUT,
     ClientSession,
     CloneStatus,
     Engine,
     EngineError,
-    EngineStatus,
     InstanceContext,
     LogFile,
     LogInventory,
@@ -30,9 +28,10 @@ from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.engines.sim import process as sim_process
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.engines.sim.session import AdminSession
-from ackctl.protocol.activity import ActivitySample
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log_tail import CutTail
+from ackctl.protocol.instance.activity import ActivitySample
+from ackctl.protocol.log.tail import CutTail
+from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT, EngineStatus
 from ackctl.protocol.observation import SettingsReport
 from ackctl.transport.addresses import get_local_host, parse_address
 from ackctl.transport.files import write_private_file
@@ -217,8 +216,8 @@ class SimEngine(Engine):
     async def set_draining(self, *, is_draining: bool) -> None:
         await self._call_method("set_draining", is_draining=is_draining)
 
-    async def _set_syncs(self, *, is_relaxed: bool) -> None:
-        await self._call_method("set_relaxed", is_relaxed=is_relaxed)
+    async def _set_syncs(self, *, skips_fsync: bool) -> None:
+        await self._call_method("set_relaxed", is_relaxed=skips_fsync)
 
     async def list_client_sessions(self) -> list[ClientSession]:
         """Each request is answered at once, so only a simulated backup has a session that lasts."""

@@ -12,7 +12,7 @@ from time import monotonic
 from typing import Any
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.sessions import connect_as_root
+from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.checker.evidence import ASYNC, AckCountChange, Checksums, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load.sessions import SESSION_ERRORS

@@ -170,7 +170,7 @@ class MysqlHooks(EngineHooks):
     def _hold_session(self, *statements: str, final_statements: tuple[str, ...] = ()) -> Iterator[None]:
         from asyncmy.errors import MySQLError
 
-        from ackctl.engines.mysql.sessions import connect_as_root
+        from ackctl.engines.mysql.connection.sessions import connect_as_root
 
         connections: list[Any] = []
 

@@ -5,10 +5,10 @@ import sys
 from pathlib import Path
 from typing import Literal
 
-from ackctl.agent import log_tail
-from ackctl.agent.instance import Instance
+from ackctl.agent.storage import log_tail
+from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import LogTail
-from ackctl.protocol.log_tail import CutTail
+from ackctl.protocol.log.tail import CutTail
 
 CutStep = Literal["stopped", "exported", "recorded", "truncated", "starting"]
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-from ackctl.agent.state_file import STATE_FILE_NAME, StateFile
+from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile
 from ackctl.agent.transfer.relay_process import list_relays
 from ackctl.config.spec import EngineName, SimSettings
 from ackctl.engines.sim import process as sim_process

@@ -6,7 +6,7 @@ import msgspec
 
 from ackctl.api.mysql_account import MysqlAccount
 from ackctl.config.spec import ClusterSpec, MysqlSettings
-from ackctl.engines.mysql.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.transport.files import create_private_file
 from ackctl.transport.tokens import ensure_token
 

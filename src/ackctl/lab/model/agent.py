@@ -2,15 +2,6 @@
 
 from msgspec.structs import replace
 
-from ackctl.agent.gate_policy import (
-    Closed,
-    CloseGate,
-    GateAction,
-    Open,
-    OpenGate,
-    ReleaseCommits,
-    WriteMarker,
-)
 from ackctl.lab.model import database, durations, log_tail, safety
 from ackctl.lab.model.gate import decide_node_gate
 from ackctl.lab.model.state import (
@@ -27,7 +18,6 @@ from ackctl.lab.model.state import (
     create_transaction,
     get_gtid,
 )
-from ackctl.protocol.activity import Activity, ActivityKind
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Bootstrap,
@@ -39,8 +29,18 @@ from ackctl.protocol.configuration import (
     ReplicaRole,
     WriteMode,
 )
+from ackctl.protocol.instance.activity import Activity, ActivityKind
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
+from ackctl.protocol.node.gate_policy import (
+    Closed,
+    CloseGate,
+    GateAction,
+    Open,
+    OpenGate,
+    ReleaseCommits,
+    WriteMarker,
+)
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
-from ackctl.protocol.provisioning import ProvisioningPhase
 from ackctl.protocol.recovery import identity
 
 FULL_SIZE_LAG = 600.0
@@ -85,14 +85,14 @@ def supervise_instance(world: World, name: str) -> bool:
     if node.incarnation is None:
         if not node.held or START_FAILS in node.conditions or log_tail.is_recovery_deferred(node):
             return False
-        if is_seal_broken(node):
+        if has_fingerprint_mismatch(node):
             return False
         log_tail.begin_recovery(world, node, configuration.tail_order)
         has_begun = durations.begin_work(world, node, ActivityKind.START, node.start_count)
         if durations.is_working(world, node):
             return has_begun
         node.start_count += 1
-        node.seal = None
+        node.fingerprint = None
         node.incarnation = create_incarnation_id(node)
         node.log_incarnations += (node.incarnation,)
         database.append_transactions(world, node, 0)
@@ -100,13 +100,13 @@ def supervise_instance(world: World, name: str) -> bool:
     return PAUSED not in node.conditions and _apply_configuration(world, node, configuration)
 
 
-def is_seal_broken(node: Node) -> bool:
-    return node.seal not in (None, (node.held, node.is_corrupt))
+def has_fingerprint_mismatch(node: Node) -> bool:
+    return node.fingerprint not in (None, (node.held, node.is_corrupt))
 
 
 def _remove_instance(node: Node, lifecycle: Lifecycle) -> bool:
     if node.incarnation is not None:
-        node.seal = node.held, node.is_corrupt
+        node.fingerprint = node.held, node.is_corrupt
         database.end_process(node)
         return True
     if lifecycle is Lifecycle.DELETED and node.held:
@@ -216,11 +216,11 @@ def _apply_replica_role(world: World, node: Node, role: ReplicaRole) -> None:
     if not isinstance(node.role, ReplicaRole) or node.role.source != role.source:
         node.attached_at = world.transaction_count
     node.role, node.barrier, node.gate_phase = role, 0, Open()
-    set_relaxed(node, role.relaxed)
+    set_skips_fsync(node, role.skips_fsync)
 
 
-def set_relaxed(node: Node, is_relaxed: bool) -> None:
-    node.is_unsynced = is_relaxed
+def set_skips_fsync(node: Node, skips_fsync: bool) -> None:
+    node.is_unsynced = skips_fsync
     database.mark_applied(node, 0)
 
 
@@ -293,7 +293,7 @@ def _get_state(node: Node, configuration: Configuration) -> InstanceState:
         return InstanceState.DELETED
     if not configuration.is_supervised:
         return InstanceState.STOPPED
-    if node.held and not is_seal_broken(node):
+    if node.held and not has_fingerprint_mismatch(node):
         return InstanceState.DOWN
     return (
         InstanceState.WIPED if node.has_had_data or configuration.incarnation else InstanceState.PROVISIONING
@@ -329,7 +329,11 @@ def observe_instance(world: World, node: Node) -> Observation | None:
     if state is not InstanceState.RUNNING:
         has_sets = state in (InstanceState.UNRESPONSIVE, InstanceState.STOPPED)
         clone = node.clone if isinstance(configuration.provisioning, CloneOrder) else None
-        is_sealed = state is InstanceState.STOPPED and node.seal is not None and not is_seal_broken(node)
+        has_fingerprint = (
+            state is InstanceState.STOPPED
+            and node.fingerprint is not None
+            and not has_fingerprint_mismatch(node)
+        )
         has_start_failed = START_FAILS in node.conditions and state is not InstanceState.UNRESPONSIVE
         return Observation(
             cluster=configuration.cluster,
@@ -339,8 +343,8 @@ def observe_instance(world: World, node: Node) -> Observation | None:
             accepted_version=configuration.version,
             incarnation=node.incarnation,
             held_set=convert_to_gtid_set(world.origins, node.held if has_sets else 0),
-            applied_set=convert_to_gtid_set(world.origins, node.applied if is_sealed else 0),
-            is_sealed=is_sealed,
+            applied_set=convert_to_gtid_set(world.origins, node.applied if has_fingerprint else 0),
+            has_fingerprint=has_fingerprint,
             exposure=node.exposure,
             clone=clone,
             is_recovery_deferred=state is InstanceState.DOWN and log_tail.is_recovery_deferred(node),

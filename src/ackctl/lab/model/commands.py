@@ -9,8 +9,8 @@ from ackctl.lab.model import controller
 from ackctl.lab.model.state import World
 from ackctl.protocol import commands, lifecycle_commands
 from ackctl.protocol.configuration import Disposition
-from ackctl.protocol.guard import Command, check_transition
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.safety.guard import Command, check_transition
 
 Arguments = ParamSpec("Arguments")
 

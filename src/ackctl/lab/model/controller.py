@@ -11,10 +11,10 @@ from ackctl.lab.model.state import (
     World,
 )
 from ackctl.protocol import planner
-from ackctl.protocol.guard import UnsafeTransitionError
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.protocol.recovery import identity
+from ackctl.protocol.safety.guard import UnsafeTransitionError
 
 ZONES = ("a", "b", "c")
 

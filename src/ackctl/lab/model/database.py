@@ -1,6 +1,5 @@
 """The modelled engine: semi-synchronous commit, replication and apply."""
 
-from ackctl.agent.gate_policy import Open
 from ackctl.lab.model import durations, safety
 from ackctl.lab.model.state import (
     APPLIER_STALLED,
@@ -12,8 +11,9 @@ from ackctl.lab.model.state import (
     Write,
     create_transaction,
 )
-from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
+from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.node.gate_policy import Open
 
 
 def is_running(node: Node) -> bool:

@@ -1,7 +1,7 @@
 """The durations of a 2 TB cluster, in virtual time. Without `World.is_full_size`, work takes no time."""
 
 from ackctl.lab.model.state import START_FAILS, Node, ViolationError, Work, World
-from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.steps import ScheduleReplacement, Step

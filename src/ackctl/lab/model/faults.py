@@ -125,7 +125,7 @@ def wipe_host(world: World, name: str) -> bool:
         return False
     _truncate_disk(world, node, 0)
     node.configuration = node.exposure = node.clone = node.crashed_primary = None
-    node.seal = None
+    node.fingerprint = None
     node.is_corrupt = False
     node.has_had_data, node.clone_snapshot, node.exposed_writes = False, 0, ()
     return True
@@ -142,7 +142,7 @@ def destroy_host(world: World, name: str) -> bool:
 def corrupt_retained_copy(world: World, name: str) -> bool:
     """The files of a stopped copy change in a way that no GTID shows."""
     node = world.nodes[name]
-    if node.seal is None or node.is_corrupt or not node.held:
+    if node.fingerprint is None or node.is_corrupt or not node.held:
         return False
     node.is_corrupt, node.lost = True, node.lost | node.held
     _fail_node(world, node)
@@ -151,7 +151,7 @@ def corrupt_retained_copy(world: World, name: str) -> bool:
 
 def write_errant_transaction(world: World, name: str) -> bool:
     node = world.nodes[name]
-    if node.seal:
+    if node.fingerprint:
         return corrupt_retained_copy(world, name)
     if not isinstance(node.role, ReplicaRole) or not database.can_log(node):
         return False

@@ -2,7 +2,12 @@
 
 from msgspec.structs import replace
 
-from ackctl.agent.gate_policy import (
+from ackctl.lab.model import database
+from ackctl.lab.model.state import LOG_FAILED, Node, World, convert_to_gtid_set
+from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.node.gate_policy import (
     RECONNECT_GRACE_PERIOD,
     Closed,
     GateAction,
@@ -12,11 +17,6 @@ from ackctl.agent.gate_policy import (
     ReplicaProgress,
     decide_gate,
 )
-from ackctl.engines.interface import EngineStatus
-from ackctl.lab.model import database
-from ackctl.lab.model.state import LOG_FAILED, Node, World, convert_to_gtid_set
-from ackctl.protocol.configuration import PrimaryRole
-from ackctl.protocol.gtid import EMPTY_GTID_SET
 
 _CURRENT_GRANT = ReplicaProgress(granted_at=0.0, held_set=EMPTY_GTID_SET)
 EMPTY_ENGINE_STATUS = EngineStatus(

@@ -11,7 +11,7 @@ from ackctl.lab.model.state import (
 )
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.log_tail import CutTail, FindMarkers, HoldTail, TailOrder
+from ackctl.protocol.log.tail import CutTail, FindMarkers, HoldTail, TailOrder
 
 
 def is_recovery_deferred(node: Node) -> bool:

@@ -19,12 +19,12 @@ from ackctl.lab.model.state import (
 from ackctl.protocol import steps
 from ackctl.protocol.commands import CommandError, create_record
 from ackctl.protocol.configuration import Lifecycle, Version
-from ackctl.protocol.guard import check_transition
-from ackctl.protocol.guard.recovery import Rebuild
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import ClusterRecord, Placement, Recovering
 from ackctl.protocol.recovery import histories, identity, modes, orphans, rebuild
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
+from ackctl.protocol.safety.guard import check_transition
+from ackctl.protocol.safety.guard.recovery import Rebuild
 
 FOREIGN_HOST = "foreign"
 

@@ -12,10 +12,10 @@ from typing import Any, Final, NamedTuple
 
 from msgspec import Struct
 
-from ackctl.agent.gate_policy import Closed, Open
-from ackctl.protocol.activity import ActivityKind
 from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Role, Version
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.node.gate_policy import Closed, Open
 from ackctl.protocol.observation import CloneProgress, Exposure, Observation
 from ackctl.protocol.reasons import Blocked, Wait
 from ackctl.protocol.record import ClusterRecord
@@ -94,7 +94,7 @@ class Node(Struct):
     released_at: Version | None = None
     log_incarnations: tuple[str, ...] = ()
     """The runs since the last reboot or restore that the agent has noticed."""
-    seal: tuple[int, bool] | None = None
+    fingerprint: tuple[int, bool] | None = None
     """`held` and `is_corrupt` when the instance was stopped."""
     clone: CloneProgress | None = None
     clone_snapshot: int = 0

@@ -9,7 +9,6 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct
 
 from ackctl.protocol.configuration import Bootstrap, PrimaryRole, WriteMode
-from ackctl.protocol.guard import StepSequence, UnsafeTransitionError
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import (
     acks,
@@ -19,7 +18,6 @@ from ackctl.protocol.planner import (
     failure_detection,
     lag,
     preparation,
-    relaxation,
     removal,
     replication,
     restart,
@@ -27,6 +25,7 @@ from ackctl.protocol.planner import (
     sizing,
     switchover,
     tracking,
+    unsynced,
     window,
 )
 from ackctl.protocol.planner.decisions import Decisions, Timer
@@ -50,6 +49,7 @@ from ackctl.protocol.reasons import (
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.recovery.modes import find_awaited_hosts, find_unmanaged_reason
 from ackctl.protocol.resources import Resources
+from ackctl.protocol.safety.guard import StepSequence, UnsafeTransitionError
 from ackctl.protocol.steps import CompleteResize, DeleteInstance, DiscardInstance, MarkExposed, Promote, Step
 from ackctl.protocol.view import ClusterView
 
@@ -156,7 +156,7 @@ def _iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
         yield Blocked(AwaitingHosts(record.name, hosts))
         return
     yield from tracking.plan_tracking(view)
-    yield from relaxation.plan_durability(view)
+    yield from unsynced.plan_durability(view)
     yield from settings.plan_engine_settings(view)
     if primary is None:
         yield from _plan_creation(view, resources)
@@ -220,7 +220,7 @@ def _plan_with_primary(
         yield from removal.plan_surplus_discard(view)
     yield from _explain_problems(view)
     yield from cloning.plan_clones(view, primary, observation, resources)
-    yield from relaxation.plan_relaxation(view)
+    yield from unsynced.plan_fsync_changes(view)
     yield from replication.plan_catch_up(view, observation)
     yield from acks.plan_ack_count(view, primary)
     if record.switchover and not is_read_only:

@@ -4,8 +4,8 @@ import math
 
 from msgspec.structs import replace
 
-from ackctl.protocol.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import (
@@ -46,14 +46,14 @@ def plan_clones(
             yield _explain_failures(recipient, decision)
 
 
-def find_clone_obstacle(view: ClusterView) -> CloneImpossible | None:
+def find_clone_precondition_error(view: ClusterView) -> CloneImpossible | None:
     """Return the primary's obstacle if every running member reports one."""
     primary = view.primary_observation
-    if primary is None or primary.clone_obstacle is None:
+    if primary is None or primary.clone_precondition_error is None:
         return None
     replicas = filter(None, map(view.get_live_observation, view.get_attachable_replicas()))
-    is_impossible = all(replica.clone_obstacle for replica in replicas)
-    return CloneImpossible(primary.instance, primary.clone_obstacle) if is_impossible else None
+    is_impossible = all(replica.clone_precondition_error for replica in replicas)
+    return CloneImpossible(primary.instance, primary.clone_precondition_error) if is_impossible else None
 
 
 def _explain_failures(recipient: InstanceRecord, decision: Decision) -> Decision:
@@ -145,7 +145,7 @@ def _plan_clone_start(
     recipient: InstanceRecord,
     resources: Resources,
 ) -> Decision:
-    if obstacle := find_clone_obstacle(view):
+    if obstacle := find_clone_precondition_error(view):
         return Blocked(obstacle)
     if step := _plan_chain_entry(view):
         return step
@@ -242,7 +242,7 @@ def _rank_donors(
         replica
         for replica in view.get_attachable_replicas()
         if (observation := view.get_live_observation(replica))
-        and observation.clone_obstacle is None
+        and observation.clone_precondition_error is None
         and not replica.reuse
         and not view.get_errant_set(observation)
         and primary_observation.purged_set <= observation.applied_set
@@ -250,7 +250,11 @@ def _rank_donors(
     ]
     # Every commit crosses the primary's link, so waiting for a busy replica is better unless no write runs.
     uses_primary = not replicas or recipient.failed_donors or not view.record.established_ack_count
-    donors = [*replicas, primary] if uses_primary and not primary_observation.clone_obstacle else replicas
+    donors = (
+        [*replicas, primary]
+        if uses_primary and not primary_observation.clone_precondition_error
+        else replicas
+    )
     min_failure_count = min((recipient.failed_donors.count(donor.name) for donor in donors), default=0)
     recipient_zones = {replica.placement.zone for replica in view.replicas if _is_idle(view, replica)}
     busy_donors = view.get_donor_names()

@@ -1,6 +1,6 @@
 """When a failover starts. The controller's own loss of the primary is never sufficient."""
 
-from ackctl.protocol.activity import ActivityKind
+from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision
 from ackctl.protocol.reasons import Blocked, PrimaryLogStalled, PrimaryUnreachable, Wait

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from ackctl.protocol.configuration import ReplicaRole
-from ackctl.protocol.lag_limit import HYSTERESIS_FACTOR, exceeds_lag_limit
+from ackctl.protocol.instance.lag_limit import HYSTERESIS_FACTOR, exceeds_lag_limit
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, check_lag
 from ackctl.protocol.reasons import CatchUpDiverging, ReplicaLagging, Wait

@@ -2,7 +2,7 @@
 
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log_tail import CutTail, FindMarkers, KeepTail
+from ackctl.protocol.log.tail import CutTail, FindMarkers, KeepTail
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.failure_detection import can_failover_restore_writes

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
-from ackctl.protocol.log_retention import get_position, needs_log
+from ackctl.protocol.log.retention import get_position, needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining, needs_drain
@@ -49,7 +49,7 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
             draining = is_serving and needs_drain(view, replica)
             max_lag = view.record.spec.max_replica_lag if draining else None
             desired_role = ReplicaRole(
-                source, view.is_acker(replica), is_serving, draining, replica.is_relaxed, max_lag
+                source, view.is_acker(replica), is_serving, draining, replica.skips_fsync, max_lag
             )
             if is_serving and draining != is_draining(replica):
                 yield (DrainReaders if draining else ReadmitReaders)(replica.name, desired_role)

@@ -2,7 +2,7 @@
 
 import math
 
-from ackctl.protocol.activity import ActivityKind, ActivityState
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
 from ackctl.protocol.reasons import AwaitingConfirmation, Wait
 from ackctl.protocol.record import InstanceRecord, ReplacementCause, ReuseProgress
@@ -18,7 +18,7 @@ from ackctl.protocol.steps import ReuseInstance, SampleBacklog, ScheduleReplacem
 from ackctl.protocol.view import ClusterView
 
 STOP_CONFIRMATION_TIMEOUT = 60.0
-"""An addition waits this long after a stop, or while a shutdown progresses, for the copy's seal."""
+"""An addition waits this long after a stop, or while a shutdown progresses, for the copy's fingerprint."""
 SAMPLE_INTERVAL_SHARE = 0.1
 """The part of a clone's duration over which a catch-up is measured, and so what a wrong estimate costs."""
 MIN_SAMPLE_INTERVAL = 15.0

@@ -1,7 +1,7 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.config.units import format_size
-from ackctl.protocol.planner.cloning import find_clone_obstacle
+from ackctl.protocol.planner.cloning import find_clone_precondition_error
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.reuse import plan_fallback, plan_reuse
 from ackctl.protocol.reasons import (
@@ -132,8 +132,8 @@ def _plan_addition(view: ClusterView, resources: Resources, host: str | None, ob
     engine_version = view.primary_observation.engine_version if view.primary_observation else ""
     if decision := plan_reuse(view, resources, host):
         yield decision
-    elif clone_obstacle := find_clone_obstacle(view):
-        yield Blocked(clone_obstacle)
+    elif clone_precondition_error := find_clone_precondition_error(view):
+        yield Blocked(clone_precondition_error)
     elif placement := resources.choose_host(record, host, engine_version):
         causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}
         yield AddInstance(

@@ -317,7 +317,7 @@ class _Recovery:
             clone_started_at=self.now if order else 0.0,
             peer_address=found.observation.peer_address,
             retained_set=found.observation.applied_set
-            if found.observation.is_sealed and found.configuration.is_reusable
+            if found.observation.has_fingerprint and found.configuration.is_reusable
             else None,
             failed_donors=(order.donor.instance,) * (order.attempt - 1)
             if isinstance(order, CloneOrder)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log_tail import FindMarkers
+from ackctl.protocol.log.tail import FindMarkers
 from ackctl.protocol.observation import Notice
 from ackctl.protocol.record import ClusterRecord, Member, ReplacementCause
 from ackctl.protocol.steps.base import Step

@@ -9,7 +9,7 @@ from ackctl.protocol.steps.base import Step
 
 
 class ReuseInstance(Step, frozen=True):
-    """The agent checks the seal again and starts a new incarnation, to which rule 3 applies."""
+    """The agent checks the fingerprint again and starts a new incarnation, to which rule 3 applies."""
 
     instance: str
     reason: str

@@ -44,7 +44,7 @@ PROBE_GROWTH = 0.015
 RECOVERY_GROWTH = 0.045
 REFUTATION_FACTOR = 1.15
 """A rate this far above the capacity that builds no queue shows that the capacity is higher."""
-SUSPICION_FACTOR = 0.95
+UNCONFIRMED_QUEUE_RATE_FACTOR = 0.95
 """Undoes a probe's overshoot while the next window confirms its queue."""
 MAX_DRAIN_FACTOR = 0.8
 MIN_DRAIN_FACTOR = 0.3
@@ -210,7 +210,7 @@ class LinkController:
         self._path.add_window(round_trip_time, bool(start) or now < self._slowed_at + SETTLING_DURATION)
         self._queue_start = (start or delivery) if round_trip_time > self.get_threshold() else None
         if self._queue_start is delivery:
-            rate = self.rate * SUSPICION_FACTOR
+            rate = self.rate * UNCONFIRMED_QUEUE_RATE_FACTOR
         else:
             rate = self.choose_rate(round_trip_time, delivery)
         if rate > self.rate:
@@ -225,7 +225,7 @@ class LinkController:
         now = delivery.acknowledged_at
         if self._queue_start:
             if not self._is_draining:
-                self._overshoot_rate = min(self.rate / SUSPICION_FACTOR, self._max_rate)
+                self._overshoot_rate = min(self.rate / UNCONFIRMED_QUEUE_RATE_FACTOR, self._max_rate)
             self._is_draining = True
             self._queue_rate = min(compute_delivery_rate(self._queue_start, delivery), self._overshoot_rate)
             queue_delay = round_trip_time - self.get_threshold()

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from ackctl.engines.clone_stream import write_bytes
-from ackctl.engines.mysql.clone_stream import MysqlCloneEndpoint
+from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 
 SETTINGS_FILE = "relay.json"

@@ -12,13 +12,13 @@ from ackctl.controller.http.commands.common import CommandContext, create_cluste
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts, select_clusters
 from ackctl.controller.state.cache import StoreCache
-from ackctl.protocol.guard.recovery import Rebuild
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.derived_manifest import UNKNOWN_HOST_PREFIX
 from ackctl.protocol.recovery.identity import create_manifest
 from ackctl.protocol.recovery.inventory import Inventory
 from ackctl.protocol.recovery.orphans import request_orphan_deletion
 from ackctl.protocol.recovery.rebuild import is_recovery_required, recover_cluster
+from ackctl.protocol.safety.guard.recovery import Rebuild
 
 
 async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> list[Edit]:

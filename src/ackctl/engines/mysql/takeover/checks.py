@@ -2,8 +2,8 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from ackctl.engines.mysql.effective_settings import select_visible_values
-from ackctl.engines.mysql.options import (
+from ackctl.engines.mysql.configuration.effective_settings import select_visible_values
+from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
     REPLICATION_OPTIONS,

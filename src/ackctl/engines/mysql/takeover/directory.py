@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql import files
-from ackctl.engines.mysql.imported import (
+from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.server.imported import (
     IMPORT_FILE_NAME,
     ImportedServer,
     load_imported_server,

@@ -9,7 +9,7 @@ import asyncmy
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.sessions import Session, StatementError, log_in
+from ackctl.engines.mysql.connection.sessions import Session, StatementError, log_in
 
 LOCK_TIMEOUT = 5
 """Seconds. A statement that waits for a metadata lock also blocks the statements behind it."""

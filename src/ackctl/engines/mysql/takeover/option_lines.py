@@ -7,7 +7,7 @@ import subprocess
 import psutil
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.options import normalize_option_name
+from ackctl.engines.mysql.configuration.options import normalize_option_name
 
 _FILE_ARGUMENTS = ("--defaults-file", "--defaults-extra-file")
 _ARGUMENT_SEPARATOR = re.compile(r" (?=--[A-Za-z])")

@@ -3,7 +3,7 @@
 import posixpath
 import re
 
-from ackctl.engines.mysql.options import (
+from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
     REPLICATION_OPTIONS,

@@ -4,7 +4,11 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from ackctl.config.spec import ClusterSpec, MysqlSettings
 from ackctl.config.validation import ValidationError, validate_cluster
-from ackctl.engines.mysql.options import DURABILITY_OPTIONS, REPLICA_USER_PREFIX, SERVER_ID_OFFSET
+from ackctl.engines.mysql.configuration.options import (
+    DURABILITY_OPTIONS,
+    REPLICA_USER_PREFIX,
+    SERVER_ID_OFFSET,
+)
 from ackctl.engines.mysql.takeover import checks, options
 from ackctl.engines.mysql.takeover.checks import REPLICATION_PRIVILEGE
 from ackctl.engines.mysql.takeover.messages import OwnOption, ServerFacts, ServerPlan

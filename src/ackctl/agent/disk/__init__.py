@@ -1,1 +1,0 @@
-"""Disk space on one host: measurement, log purging and paced deletion."""

@@ -1,0 +1,120 @@
+"""The agent's HTTP routes."""
+
+import functools
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import msgspec
+from aiohttp import web
+
+from ackctl.agent.http.health import check_health, is_serving_replica, is_writable_primary
+from ackctl.agent.http.option_routes import check_options
+from ackctl.agent.http.stream import ControllerStream
+from ackctl.agent.primary.admission import ADMISSION_PATH
+from ackctl.agent.primary.lease_channel import LeaseServer
+from ackctl.agent.replica.replica_monitor import CLOCK_PATH
+from ackctl.agent.supervision.host import Host
+from ackctl.agent.supervision.instance import OPERATION_ERRORS, describe_error
+from ackctl.agent.takeover.routes import ImportRoutes
+from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest
+from ackctl.agent.transfer.throttle import VERDICT_PATH, get_local_verdict
+from ackctl.engines.interface import get_wall_time
+from ackctl.engines.mysql.configuration.options import OPTION_CHECK_PATH
+from ackctl.protocol.recovery.inventory import InventoryEntry
+from ackctl.transport.headers import AGENT_ID_HEADER
+from ackctl.transport.server import create_application, start_server
+
+
+class AgentRoutes:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._id_headers = {AGENT_ID_HEADER: host.agent_id}
+
+    async def serve_stream(self, request: web.Request) -> web.StreamResponse:
+        return await ControllerStream(self._host).serve(request)
+
+    async def list_instances(self, request: web.Request) -> web.Response:
+        return web.Response(
+            body=msgspec.json.encode(self._host.get_observations()), content_type="application/json"
+        )
+
+    async def read_inventory(self, request: web.Request) -> web.Response:
+        """A POST route, because configurations hold secrets that the read-only role must not get."""
+        if body := await request.read():
+            self._host.close_epochs(msgspec.json.decode(body, type=frozenset[str]))
+        entries = [
+            InventoryEntry(instance.configuration, instance.observation)
+            for instance in self._host.instances.values()
+            if instance.observation and instance.state_file.durable
+        ]
+        return web.Response(
+            body=msgspec.json.encode(entries), content_type="application/json", headers=self._id_headers
+        )
+
+    async def read_latency_verdict(self, request: web.Request) -> web.Response:
+        name = request.match_info["instance"]
+        if (instance := self._host.instances.get(name)) is None:
+            return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
+        verdict = get_local_verdict(instance)
+        return web.Response(body=msgspec.json.encode(verdict), content_type="application/json")
+
+    async def wait_for_admission(self, request: web.Request) -> web.Response:
+        name = request.match_info["instance"]
+        if (instance := self._host.instances.get(name)) is None:
+            return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
+        return web.json_response(await instance.admissions.wait_for_replica(request.match_info["replica"]))
+
+    async def ensure_clone_source(self, request: web.Request) -> web.Response:
+        """The status 404 is left to agents that lack this route."""
+        name = request.match_info["instance"]
+        if (sources := self._host.clone_sources.get(name)) is None:
+            return web.json_response({"error": f"instance={name} is not on this host"}, status=409)
+        try:
+            source_request = msgspec.json.decode(await request.read(), type=SourceRequest)
+            return web.json_response(await sources.ensure_relay(source_request))
+        except msgspec.DecodeError as error:
+            return web.json_response({"error": f"invalid source request: {error}"}, status=400)
+        except OPERATION_ERRORS as error:
+            return web.json_response({"error": describe_error(error)}, status=409)
+
+    async def read_clock(self, request: web.Request) -> web.Response:
+        return web.json_response(get_wall_time())
+
+    async def check_agent(self, request: web.Request) -> web.Response:
+        return web.Response(text="ok\n", headers=self._id_headers)
+
+    async def check_primary(self, request: web.Request) -> web.Response:
+        return await check_health(self._host, request, is_writable_primary)
+
+    async def check_replica(self, request: web.Request) -> web.Response:
+        return await check_health(self._host, request, is_serving_replica)
+
+
+@asynccontextmanager
+async def serve_host(host: Host) -> AsyncIterator[str]:
+    """Supervise the instances of `host` and yield the address on which it listens."""
+    routes, security = AgentRoutes(host), host.settings.security
+    public_handlers = {
+        "/healthz": routes.check_agent,
+        "/primary": routes.check_primary,
+        "/replica": routes.check_replica,
+    }
+    application = create_application(security, public_paths=public_handlers)
+    for path, handler in public_handlers.items():
+        application.router.add_get(path, handler)
+    application.router.add_get("/v1/stream", routes.serve_stream)
+    application.router.add_post(OPTION_CHECK_PATH, functools.partial(check_options, host))
+    application.router.add_get("/v1/instances", routes.list_instances)
+    application.router.add_post("/v1/inventory", routes.read_inventory)
+    application.router.add_get(ADMISSION_PATH, routes.wait_for_admission)
+    application.router.add_get(CLOCK_PATH, routes.read_clock)
+    application.router.add_get(VERDICT_PATH, routes.read_latency_verdict)
+    application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)
+    LeaseServer(host.leases.answer_request).add_routes(application)
+    ImportRoutes(host).add_routes(application)
+    await host.start_supervisors()
+    server = await start_server(application, host.settings.listen_address, security)
+    try:
+        yield server.address
+    finally:
+        await server.close()

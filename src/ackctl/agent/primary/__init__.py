@@ -1,0 +1,1 @@
+"""The agent's work for a primary: write gate, lease and admission of replicas."""

@@ -1,0 +1,1 @@
+"""The agent's work for a replica: lag, repair and the continuity of its log."""

@@ -1,0 +1,117 @@
+"""A replica's lag, the drain of its readers, its worker count, and the locks that delay its promotion."""
+
+import contextlib
+import math
+import time
+
+import aiohttp
+
+from ackctl.agent.replica.worker_tuning import WorkerTuner
+from ackctl.agent.supervision.instance import Instance
+from ackctl.engines.interface import ApplierMode, get_wall_time
+from ackctl.protocol.configuration import Peer, ReplicaRole
+from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.instance.lag_limit import exceeds_lag_limit
+from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT, EngineStatus
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError
+
+CLOCK_PATH = "/v1/clock"
+CLOCK_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
+CLOCK_REQUEST_INTERVAL = 1.0
+MAX_UNVERIFIED_LAG = 0.5
+"""A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
+MIN_UNORDERED_LAG = 10.0
+"""Seconds. Leaving commit order and returning to it restarts the applier twice, for up to 3 s each."""
+LOCK_PREEMPTION_DELAY = 3.0
+"""Seconds for which a lock may block a fenced applier. A failover to a ready replica takes less."""
+
+
+class ReplicaMonitor:
+    def __init__(self, instance: Instance) -> None:
+        self._instance = instance
+        self._clock_offset = 0.0
+        """This host's wall time minus the source's."""
+        self._clock_requested_at = -math.inf
+        self._worker_tuner: WorkerTuner | None = None
+        self._connected_at = self._unblocked_at = time.monotonic()
+        self._is_readmitted = False
+
+    def get_lag(self, status: EngineStatus) -> float | None:
+        return status.lag_seconds and round(max(0.0, status.lag_seconds - self._clock_offset), 3)
+
+    def is_drained_for_lag(self, role: ReplicaRole) -> bool:
+        return role.draining and not self._is_readmitted
+
+    async def enforce_policy(
+        self, role: ReplicaRole, status: EngineStatus, *, is_source_leased: bool
+    ) -> None:
+        engine, now = self._instance.engine, time.monotonic()
+        if status.is_source_connected or not role.serving:
+            self._connected_at = now
+        self._update_readmission(role, self.get_lag(status))
+        # Without a leased source a replica cannot bound its lag, and a controller may not reach it either.
+        is_lag_unbounded = not is_source_leased or now - self._connected_at > REPLICATION_TIMEOUT
+        is_draining = is_lag_unbounded or self.is_drained_for_lag(role)
+        if status.is_draining is not None and (is_draining or status.is_draining):
+            await engine.set_draining(is_draining=is_draining)
+        await self._preempt_locks(role, status, now)
+        await self._tune_workers(status, now)
+        if (
+            role.source
+            and status.lag_seconds
+            and abs(status.lag_seconds - self._clock_offset) > MAX_UNVERIFIED_LAG
+            and now - self._clock_requested_at >= CLOCK_REQUEST_INTERVAL
+        ):
+            self._clock_requested_at = now
+            await self._measure_clock_offset(role.source)
+
+    def _update_readmission(self, role: ReplicaRole, lag: float | None) -> None:
+        """A drain must end although no controller runs, or the store is down."""
+        if role.max_lag is None:
+            self._is_readmitted = False
+        elif lag is not None:
+            self._is_readmitted = not exceeds_lag_limit(
+                lag, role.max_lag, is_draining=not self._is_readmitted
+            )
+
+    async def _tune_workers(self, status: EngineStatus, now: float) -> None:
+        sample = status.activities.get(ActivityKind.APPLY)
+        engine = self._instance.engine
+        if sample and (sample.detail or sample.blocker):
+            # A long transaction would distort the rate, and delay the restart of the applier.
+            self._worker_tuner = None
+        elif status.skips_fsync:
+            if status.is_applier_ordered and (self.get_lag(status) or 0.0) < MIN_UNORDERED_LAG:
+                self._worker_tuner = None
+                return
+            tuner = self._worker_tuner = self._worker_tuner or WorkerTuner(len(status.applied_set), now)
+            tuner.add_sample(len(status.applied_set), now)
+            await engine.set_applier_mode(
+                ApplierMode.FEW_WORKERS if tuner.is_limited else ApplierMode.MANY_WORKERS
+            )
+        elif not status.is_applier_ordered:
+            self._worker_tuner = None
+            await engine.set_applier_mode(ApplierMode.ORDERED)
+
+    async def _preempt_locks(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
+        sample = status.activities.get(ActivityKind.APPLY)
+        if role.source or sample is None or sample.blocker is None:
+            self._unblocked_at = now
+        elif now - self._unblocked_at >= LOCK_PREEMPTION_DELAY:
+            await end_blocking_sessions(self._instance, f"the fenced applier ({sample.blocker})")
+
+    async def _measure_clock_offset(self, source: Peer) -> None:
+        """Keep the last offset if the source's agent does not answer."""
+        host, sent_at = self._instance.host, get_wall_time()
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError, SettingsError):
+            address = host.settings.translate_address(source.agent_address)
+            url = get_base_url(address, host.settings.security.tls) + CLOCK_PATH
+            request = host.http_session.get(url, timeout=CLOCK_REQUEST_TIMEOUT, raise_for_status=True)
+            async with request as response:
+                self._clock_offset = (sent_at + get_wall_time()) / 2 - await response.json()
+
+
+async def end_blocking_sessions(instance: Instance, blocked_work: str) -> None:
+    if session_count := await instance.engine.end_blocking_sessions():
+        instance.add_notice("locks_preempted", f"ended {session_count} sessions that blocked {blocked_work}")

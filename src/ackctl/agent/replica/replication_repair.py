@@ -1,0 +1,61 @@
+"""Restarts a replica's stopped receiver or applier, and pauses the receiver while the disk is full."""
+
+import time
+
+from msgspec.structs import replace
+
+from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.supervision.roles import get_source_address
+from ackctl.agent.timing import Backoff
+from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole, Role
+from ackctl.protocol.node.engine_status import EngineStatus
+
+MAX_REPAIR_DELAY = 5.0
+
+
+class ReplicationRepair:
+    def __init__(self, instance: Instance) -> None:
+        self.backoff = Backoff(0.5, MAX_REPAIR_DELAY)
+        self._instance = instance
+        self._settings = instance.host.settings
+        self._has_paused_receiver = False
+
+    def is_held(self, role: ReplicaRole) -> bool:
+        """A failover fences the replica, and may need all that it has received."""
+        return self._instance.configuration.is_held and role.source is not None
+
+    def is_receiver_missing(self, role: Role, status: EngineStatus) -> bool:
+        return status.source_address is None and get_source_address(self._settings, role) is not None
+
+    def add_pause_error(self, role: Role, status: EngineStatus) -> EngineStatus:
+        """Return `status`, with a `replication_error` if the receiver is still paused."""
+        self._has_paused_receiver &= self.is_receiver_missing(role, status)
+        if self._has_paused_receiver:
+            error = "the disk is full; receiving resumes when the applier has freed space"
+            return replace(status, replication_error=status.replication_error or error)
+        return status
+
+    async def enforce_policy(self, role: ReplicaRole, status: EngineStatus) -> bool:
+        """Return whether the engine was changed, so that `status` is outdated."""
+        if self._instance.is_receiver_paused:
+            role = FENCED_ROLE
+            if status.source_address is not None:
+                self._has_paused_receiver = True
+                await self._instance.engine.set_source(None, acking=False)
+                return True
+        now = time.monotonic()
+        needs_applier = role.source is not None or status.held_set != status.applied_set
+        needs_applier &= not self.is_held(role)
+        if self.is_receiver_missing(role, status) or (needs_applier and not status.is_applier_running):
+            if now >= self.backoff.retry_at:
+                self.backoff.schedule_retry(now)
+                if status.source_address and not status.is_applier_running and not status.replication_error:
+                    self._instance.add_notice(
+                        "applier_restarted", "restarting the stopped applier; `ackctl hold` leaves it stopped"
+                    )
+                source_address = get_source_address(self._settings, role)
+                await self._instance.engine.set_source(source_address, acking=role.acking)
+                return True
+        elif now > self.backoff.retry_at + MAX_REPAIR_DELAY:
+            self.backoff.reset()
+        return False

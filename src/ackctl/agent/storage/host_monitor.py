@@ -1,0 +1,105 @@
+"""Combines the disk usage of a host's instances with the free space of their file systems."""
+
+import asyncio
+import math
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import structlog
+from msgspec.structs import replace
+
+from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.agent.storage.instance_monitor import InstanceDiskMonitor
+from ackctl.agent.supervision.instance import Instance
+from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk
+from ackctl.protocol.messages import LogPolicy
+
+POLL_INTERVAL = 0.5
+REPORT_INTERVAL = 5.0
+
+
+class HostDiskMonitor:
+    def __init__(self, directory: Path, pacer: DeletionPacer) -> None:
+        self.report: HostDisk | None = None
+        self.listeners: set[Callable[[], None]] = set()
+        self._directory = directory
+        self._pacer = pacer
+        self._monitors: dict[str, InstanceDiskMonitor] = {}
+        self._foreign_devices: dict[InstanceDiskMonitor, int] = {}
+        """For the imported servers whose data is not on the file system of `directory`."""
+        self._reported_at = -math.inf
+
+    async def monitor_instance(self, instance: Instance) -> None:
+        monitor = self._monitors[instance.name] = InstanceDiskMonitor(instance, self)
+        path = monitor.data_directory
+        if path.exists() and (device := path.stat().st_dev) != self._directory.stat().st_dev:
+            self._foreign_devices[monitor] = device
+        try:
+            await monitor.run()
+        finally:
+            del self._monitors[instance.name]
+            self._foreign_devices.pop(monitor, None)
+
+    def set_log_policy(self, policy: LogPolicy) -> None:
+        if monitor := self._monitors.get(policy.instance):
+            monitor.set_policy(policy)
+
+    async def poll_forever(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL)
+            try:
+                await self.update_report()
+            except OSError as error:
+                structlog.get_logger().warning("disk_not_measured", error=str(error))
+                await asyncio.sleep(REPORT_INTERVAL)
+
+    async def update_report(self) -> None:
+        """Replace `report` after REPORT_INTERVAL, or at once if a controller has to act on it."""
+        usages = {
+            name: replace(monitor.usage, file_system=await self.read_file_system(monitor))
+            if monitor in self._foreign_devices and monitor.data_directory.exists()
+            else monitor.usage
+            for name, monitor in list(self._monitors.items())
+        }
+        file_system = await self._measure_file_system(self._directory, None)
+        previous, report = self.report, HostDisk(file_system, self._pacer.pending_size, usages)
+        is_recent = time.monotonic() < self._reported_at + REPORT_INTERVAL
+        if previous and is_recent and _get_urgent_values(previous) == _get_urgent_values(report):
+            return
+        self.report, self._reported_at = report, time.monotonic()
+        for listener in self.listeners:
+            listener()
+        if previous and previous.get_max_pressure() < report.get_max_pressure():
+            for monitor in self._monitors.values():
+                monitor.wakeup.set()
+
+    async def read_file_system(self, monitor: InstanceDiskMonitor) -> FileSystem:
+        """Under pressure the result is exact, so that no more is purged than the disk requires."""
+        if (device := self._foreign_devices.get(monitor)) is not None:
+            return await self._measure_file_system(monitor.data_directory, device)
+        if self.report and self.report.file_system.get_pressure() is DiskPressure.NONE:
+            return self.report.file_system
+        return await self._measure_file_system(self._directory, None)
+
+    def get_max_purgeable_size(self, monitor: InstanceDiskMonitor) -> int:
+        """Return the size of the largest log that can shrink on the file system of `monitor`."""
+        monitors = self._list_monitors(self._foreign_devices.get(monitor))
+        return max((other.usage.log_size for other in monitors if not other.is_purge_blocked), default=0)
+
+    def _list_monitors(self, device: int | None) -> list[InstanceDiskMonitor]:
+        return [item for item in self._monitors.values() if self._foreign_devices.get(item) == device]
+
+    async def _measure_file_system(self, path: Path, device: int | None) -> FileSystem:
+        _, used_size, free_size = await asyncio.to_thread(shutil.disk_usage, path)
+        managed_size = sum(monitor.usage.total_size for monitor in self._list_monitors(device))
+        # The total would include the blocks that only root may use.
+        return FileSystem(used_size + free_size, free_size, managed_size)
+
+
+def _get_urgent_values(report: HostDisk) -> object:
+    return report.get_max_pressure(), [
+        (name, usage.awaits_log_release, usage.max_log_size, usage.is_stopped, usage.data_size > 0)
+        for name, usage in report.instances.items()
+    ]

@@ -1,0 +1,231 @@
+"""Measures the files of one instance and purges its log. It runs beside the instance's supervisor."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections import deque
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from ackctl.agent.storage.files import measure_directory
+from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.config.units import format_size
+from ackctl.engines.interface import EngineError, LogFile, LogInventory
+from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.disk import DiskPressure, FileSystem, InstanceDisk
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.log.purge import (
+    OldestLogFile,
+    PurgeDecision,
+    decide_purge,
+    is_purge_due,
+    should_pause_receiver,
+)
+from ackctl.protocol.messages import LogPolicy
+from ackctl.protocol.observation import InstanceState, Observation
+
+BUSY_SCAN_INTERVAL = 1.0
+IDLE_SCAN_INTERVAL = 5.0
+BUSY_LOG_RATE = 10_000
+SCANNED_FILES_PER_SECOND = 1000
+GROWTH_WINDOW = 300.0
+NOTICE_INTERVAL = 3600.0
+
+_NOTICES = {
+    PurgeDecision.PURGE_EARLY: ("log_retention_shortened", "before its size limit and its expiry"),
+    PurgeDecision.PURGE_HELD: ("log_hold_ended", "that another member may need"),
+}
+
+
+class SharedDisk(Protocol):
+    async def read_file_system(self, monitor: "InstanceDiskMonitor") -> FileSystem: ...
+
+    def get_max_purgeable_size(self, monitor: "InstanceDiskMonitor") -> int: ...
+
+
+class GrowthMeter:
+    """The mean growth of a value per second over the last GROWTH_WINDOW seconds."""
+
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, int]] = deque()
+
+    def add_sample(self, now: float, value: int) -> int:
+        self._samples.append((now, value))
+        while self._samples[0][0] < now - GROWTH_WINDOW:
+            self._samples.popleft()
+        start_time, start_value = self._samples[0]
+        return round((value - start_value) / max(now - start_time, BUSY_SCAN_INTERVAL))
+
+
+class InstanceDiskMonitor:
+    def __init__(self, instance: Instance, disk: SharedDisk) -> None:
+        self.usage = InstanceDisk(cluster=instance.cluster)
+        self.data_directory = instance.engine.context.data_directory
+        self.is_purge_blocked = False
+        self.wakeup = asyncio.Event()
+        self._instance = instance
+        self._disk = disk
+        self._released_set = EMPTY_GTID_SET
+        self._newest_file: LogFile | None = None
+        self._written_size = 0
+        self._log_meter, self._data_meter = GrowthMeter(), GrowthMeter()
+        self._notice_deadlines: dict[PurgeDecision, float] = {}
+
+    def set_policy(self, policy: LogPolicy) -> None:
+        self.usage = replace(self.usage, max_log_size=policy.max_size)
+        if policy.released_set is not None:
+            self._released_set = policy.released_set
+        self.wakeup.set()
+
+    async def run(self) -> None:
+        """Return when the instance is deleted."""
+        instance, last_error = self._instance, None
+        await instance.is_observed.wait()
+        while (observation := instance.observation) and observation.state is not InstanceState.DELETED:
+            self.wakeup.clear()
+            try:
+                interval = await self._scan_files(observation)
+            except OPERATION_ERRORS as error:
+                interval, self.is_purge_blocked = IDLE_SCAN_INTERVAL, True
+                if last_error != (last_error := describe_error(error)):
+                    instance.log.warning("log_maintenance_failed", error=last_error)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(interval):
+                    await self.wakeup.wait()
+
+    async def _scan_files(self, observation: Observation) -> float:
+        """Return the seconds until the next scan."""
+        instance = self._instance
+        if observation.state is not InstanceState.RUNNING:
+            self.is_purge_blocked = True
+            is_stopped = observation.state is InstanceState.STOPPED
+            if not (is_stopped and self.usage.is_stopped):
+                size = await asyncio.to_thread(measure_directory, self.data_directory)
+                usage = InstanceDisk(cluster=instance.cluster) if is_stopped else self.usage
+                self.usage = replace(usage, total_size=size, is_stopped=is_stopped, awaits_log_release=False)
+            return IDLE_SCAN_INTERVAL
+        async with asyncio.timeout(OPERATION_TIMEOUT):
+            if instance.is_receiver_paused and observation.held_set == observation.applied_set:
+                await instance.engine.purge_relay_log()
+            inventory = await instance.engine.read_log_inventory()
+        self._record_sizes(observation, inventory)
+        file_system = await self._disk.read_file_system(self)
+        instance.is_receiver_paused = should_pause_receiver(
+            inventory.backlog_size, file_system, is_paused=instance.is_receiver_paused
+        )
+        decision = await self._purge_files(inventory, file_system)
+        self.usage = replace(self.usage, awaits_log_release=decision is PurgeDecision.AWAIT_RELEASE)
+        is_busy = self.usage.log_write_rate > BUSY_LOG_RATE or file_system.get_pressure()
+        interval = BUSY_SCAN_INTERVAL if is_busy else IDLE_SCAN_INTERVAL
+        return max(interval, len(inventory.files) / SCANNED_FILES_PER_SECOND)
+
+    def _record_sizes(self, observation: Observation, inventory: LogInventory) -> None:
+        files, now = inventory.files, time.monotonic()
+        if previous := self._newest_file:
+            for file in reversed(files):
+                self._written_size += file.size
+                if file.path == previous.path:
+                    self._written_size -= min(previous.size, file.size)
+                    break
+        self._newest_file = files[-1] if files else None
+        log_size = sum(file.size for file in files)
+        data_size = observation.data_size + observation.recovery_size
+        self.usage = replace(
+            self.usage,
+            total_size=data_size + log_size + inventory.relay_log_size,
+            data_size=data_size,
+            data_growth_rate=self._data_meter.add_sample(now, observation.data_size),
+            log_size=log_size,
+            log_write_rate=self._log_meter.add_sample(now, self._written_size),
+            log_seconds=max(0, round(time.time() - files[0].modified_at)) if files else 0,
+            relay_log_size=inventory.relay_log_size,
+            is_stopped=False,
+        )
+
+    async def _purge_files(self, inventory: LogInventory, file_system: FileSystem) -> PurgeDecision:
+        """Purge one file at a time. Return the decision about the oldest file that remains."""
+        files = inventory.files
+        for index, file in enumerate(files[:-1]):
+            decision = await self._decide_purge(inventory, index, file_system.get_pressure())
+            self.is_purge_blocked = decision is PurgeDecision.AWAIT_RELEASE or (
+                decision is PurgeDecision.KEEP and file_system.get_pressure() >= DiskPressure.HIGH
+            )
+            if decision in (PurgeDecision.KEEP, PurgeDecision.AWAIT_RELEASE):
+                return decision
+            # The largest logs go first, so that a busy cluster does not cost a quiet one its history.
+            is_small = 2 * self.usage.log_size < self._disk.get_max_purgeable_size(self)
+            if decision is not PurgeDecision.PURGE and is_small:
+                return PurgeDecision.KEEP
+            try:
+                is_purged = await self._purge_file(file, files[index + 1])
+            except EngineError:
+                await self._end_log_holders(file_system)
+                raise
+            if not is_purged:
+                await self._end_log_holders(file_system)
+                break
+            self._report_purge(decision, file_system)
+            file_system = await self._disk.read_file_system(self)
+        self.is_purge_blocked = True
+        return PurgeDecision.KEEP
+
+    async def _decide_purge(
+        self, inventory: LogInventory, index: int, pressure: DiskPressure
+    ) -> PurgeDecision:
+        instance, file, max_size = self._instance, inventory.files[index], self.usage.max_log_size
+        later_size, age = self.usage.log_size - file.size, time.time() - file.modified_at
+        if pressure < DiskPressure.HIGH and not is_purge_due(later_size, age, max_size, inventory.expiry):
+            return PurgeDecision.KEEP
+        async with asyncio.timeout(OPERATION_TIMEOUT):
+            end_set = await instance.engine.read_previous_set(inventory.files[index + 1])
+            file_set = end_set - await instance.engine.read_previous_set(file)
+        configuration = instance.configuration
+        if file_set & configuration.errant_set:
+            return PurgeDecision.KEEP  # The export reads them from the log.
+        is_held = isinstance(configuration.role, PrimaryRole) and configuration.role.retains_logs
+        oldest_file = OldestLogFile(
+            later_file_count=len(inventory.files) - index - 1,
+            later_size=later_size,
+            age=age,
+            is_released=file_set <= self._released_set and not is_held,
+        )
+        return decide_purge(oldest_file, max_size, inventory.expiry, pressure)
+
+    async def _purge_file(self, file: LogFile, next_file: LogFile) -> bool:
+        """Return False if the engine keeps the file for a connected reader."""
+        # While the file is open here, the engine's unlink frees no block, so it holds its locks only briefly.
+        with await asyncio.to_thread(open, file.path, "rb") as open_file:
+            async with asyncio.timeout(OPERATION_TIMEOUT):
+                await self._instance.engine.purge_log(next_file)
+            if await asyncio.to_thread(os.path.exists, file.path):
+                return False
+            await self._instance.host.deletion_pacer.close_purged_file(open_file, file.size)
+        usage = self.usage
+        self.usage = replace(
+            usage, log_size=usage.log_size - file.size, total_size=usage.total_size - file.size
+        )
+        return True
+
+    async def _end_log_holders(self, file_system: FileSystem) -> None:
+        """A backup ends only where a full disk would stop writes."""
+        instance = self._instance
+        if file_system.get_pressure() is not DiskPressure.EXHAUSTED:
+            return
+        is_primary = isinstance(instance.configuration.role, PrimaryRole)
+        async with asyncio.timeout(OPERATION_TIMEOUT):
+            count = await instance.engine.end_log_holders(includes_backups=is_primary)
+        if count:
+            free_size = format_size(file_system.free_size)
+            instance.add_notice(
+                "log_holders_ended", f"ended {count} sessions that held log: {free_size} is free"
+            )
+
+    def _report_purge(self, decision: PurgeDecision, file_system: FileSystem) -> None:
+        now = time.monotonic()
+        if decision in _NOTICES and now >= self._notice_deadlines.get(decision, now):
+            self._notice_deadlines[decision] = now + NOTICE_INTERVAL
+            kind, detail = _NOTICES[decision]
+            free_size, capacity = format_size(file_system.free_size), format_size(file_system.capacity)
+            self._instance.add_notice(kind, f"purging log {detail}: {free_size} of {capacity} is free")

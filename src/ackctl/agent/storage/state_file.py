@@ -1,0 +1,129 @@
+"""What the agent remembers about one instance across its own restarts."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct, field
+
+from ackctl.agent.replica.log_continuity import LogContinuity
+from ackctl.agent.shielding import shield_operation
+from ackctl.agent.storage.fingerprint import DirectoryFingerprint
+from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Version
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.instance.provisioning import ProvisioningPhase, ProvisioningState
+from ackctl.protocol.observation import CloneTiming, Exposure, Notice
+from ackctl.transport.files import sync_directory, write_private_file
+from ackctl.transport.settings import SettingsError
+
+STATE_FORMAT_VERSION = 2
+STATE_FILE_NAME = "state.json"
+
+
+class AckGuarantee(Struct, frozen=True):
+    """The engine values on which the successes reported to clients depend."""
+
+    ack_count: int
+    fallback_count: int
+
+
+class SemiSyncPeriod(Struct, frozen=True):
+    """Outside `earlier_set`, the storage engine has committed only transactions that had their acks."""
+
+    incarnation: str
+    fallback_count: int
+    earlier_set: GtidSet
+
+    def is_continued_by(self, other: "SemiSyncPeriod") -> bool:
+        return (self.incarnation, self.fallback_count) == (other.incarnation, other.fallback_count)
+
+
+class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = STATE_FORMAT_VERSION
+    configuration: Configuration
+    port: int = 0
+    provisioning: ProvisioningState = ProvisioningState()
+    clones_aborted_at: Version = INITIAL_VERSION
+    clone_timing: CloneTiming | None = None
+    incarnation: str | None = None
+    """None from the start of a process until its first answer."""
+    log_continuity: LogContinuity | None = None
+    fingerprint: DirectoryFingerprint | None = field(default=None, name="seal")
+    """Set from the stop of a removed instance until its files have been checked for a reuse."""
+    guarantee: AckGuarantee | None = None
+    """Stored before the gate of a primary opens, and cleared only after no client can get a success."""
+    semi_sync_period: SemiSyncPeriod | None = None
+    """It outlives the process, and is cleared before a release of commits or a recovery."""
+    released_at: Version | None = None
+    is_handed_over: bool = False
+    """A released server has its standalone settings. From then on its files belong to the operator."""
+    exported_set: GtidSet = EMPTY_GTID_SET
+    exposure: Exposure | None = None
+    notices: tuple[Notice, ...] = ()
+
+
+def _migrate_provisioning_v1(document: dict[str, Any]) -> None:
+    attempt = document.pop("attempt") or {}
+    if document.pop("has_had_data"):
+        has_answered = document["incarnation"] or document["configuration"]["incarnation"]
+        phase = ProvisioningPhase.CATCHING_UP if has_answered else ProvisioningPhase.RECOVERING
+    elif attempt.get("error"):
+        phase = ProvisioningPhase.FAILED
+    else:
+        phase = ProvisioningPhase.COPYING if attempt.get("is_initialized") else ProvisioningPhase.EMPTY
+    document["provisioning"] = {
+        "phase": phase,
+        "attempt": attempt.get("number"),
+        "error": attempt.get("error"),
+    }
+
+
+class StateFile:
+    """`current` includes every update. `durable` is what the last completed `flush` wrote."""
+
+    def __init__(self, directory: Path, state: StoredState, *, is_durable: bool = False) -> None:
+        self.directory = directory
+        self.current = state
+        self.durable = state if is_durable else None
+        self._lock = asyncio.Lock()
+
+    @classmethod
+    def load(cls, path: Path) -> "StateFile":
+        try:
+            document = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+            if document.get("format_version") == 1:
+                _migrate_provisioning_v1(document)
+                document["format_version"] = 2
+            if (format_version := document.get("format_version")) != STATE_FORMAT_VERSION:
+                raise SettingsError(
+                    f"{path}: format_version={format_version}; this agent reads {STATE_FORMAT_VERSION}"
+                )
+            return cls(path.parent, msgspec.convert(document, StoredState), is_durable=True)
+        except (OSError, KeyError, msgspec.DecodeError) as error:
+            raise SettingsError(f"{path}: cannot read the instance's state: {error}") from error
+
+    def update(self, **changes: Any) -> None:
+        self.current = msgspec.structs.replace(self.current, **changes)
+
+    async def save(self, **changes: Any) -> None:
+        self.update(**changes)
+        await self.flush()
+
+    async def flush(self) -> None:
+        if self.current != self.durable:
+            # Cancellation does not stop the thread, so it must not release the lock either.
+            await shield_operation(self._write_current_state())
+
+    async def _write_current_state(self) -> None:
+        async with self._lock:
+            state = self.current
+            if state != self.durable:
+                await asyncio.to_thread(self._replace_file, msgspec.json.encode(state))
+                self.durable = state
+
+    def _replace_file(self, content: bytes) -> None:
+        if self.durable is None:
+            self.directory.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(self.directory.parent)
+        write_private_file(self.directory / STATE_FILE_NAME, content, is_durable=True)

@@ -1,0 +1,1 @@
+"""The lifecycle of instances, and the application of their configurations."""

@@ -1,0 +1,123 @@
+"""Carries out a configuration's `Preparation`, and closes the sessions that a demoted primary has kept."""
+
+import math
+import time
+
+from ackctl.agent.supervision.instance import Instance
+from ackctl.engines.interface import ClientSession
+from ackctl.protocol.configuration import Preparation, PreparationKind, ReplicaRole, Role
+from ackctl.protocol.node.engine_status import EngineStatus
+
+LONG_WRITE_DURATION = 1.0
+ROUTING_DELAY = 1.0
+"""Seconds for which a load balancer may send new connections after the health check has begun to fail."""
+HEALTH_CHECK_MAX_AGE = 10.0
+"""Without a check within this many seconds, no load balancer routes to the instance."""
+PREPARATION_POLL_INTERVAL = 0.05
+WRITER_POLL_INTERVAL = 0.2
+"""Listing the sessions at each of the frequent polls of a switchover would prolong its stall."""
+
+
+def _find_demotion_blocker(sessions: list[ClientSession]) -> str | None:
+    return _describe_sessions(
+        [
+            session
+            for session in sessions
+            if session.holds_backup_lock
+            or session.may_run_schema_change
+            or (session.is_writing and session.duration >= LONG_WRITE_DURATION)
+        ]
+    )
+
+
+def _describe_sessions(sessions: list[ClientSession]) -> str | None:
+    if not sessions:
+        return None
+    oldest = max(sessions, key=lambda session: (not session.is_idle, session.duration))
+    others = f" and {len(sessions) - 1} more" if len(sessions) > 1 else ""
+    return f"session {oldest.session_id} of user {oldest.user} ({oldest.activity}){others}"
+
+
+class ClientMonitor:
+    """Valid for one incarnation."""
+
+    def __init__(self, instance: Instance) -> None:
+        self._instance = instance
+        self.blocker: str | None = None
+        self._completed_preparation: Preparation | None = None
+        self._drain_timeout: float | None = None
+        """Set from the preparation of a demotion until the last of its sessions has ended."""
+        self._writable_at = self._writers_listed_at = -math.inf
+        self._writer_ids: set[int] = set()
+        """The sessions whose clients connected to this replica when it was the primary."""
+
+    async def enforce_policy(self, preparation: Preparation | None, role: Role, status: EngineStatus) -> None:
+        instance, now = self._instance, time.monotonic()
+        if preparation is None or preparation.kind is not PreparationKind.STOP:
+            instance.drain_started_at = None
+        elif instance.drain_started_at is None:
+            instance.drain_started_at = now
+        if not status.is_read_only:
+            self._drain_timeout, self._writer_ids = None, set()
+        if not isinstance(role, ReplicaRole):
+            self._writable_at = now
+        elif self._drain_timeout is not None and self._is_writer_poll_due(role, now):
+            self._writers_listed_at = now
+            await self._close_writers(now - self._writable_at, self._drain_timeout)
+        self.blocker = await self._advance_preparation(preparation, status) if preparation else None
+
+    def _is_writer_poll_due(self, role: ReplicaRole, now: float) -> bool:
+        """A watch announces the next switchover. The delay is bounded, because barriers have watches too."""
+        is_watched = role.source is not None and now - self._instance.watches.added_at < WRITER_POLL_INTERVAL
+        return now - self._writers_listed_at >= WRITER_POLL_INTERVAL * (2 if is_watched else 1)
+
+    async def _advance_preparation(self, preparation: Preparation, status: EngineStatus) -> str | None:
+        engine = self._instance.engine
+        match preparation.kind:
+            case PreparationKind.SERVICE:
+                return await engine.warm_up_cache()
+            case PreparationKind.STOP:
+                return await self._drain_readers()
+            case PreparationKind.DEMOTION if not status.is_read_only:
+                self._drain_timeout = preparation.timeout
+                return _find_demotion_blocker(await engine.list_client_sessions())
+            case PreparationKind.PROMOTION if preparation != self._completed_preparation:
+                sessions = await engine.list_client_sessions()
+                if lock_holders := [session for session in sessions if session.holds_backup_lock]:
+                    return _describe_sessions(lock_holders)
+                await engine.prepare_promotion(preparation.replicas)
+                self._completed_preparation = preparation
+        return None
+
+    async def _close_writers(self, elapsed_seconds: float, timeout: float) -> None:
+        """A client cannot tell whether a write on a closed connection has run, so its refusal comes first."""
+        engine = self._instance.engine
+        sessions = [session for session in await engine.list_client_sessions() if not session.is_operator]
+        if elapsed_seconds > ROUTING_DELAY and self._writer_ids:
+            sessions = [session for session in sessions if session.session_id in self._writer_ids]
+        self._writer_ids = {session.session_id for session in sessions}
+        await engine.end_sessions(
+            {
+                session.session_id
+                for session in sessions
+                # An open write transaction cannot commit, and its locks block the applier.
+                if session.was_write_refused
+                or ((session.is_idle or session.is_writing) and elapsed_seconds >= timeout)
+            }
+        )
+        if elapsed_seconds > ROUTING_DELAY and not sessions:
+            self._drain_timeout = None
+
+    async def _drain_readers(self) -> str | None:
+        instance, now = self._instance, time.monotonic()
+        is_routed = now - instance.replica_checked_at < HEALTH_CHECK_MAX_AGE
+        if is_routed and now - (instance.drain_started_at or now) < ROUTING_DELAY:
+            return "load balancers to notice its failed health check"
+        sessions = await instance.engine.list_client_sessions()
+        idle_ids = {session.session_id for session in sessions if session.is_idle} - self._writer_ids
+        operator_ids = {session.session_id for session in sessions if session.is_operator}
+        await instance.engine.end_sessions(idle_ids - operator_ids)
+        # A session that has begun a statement since the list was read is not ended, so the next list decides.
+        return _describe_sessions(
+            [session for session in sessions if session.session_id not in idle_ids & operator_ids]
+        )

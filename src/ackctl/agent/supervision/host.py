@@ -1,0 +1,275 @@
+"""The instances of one host, and the controllers that observe them."""
+
+import asyncio
+import fcntl
+import re
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from ackctl.agent.primary.leases import LeaseExchange
+from ackctl.agent.replica.controller_probe import ControllerProbe
+from ackctl.agent.settings import AgentSettings
+from ackctl.agent.storage import tombstones
+from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.agent.storage.host_monitor import HostDiskMonitor
+from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile, StoredState
+from ackctl.agent.supervision.instance import OPERATION_ERRORS, HostServices, Instance
+from ackctl.agent.supervision.ports import find_free_port
+from ackctl.agent.supervision.program_version import MysqldVersion
+from ackctl.agent.supervision.supervisor import Supervisor
+from ackctl.agent.transfer.donor import CloneSources
+from ackctl.agent.transfer.start_pacer import pace_first_start
+from ackctl.engines.interface import Engine, InstanceContext
+from ackctl.engines.registry import create_engine
+from ackctl.protocol.configuration import Configuration, Lifecycle
+from ackctl.protocol.messages import Watch
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.recovery.identity import find_identity_conflict, is_promotion_in_epoch
+from ackctl.transport.client import create_session
+from ackctl.transport.files import write_private_file
+from ackctl.transport.settings import SettingsError
+from ackctl.transport.tokens import ensure_token
+
+INSTANCE_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
+TRASH_DIRECTORY_NAME = ".trash"
+ANSWER_DELAY = 0.05
+"""A configuration that takes longer to apply is first reported as accepted only."""
+FLUSH_RETRY_DELAY = 1.0
+SHUTDOWN_GATE_TIMEOUT = 2.0
+
+EngineFactory = Callable[[InstanceContext], Engine]
+
+
+class InvalidMessageError(ValueError):
+    """A controller sent a message that no correct controller sends."""
+
+
+class Host:
+    def __init__(
+        self, settings: AgentSettings, http_session: aiohttp.ClientSession, engine_factory: EngineFactory
+    ) -> None:
+        self.settings = settings
+        self.listeners: set[Callable[[Observation], None]] = set()
+        self.controller_probes: set[ControllerProbe] = set()
+        self._directory = Path(settings.state_directory).absolute() / "instances"
+        self._directory.mkdir(exist_ok=True)
+        deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
+        self.disk = HostDiskMonitor(self._directory, deletion_pacer)
+        self.leases = LeaseExchange(settings, http_session)
+        self.mysqld_version = MysqldVersion(settings.mysqld_path)
+        self._services = HostServices(
+            settings=settings,
+            http_session=http_session,
+            leases=self.leases,
+            create_engine=engine_factory,
+            allocate_port=self._allocate_port,
+            list_instances=lambda: self.instances.values(),
+            deletion_pacer=deletion_pacer,
+            push_observation=self._push_observation,
+            is_controller_connected=lambda: bool(self.controller_probes),
+            probe_controllers=self._probe_controllers,
+        )
+        self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._instance_tasks: dict[str, list[asyncio.Task[None]]] = {}
+        self.clone_sources: dict[str, CloneSources] = {}
+        self.instances: dict[str, Instance] = {
+            path.parent.name: Instance(StateFile.load(path), self._services)
+            for path in self._directory.glob(f"*/{STATE_FILE_NAME}")
+        }
+        self._previous_port = max(self._get_assigned_ports(), default=0)
+
+    async def start_supervisors(self) -> None:
+        """Return when every instance has an observation, so that no report omits one."""
+        for instance in self.instances.values():
+            self._supervise_instance(instance)
+        for instance in list(self.instances.values()):
+            await instance.is_observed.wait()
+        await self.mysqld_version.refresh_value()
+        self._start_task(self.mysqld_version.poll_forever())
+        await self.disk.update_report()
+        self._start_task(self.disk.poll_forever())
+        self._start_task(self._services.deletion_pacer.empty_trash_forever())
+
+    async def stop_instances(self) -> None:
+        """Stop every process through its gate. One failure does not keep the others from stopping."""
+        stops = (
+            _close_gate_and_stop(instance)
+            for instance in self.instances.values()
+            if instance.configuration.lifecycle is not Lifecycle.RELEASED
+        )
+        for result in await asyncio.gather(*stops, return_exceptions=True):
+            if result is not None:
+                raise result
+
+    async def close(self) -> None:
+        """Leave every process running."""
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self.leases.close()
+        await asyncio.gather(*(instance.engine.disconnect() for instance in self.instances.values()))
+
+    def get_observations(self) -> list[Observation]:
+        return [instance.observation for instance in self.instances.values() if instance.observation]
+
+    def get_instance_directory(self, name: str) -> Path:
+        if not INSTANCE_NAME_PATTERN.fullmatch(name):
+            raise InvalidMessageError(f"instance={name!r} does not match {INSTANCE_NAME_PATTERN.pattern}")
+        return self._directory / name
+
+    def add_instance(self, state_file: StateFile) -> Instance:
+        instance = Instance(state_file, self._services)
+        self.instances[instance.name] = instance
+        self._supervise_instance(instance)
+        return instance
+
+    def configure_instance(self, configuration: Configuration) -> None:
+        name = configuration.instance
+        instance = self.instances.get(name)
+        if instance is None:
+            if tombstones.is_delayed_creation(self.instances.values(), configuration):
+                return
+            self.add_instance(
+                StateFile(self.get_instance_directory(name), StoredState(configuration=configuration))
+            )
+        elif instance.cluster != configuration.cluster:
+            raise InvalidMessageError(
+                f"instance={name} belongs to cluster={instance.cluster}, not cluster={configuration.cluster}"
+            )
+        elif conflict := find_identity_conflict(instance.state_file.current.configuration, configuration):
+            instance.log.warning("configuration_rejected", detail=conflict)
+            instance.push_observation()
+        elif is_promotion_in_epoch(
+            instance.state_file.current.configuration, configuration, instance.get_closed_epoch()
+        ):
+            instance.log.warning("configuration_rejected", detail="a recovery has ended its epoch")
+        elif instance.accept_configuration(configuration):
+            self._start_task(self._store_configuration(instance))
+        elif instance.observation and instance.observation.accepted_version >= configuration.version:
+            instance.push_observation()
+
+    def close_epochs(self, clusters: Collection[str]) -> None:
+        """Keep a recovery's reading true until its configurations arrive."""
+        for instance in self.instances.values():
+            if instance.cluster in clusters:
+                instance.close_epoch()
+
+    def add_watch(self, watch: Watch) -> None:
+        if instance := self.instances.get(watch.instance):
+            instance.watches.add_watch(watch.gtid_set, time.monotonic())
+            instance.wake_up()
+
+    async def _store_configuration(self, instance: Instance) -> None:
+        """Runs beside the supervisor, which can be blocked by an engine that does not answer."""
+        try:
+            await instance.state_file.flush()
+        except OSError as error:
+            instance.amend_observation(error=f"cannot store the agent's state: {error}")
+            await asyncio.sleep(FLUSH_RETRY_DELAY)
+            instance.wake_up()
+            return
+        instance.wake_up()
+        await asyncio.sleep(ANSWER_DELAY)
+        instance.amend_observation(accepted_version=instance.configuration.version)
+
+    def _supervise_instance(self, instance: Instance) -> None:
+        self.clone_sources[instance.name] = sources = CloneSources(instance)
+        self._instance_tasks[instance.name] = [
+            self._start_task(sources.throttle_forever()),
+            self._start_task(pace_first_start(instance)),
+            self._start_task(Supervisor(instance).run()),
+            self._start_task(self.disk.monitor_instance(instance)),
+        ]
+
+    def _drop_excess_tombstones(self, deleted: Instance) -> None:
+        for instance in tombstones.find_excess_tombstones(self.instances.values(), deleted.configuration):
+            del self.instances[instance.name], self.clone_sources[instance.name]
+            for task in self._instance_tasks.pop(instance.name):
+                task.cancel()
+            self._start_task(asyncio.to_thread(tombstones.delete_tombstone, instance))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    def _probe_controllers(self, cluster: str) -> bool:
+        now = time.monotonic()
+        probes = [probe for probe in self.controller_probes if cluster in probe.clusters]
+        # Every probe is checked, so that their timeouts run concurrently.
+        return sum(probe.check_responsiveness(now) for probe in probes) > 0
+
+    def _get_assigned_ports(self) -> set[int]:
+        return {instance.state_file.current.port for instance in self.instances.values()}
+
+    def _allocate_port(self) -> int:
+        self._previous_port = find_free_port(self.settings, self._get_assigned_ports(), self._previous_port)
+        return self._previous_port
+
+    def _push_observation(self, observation: Observation) -> None:
+        for listener in self.listeners:
+            listener(observation)
+        if observation.state is InstanceState.DELETED and (
+            deleted := self.instances.get(observation.instance)
+        ):
+            self._drop_excess_tombstones(deleted)
+
+
+def _ensure_agent_id(path: Path) -> str:
+    try:
+        if not path.exists():
+            write_private_file(path, secrets.token_hex(8), is_durable=True)
+        return path.read_text().strip()
+    except OSError as error:
+        raise SettingsError(f"{path}: cannot store the agent's ID: {error.strerror}") from error
+
+
+async def _close_gate_and_stop(instance: Instance) -> None:
+    """An engine that does not answer is stopped with its gate open, which `Engine.stop` makes safe too."""
+    try:
+        if instance.has_process():
+            async with asyncio.timeout(SHUTDOWN_GATE_TIMEOUT):
+                await instance.engine.connect()
+                await instance.engine.set_gate(is_open=False)
+            instance.log.info("gate_closed", detail="the host stops its instances")
+    except OPERATION_ERRORS as error:
+        instance.log.warning(
+            "gate_not_closed", error=str(error) or f"no answer in {SHUTDOWN_GATE_TIMEOUT:g}s"
+        )
+    finally:
+        await instance.stop_process()
+    instance.log.info("instance_stopped")
+
+
+@asynccontextmanager
+async def open_host(
+    settings: AgentSettings, engine_factory: EngineFactory = create_engine
+) -> AsyncIterator[Host]:
+    """Lock the state directory and load its instances. Two agents on one directory would break fencing."""
+    directory = Path(settings.state_directory)
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock_file = (directory / "agent.lock").open("w")
+    except OSError as error:
+        raise SettingsError(f"state_directory={directory} is not writable: {error.strerror}") from error
+    with lock_file:
+        try:
+            # Unlike flock, a record lock is not inherited by a forked database process.
+            fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            raise SettingsError(f"state_directory={directory} is in use by another agent") from error
+        ensure_token(settings.security.token_file)
+        async with create_session(settings.security) as http_session:
+            host = Host(settings, http_session, engine_factory)
+            try:
+                yield host
+            finally:
+                await host.close()

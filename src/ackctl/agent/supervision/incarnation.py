@@ -1,0 +1,488 @@
+"""Configures and observes one run of a database process. One task does both, so reports are consistent."""
+
+import asyncio
+import time
+from typing import Any
+
+from msgspec.structs import replace
+
+from ackctl.agent.primary.backup_wait import BackupWait
+from ackctl.agent.primary.commit_meter import CommitMeter
+from ackctl.agent.primary.leases import LeaseGrantor
+from ackctl.agent.primary.no_op_writer import NoOpWriter
+from ackctl.agent.primary.predecessor import PredecessorFence
+from ackctl.agent.primary.write_gate import WriteGate
+from ackctl.agent.replica.received_log import RelayLogRepair, track_received_log
+from ackctl.agent.replica.replica_monitor import ReplicaMonitor
+from ackctl.agent.replica.replication_repair import ReplicationRepair
+from ackctl.agent.storage.log_tail import (
+    find_markers,
+    needs_stop_for_demotion,
+    stop_when_deposed,
+    track_semi_sync,
+)
+from ackctl.agent.supervision.activities import ActivityTracker, select_reported_activities
+from ackctl.agent.supervision.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
+from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.supervision.provisioning import abort_abandoned_clones
+from ackctl.agent.supervision.roles import (
+    DemotionBlockedError,
+    apply_role,
+    begin_prepared_demotion,
+    close_gate,
+    find_differences,
+    find_guarantee_violation,
+)
+from ackctl.agent.supervision.warning_filter import WarningFilter
+from ackctl.agent.timing import MIN_POLL_INTERVAL, Backoff, RateMeter, align_interval, get_wait_poll_interval
+from ackctl.agent.transfer.catch_up import CatchUpPacer
+from ackctl.engines.interface import EngineError
+from ackctl.protocol.configuration import (
+    FENCED_ROLE,
+    Configuration,
+    Disposition,
+    PreparationKind,
+    PrimaryRole,
+    ReplicaRole,
+    Role,
+    Version,
+)
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.observation import InstanceState
+
+UNRESPONSIVE_TIMEOUT = 2.0
+BUSY_APPLY_RATE = 2.0
+"""Above this many transactions per second, the instance has more than heartbeats to process."""
+BUSY_PRIMARY_POLL_INTERVAL = 0.1
+IDLE_PRIMARY_POLL_INTERVAL = 0.5
+BUSY_REPLICA_POLL_INTERVAL = 0.25
+IDLE_REPLICA_POLL_INTERVAL = 1.0
+HANDOVER_DURATION = 0.1
+"""A primary is read-only within this many seconds of the watch that accompanies that order."""
+MAX_REUSED_STATUS_AGE = 0.025
+
+
+class IncarnationMonitor:
+    def __init__(self, instance: Instance) -> None:
+        self._instance = instance
+        self._settings = instance.host.settings
+        self._gate = WriteGate(instance)
+        self._grantor = LeaseGrantor(instance.name, instance.wake_up)
+        self._predecessor_fence = PredecessorFence(instance)
+        self._catch_up_pacer = CatchUpPacer(instance)
+        self._backup_wait = BackupWait(instance)
+        self._status: EngineStatus | None = None
+        self._applied_configuration: Configuration | None = None
+        """The last one whose effective role was read back, unless a setting has drifted since."""
+        self._role: Role = FENCED_ROLE
+        self._role_changed_at = time.monotonic()
+        self._error: str | None = None
+        self._flush_task: asyncio.Task[None] | None = None
+        self._flush_error: str | None = None
+        self._unresponsive_timer: asyncio.TimerHandle | None = None
+        self._stop_task: asyncio.Task[None] | None = None
+        self._repair = ReplicationRepair(instance)
+        self._relay_log_repair = RelayLogRepair(instance)
+        self._activity_tracker = ActivityTracker()
+        self._activities: dict[ActivityKind, Activity] = {}
+        self._read_at = time.monotonic()
+        """When the last status read began."""
+        self._observed_seconds = 0.0
+        """A clock that omits pauses of this host, during which no activity could progress."""
+        self._apply_meter = RateMeter()
+        self._commit_meter: CommitMeter | None = None
+        self._warning_filter = WarningFilter()
+        self._replica_monitor = ReplicaMonitor(instance)
+        self._clients = ClientMonitor(instance)
+        self._refused_demotion: tuple[Configuration, str] | None = None
+        """The configuration and its blocker. Each further attempt would stall the writes again."""
+        self._no_op_writer = NoOpWriter(instance)
+        self._safe_applied_set: GtidSet | None = None
+        self._marker_set = EMPTY_GTID_SET
+
+    async def run(self) -> None:
+        """Return when the process must stop. The caller cancels this when the process exits."""
+        instance = self._instance
+        backoff = Backoff(0.01, 0.2)
+        is_connected = False
+        try:
+            while (
+                instance.configuration.is_supervised
+                and not instance.is_restart_ordered()
+                and instance.engine.has_data_files()
+            ):
+                try:
+                    self._start_unresponsive_timer()
+                    async with asyncio.timeout(OPERATION_TIMEOUT):
+                        if not is_connected:
+                            await self._connect()
+                            is_connected = True
+                        status = await self._reconcile()
+                except OPERATION_ERRORS as error:
+                    instance.detect_unordered_shutdown()
+                    if is_connected:
+                        await self._handle_failure(error)
+                    else:
+                        self._error = describe_error(error)
+                    is_connected = False
+                    timeout = backoff.schedule_retry(time.monotonic())
+                else:
+                    backoff.reset()
+                    timeout = align_interval(self._get_poll_interval(status), time.monotonic())
+                self._start_state_flush()
+                await instance.wait_for_wakeup(timeout)
+        finally:
+            self._cancel_unresponsive_timer()
+            self._gate.stop_watchdog()
+            self._gate.cancel_markers()
+            instance.host.leases.remove_instance(self._grantor)
+            self._predecessor_fence.update_predecessors(FENCED_ROLE, None)
+            self._catch_up_pacer.close_proxy()
+            self._no_op_writer.cancel_commits()
+
+    async def _connect(self) -> None:
+        self._gate.cancel_markers()
+        await self._instance.engine.disconnect()
+        await self._instance.engine.connect()
+
+    async def _handle_failure(self, error: Exception) -> None:
+        """Report the failure with a fresh status if the engine still answers."""
+        if (description := describe_error(error)) != self._error:
+            self._instance.log.warning("engine_operation_failed", error=description)
+        self._error = description
+        try:
+            async with asyncio.timeout(UNRESPONSIVE_TIMEOUT):
+                status = await self._check_guarantee(await self._read_status())
+                if isinstance(self._role, PrimaryRole):
+                    status = await self._enforce_gate_policy(self._role, status, may_only_close=True)
+        except OPERATION_ERRORS:
+            return
+        if find_differences(self._settings, self._role, status):
+            self._withdraw_confirmation()
+        self._publish_status(status)
+
+    def _start_state_flush(self) -> None:
+        """The gate and the reports must not wait for the disk."""
+        state_file = self._instance.state_file
+        is_needed = state_file.current != state_file.durable or self._flush_error
+        if is_needed and (self._flush_task is None or self._flush_task.done()):
+            self._flush_task = asyncio.create_task(self._flush_state())
+
+    async def _flush_state(self) -> None:
+        try:
+            await self._instance.state_file.flush()
+        except OSError as error:
+            self._flush_error = f"cannot store the agent's state: {error}"
+            self._instance.amend_observation(error=self._flush_error)
+        else:
+            self._flush_error = None
+
+    async def _read_status(self) -> EngineStatus:
+        self._gate.collect_barrier()
+        read_at = time.monotonic()
+        status = self._track_activities(await self._instance.engine.read_status(), read_at)
+        self._cancel_unresponsive_timer()
+        state_file = self._instance.state_file
+        if status.skips_fsync:
+            self._instance.verify_unsynced_writes()
+        if status.incarnation != state_file.current.incarnation:
+            if state_file.current.guarantee is not None:
+                self._instance.record_exposure("the process was restarted without the agent")
+            self._withdraw_confirmation()
+            self._gate.stop_watchdog()
+            self._role = FENCED_ROLE
+            state_file.update(incarnation=status.incarnation, released_at=None)
+        track_semi_sync(self._instance, status)
+        await track_received_log(self._instance, status)
+        return self._repair.add_pause_error(self._role, status)
+
+    def _track_activities(self, status: EngineStatus, read_at: float) -> EngineStatus:
+        """Return `status`, in which a stalled log counts as failed."""
+        self._observed_seconds += min(read_at - self._read_at, IDLE_REPLICA_POLL_INTERVAL)
+        self._read_at = read_at
+        self._activities = self._activity_tracker.add_samples(status.activities, self._observed_seconds)
+        is_log_stalled = self._activities.get(ActivityKind.LOG_WRITE) == Activity(ActivityState.STALLED)
+        return replace(status, is_log_failed=True) if is_log_stalled else status
+
+    async def _enforce_gate_policy(
+        self, role: PrimaryRole, status: EngineStatus, *, may_only_close: bool = False
+    ) -> EngineStatus:
+        is_changed = await self._gate.enforce_policy(
+            role, status, self._read_at, may_only_close=may_only_close
+        )
+        return await self._read_status() if is_changed else status
+
+    async def _reconcile(self) -> EngineStatus:
+        instance = self._instance
+        configuration = instance.configuration
+        if configuration is not self._applied_configuration:
+            instance.engine.declare_settings(configuration.engine_settings)
+        if reused_status := self._get_reusable_status(configuration):
+            self._cancel_unresponsive_timer()
+        status = await self._check_guarantee(reused_status or await self._read_status())
+        if self._relay_log_repair.is_needed(status):
+            self._withdraw_confirmation()
+            await self._relay_log_repair.discard_log(status)
+            status = await self._read_status()
+        if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
+            instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
+            self._withdraw_confirmation()
+        if await self._backup_wait.has_ended(status):
+            self._withdraw_confirmation()
+        if self._refused_demotion and (
+            self._refused_demotion[0] is not configuration or not status.is_gate_open
+        ):
+            self._refused_demotion = None
+        if configuration is not self._applied_configuration and self._refused_demotion is None:
+            try:
+                status = await self._apply_configuration(configuration, status)
+            except DemotionBlockedError as error:
+                self._refused_demotion = configuration, str(error)
+                status = await self._check_guarantee(await self._read_status())
+        if isinstance(self._role, PrimaryRole):
+            status = await self._enforce_gate_policy(self._role, status)
+            self._no_op_writer.start_missing_commits(self._role, status)
+        else:
+            if await self._repair.enforce_policy(self._role, status):
+                status = await self._read_status()
+            await self._relay_log_repair.delete_obsolete_copies(self._role, status)
+            await self._replica_monitor.enforce_policy(
+                self._role, status, is_source_leased=self._is_source_leased()
+            )
+        await self._clients.enforce_policy(configuration.preparation, self._role, status)
+        self._error = None
+        self._publish_status(status)
+        return status
+
+    def _get_reusable_status(self, configuration: Configuration) -> EngineStatus | None:
+        """In a switchover, a replica leaves its source without a further read. Writes wait for that."""
+        old_role, new_role = self._role, configuration.role
+        if not (self._applied_configuration and isinstance(old_role, ReplicaRole) and old_role.serving):
+            return None
+        is_handover = isinstance(new_role, PrimaryRole) or (
+            new_role.serving and new_role.source != old_role.source
+        )
+        is_recent = self._error is None and time.monotonic() - self._read_at < MAX_REUSED_STATUS_AGE
+        is_new = configuration is not self._applied_configuration
+        return self._status if is_new and is_handover and is_recent else None
+
+    async def _check_guarantee(self, status: EngineStatus) -> EngineStatus:
+        """Close the gate and record an exposure if a client may have had a success without its acks."""
+        guarantee = self._instance.state_file.current.guarantee
+        cause = find_guarantee_violation(guarantee, status) if guarantee else None
+        is_role_applied = self._applied_configuration or self._refused_demotion
+        if guarantee and is_role_applied and isinstance(self._role, PrimaryRole):
+            admitted_replicas = status.allowed_replicas | status.connected_replicas
+            if unknown_replicas := admitted_replicas - self._role.allowed_replicas:
+                cause = cause or f"replicas {sorted(unknown_replicas)} were admitted without a configuration"
+        if cause is None:
+            self._safe_applied_set = status.applied_set
+            return status
+        self._withdraw_confirmation()
+        safe_set = self._safe_applied_set or EMPTY_GTID_SET
+        try:
+            status = await close_gate(self._instance)
+        finally:
+            self._instance.record_exposure(cause, status.held_set - safe_set)
+        return status
+
+    async def _apply_configuration(self, configuration: Configuration, status: EngineStatus) -> EngineStatus:
+        role = configuration.role if configuration.incarnation == status.incarnation else FENCED_ROLE
+        is_demotion = not isinstance(role, PrimaryRole) and isinstance(self._role, PrimaryRole)
+        if is_demotion:
+            self._gate.cancel_markers()
+            self._replica_monitor = ReplicaMonitor(self._instance)
+        self._withdraw_confirmation()
+        if await needs_stop_for_demotion(self._instance, configuration.tail_order):
+            await self._instance.engine.stop()
+            raise EngineError("the process was stopped, so that its waiting commits stay uncommitted")
+        await self._backup_wait.resolve_conflict(role, status)
+        if self._backup_wait.is_active:
+            role = replace(role, allowed_replicas=status.allowed_replicas)
+        elif role != FENCED_ROLE and await self._instance.engine.switch_password(
+            stores_password=configuration.stores_password
+        ):
+            status = await self._read_status()
+        await abort_abandoned_clones(self._instance, configuration)
+        role = await self._catch_up_pacer.route_role(role)
+        if await begin_prepared_demotion(self._instance, role, status):
+            status = await self._read_status()
+        if (
+            find_differences(self._settings, role, status)
+            or self._repair.is_receiver_missing(role, status)
+            or status is self._status  # A status that precedes the configuration cannot confirm it.
+        ):
+            await apply_role(self._instance, role, status)
+            status = await self._read_status()
+            if differences := find_differences(self._settings, role, status):
+                raise EngineError(f"the engine did not apply the configuration: {', '.join(differences)}")
+        if configuration.disposition is Disposition.RELEASE and status.source_address:
+            await self._instance.engine.store_source_password()
+            status = await self._read_status()
+        self._marker_set = await find_markers(self._instance, configuration.tail_order, self._marker_set)
+        if is_demotion:
+            self._gate.stop_watchdog()
+            self._gate.cancel_markers()
+            self._gate = WriteGate(self._instance)
+        self._applied_configuration, self._role = configuration, role
+        self._predecessor_fence.update_predecessors(role, configuration.manifest)
+        self._role_changed_at = time.monotonic()
+        self._repair.backoff.reset()
+        return status
+
+    def _is_source_leased(self) -> bool:
+        host, cluster = self._instance.host, self._instance.cluster
+        return self._grantor.is_source_leased(time.monotonic(), lambda: host.probe_controllers(cluster))
+
+    def _withdraw_confirmation(self) -> None:
+        self._applied_configuration = None
+        self._gate.invalidate_barrier()
+
+    def _get_confirmed_version(self, status: EngineStatus) -> Version | None:
+        configuration = None if self._backup_wait.is_active else self._applied_configuration
+        if configuration and configuration.incarnation in (None, status.incarnation):
+            return configuration.version
+        return None
+
+    def _publish_status(self, status: EngineStatus) -> None:
+        instance, now = self._instance, time.monotonic()
+        self._status = status
+        has_backlog = status.held_set != status.applied_set
+        self._apply_meter.add_sample(now, len(status.applied_set))
+        self._grantor.add_status(self._role, status, now)
+        instance.host.leases.add_grantor(self._grantor)
+        continuity = instance.state_file.current.log_continuity
+        is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
+        role_fields: dict[str, Any]
+        if isinstance(self._role, PrimaryRole):
+            instance.ack_waits.add_status(status, now)
+            self._commit_meter = self._commit_meter or CommitMeter()
+            role_fields = {
+                "barrier_set": self._gate.barrier_set,
+                "connected_replicas": status.connected_replicas,
+                "connected_acker_count": status.connected_acker_count,
+                "late_replicas": self._gate.late_replicas,
+                "is_allow_list_deferred": self._backup_wait.is_active,
+                "is_gate_open": status.is_gate_open and not status.is_read_only,
+                "commit_latency": instance.ack_waits.get_recent_latency(),
+                "commit_statistics": self._commit_meter.add_status(status, now),
+            }
+        else:
+            self._commit_meter = None
+            activity = self._activities.get(ActivityKind.APPLY)
+            is_applier_stalled = activity is not None and activity.state is ActivityState.STALLED
+            is_applier_stopped = not status.is_applier_running and (has_backlog or bool(self._role.source))
+            role_fields = {
+                "is_source_connected": status.is_source_connected,
+                "is_applier_failed": (is_applier_stalled or is_applier_stopped)
+                and not self._repair.is_held(self._role),
+                "lag_seconds": self._replica_monitor.get_lag(status),
+            }
+            # A promotion waits for the moment at which a fenced replica has applied its backlog.
+            is_urgent |= (self._role.source is None or self._expects_promotion(now)) and not has_backlog
+        for warning in self._warning_filter.select_new_warnings(status.warnings, now):
+            instance.add_notice(warning.kind, warning.message)
+        instance.last_held_set = status.held_set
+        instance.admissions.set_replicas(status.allowed_replicas)
+        instance.is_serving_reads = (
+            isinstance(self._role, ReplicaRole)
+            and self._role.serving
+            and not self._replica_monitor.is_drained_for_lag(self._role)
+            and self._is_source_leased()
+        )
+        instance.publish_observation(
+            InstanceState.RUNNING,
+            is_urgent=is_urgent,
+            confirmed_version=self._get_confirmed_version(status),
+            incarnation=status.incarnation,
+            engine_version=status.engine_version,
+            continued_incarnations=continuity.predecessors if continuity else (),
+            is_source_agent_lost=self._grantor.is_source_agent_lost(now),
+            is_lease_granted=self._role == FENCED_ROLE and now < self._grantor.grant_expires_at,
+            preparation_blocker=self._refused_demotion[1]
+            if self._refused_demotion
+            else self._clients.blocker,
+            settings=status.settings,
+            warnings=(*(item.message for item in status.warnings), *self._backup_wait.get_warnings()),
+            held_set=status.held_set,
+            applied_set=status.applied_set,
+            purged_set=status.purged_set,
+            no_op_set=status.no_op_set | self._marker_set,
+            data_size=status.data_size,
+            recovery_size=status.recovery_size,
+            redo_rate=status.redo_rate,
+            page_write_rate=status.page_write_rate,
+            error=self._flush_error or self._error or self._gate.error or status.replication_error,
+            activities=select_reported_activities(self._activities),
+            is_log_failed=status.is_log_failed,
+            apply_rate=round(self._apply_meter.rate, 1),
+            **role_fields,
+        )
+
+    def _expects_promotion(self, now: float) -> bool:
+        """A switchover's target reports the last transaction before the controller knows which it is."""
+        configuration = self._instance.state_file.current.configuration
+        return (
+            configuration.preparation is not None
+            and configuration.preparation.kind is PreparationKind.PROMOTION
+            and isinstance(configuration.role, ReplicaRole)
+            and now - self._instance.watches.added_at < HANDOVER_DURATION
+        )
+
+    def _get_poll_interval(self, status: EngineStatus) -> float:
+        role, now = self._role, time.monotonic()
+        is_busy = self._apply_meter.rate > BUSY_APPLY_RATE
+        if isinstance(role, PrimaryRole):
+            is_short_of_ackers = status.is_gate_open and status.connected_acker_count < role.ack_count
+            is_busy |= status.has_waiting_commits or is_short_of_ackers
+            interval = BUSY_PRIMARY_POLL_INTERVAL if is_busy else IDLE_PRIMARY_POLL_INTERVAL
+            interval = self._gate.limit_poll_interval(interval, now)
+            is_pending = (
+                status.connected_replicas != role.allowed_replicas
+                or status.connected_acker_count < role.ack_count
+            )
+        else:
+            interval = BUSY_REPLICA_POLL_INTERVAL if is_busy else IDLE_REPLICA_POLL_INTERVAL
+            if (observation := self._instance.observation) and observation.is_lease_granted:
+                interval = min(interval, self._grantor.grant_expires_at - now)
+            is_pending = (
+                not status.is_source_connected if role.source else status.held_set != status.applied_set
+            )
+        if is_pending:
+            interval = min(interval, get_wait_poll_interval(now - self._role_changed_at))
+        if self._expects_promotion(now):
+            interval = MIN_POLL_INTERVAL
+        if self._clients.blocker:
+            interval = min(interval, PREPARATION_POLL_INTERVAL)
+        if watches := self._instance.watches:
+            interval = min(interval, get_wait_poll_interval(now - watches.added_at))
+        return interval
+
+    def _start_unresponsive_timer(self) -> None:
+        if self._unresponsive_timer is None:
+            loop = asyncio.get_running_loop()
+            self._unresponsive_timer = loop.call_later(UNRESPONSIVE_TIMEOUT, self._publish_unresponsive)
+
+    def _cancel_unresponsive_timer(self) -> None:
+        if self._stop_task is not None:
+            self._stop_task.cancel()
+            self._stop_task = None
+        if self._unresponsive_timer is not None:
+            self._unresponsive_timer.cancel()
+            self._unresponsive_timer = None
+
+    def _publish_unresponsive(self) -> None:
+        self._unresponsive_timer = None
+        self._start_unresponsive_timer()
+        if self._stop_task is None and isinstance(self._role, PrimaryRole):
+            self._stop_task = asyncio.create_task(stop_when_deposed(self._instance))
+        incarnation, status = self._instance.state_file.current.incarnation, self._status
+        self._instance.publish_observation(
+            InstanceState.UNRESPONSIVE if incarnation else InstanceState.DOWN,
+            incarnation=incarnation,
+            held_set=status.held_set if status else EMPTY_GTID_SET,
+            applied_set=status.applied_set if status else EMPTY_GTID_SET,
+            error=self._error,
+        )

@@ -1,0 +1,299 @@
+"""One instance's stored state, engine and latest observation, shared by the code that manages it."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import structlog
+from msgspec.structs import replace
+
+from ackctl.agent.http.watches import WatchList
+from ackctl.agent.primary.admission import AdmissionList
+from ackctl.agent.primary.leases import LeaseExchange
+from ackctl.agent.settings import AgentSettings
+from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.agent.storage.state_file import StateFile
+from ackctl.agent.supervision.start_tracker import StartTracker
+from ackctl.agent.timing import TICK_DURATION, wait_for_event
+from ackctl.agent.transfer.clone_timer import CloneTimer
+from ackctl.agent.transfer.latency import AckWaitHistory
+from ackctl.agent.transfer.relay_process import stop_relays
+from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
+from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.instance import provisioning
+from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.observation import (
+    POSITION_FIELDS,
+    STATISTIC_FIELDS,
+    Exposure,
+    InstanceState,
+    Notice,
+    Observation,
+)
+from ackctl.transport.addresses import format_address
+
+OPERATION_TIMEOUT = 10.0
+OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
+MAX_NOTICE_COUNT = 8
+PROGRESS_REPORT_INTERVAL = 1.0 - TICK_DURATION
+STATISTICS_REPORT_INTERVAL = 5.0
+MIN_URGENT_LAG_CHANGE = 0.5
+CLOSED_EPOCH_DURATION = 30.0
+"""It is bounded because a duplicate `adopt` can close the epoch that the first one has just opened."""
+
+
+def describe_error(error: BaseException) -> str:
+    if isinstance(error, TimeoutError) and not str(error):
+        return f"the engine did not answer within {OPERATION_TIMEOUT:g}s"
+    return str(error) or type(error).__name__
+
+
+@dataclass(frozen=True, kw_only=True)
+class HostServices:
+    settings: AgentSettings
+    http_session: aiohttp.ClientSession
+    leases: LeaseExchange
+    create_engine: Callable[[InstanceContext], Engine]
+    allocate_port: Callable[[], int]
+    list_instances: Callable[[], Iterable["Instance"]]
+    deletion_pacer: DeletionPacer
+    push_observation: Callable[[Observation], None]
+    is_controller_connected: Callable[[], bool]
+    probe_controllers: Callable[[str], bool]
+    """Ping the controllers that drive a cluster, and return whether one of them answers in time."""
+
+
+class Instance:
+    def __init__(self, state_file: StateFile, host: HostServices) -> None:
+        self.state_file = state_file
+        self.host = host
+        configuration = state_file.current.configuration
+        self.cluster, self.name = configuration.cluster, configuration.instance
+        self.log = structlog.get_logger().bind(cluster=self.cluster, instance=self.name)
+        self.engine = host.create_engine(create_instance_context(self.state_file, self.host.settings))
+        self.watches = WatchList()
+        self.admissions = AdmissionList()
+        self.ack_waits = AckWaitHistory()
+        self.clone_timer: CloneTimer | None = None
+        self.start_tracker = StartTracker()
+        self.observation: Observation | None = None
+        """None until the agent has examined the instance."""
+        self.is_observed = asyncio.Event()
+        self.is_serving_reads = False
+        self.drain_started_at: float | None = None
+        self.replica_checked_at = -math.inf
+        """When a health check last found that the instance serves reads."""
+        self._verified_marker: tuple[int, int] | None = None
+        self.is_receiver_paused = False
+        """The unapplied transactions would otherwise fill the disk."""
+        self.lease_expires_at = -math.inf
+        self.last_held_set = EMPTY_GTID_SET
+        self.last_status: EngineStatus | None = None
+        self._closed_epoch: int | None = None
+        self._epoch_closed_at = -math.inf
+        self._pushed_observation: Observation | None = None
+        self._pushed_at = -math.inf
+        self._wakeup = asyncio.Event()
+
+    @property
+    def configuration(self) -> Configuration:
+        """The highest fsynced configuration, which is the only one that may be applied."""
+        assert self.state_file.durable is not None
+        return self.state_file.durable.configuration
+
+    def close_epoch(self) -> None:
+        self._closed_epoch = self.state_file.current.configuration.version.epoch
+        self._epoch_closed_at = time.monotonic()
+
+    def get_closed_epoch(self) -> int | None:
+        """Return the epoch in which a promotion is rejected, because a recovery has read this instance."""
+        is_expired = time.monotonic() - self._epoch_closed_at >= CLOSED_EPOCH_DURATION
+        return None if is_expired else self._closed_epoch
+
+    def accept_configuration(self, configuration: Configuration) -> bool:
+        """Make `configuration` the next one to fsync, unless its version is not higher."""
+        previous = self.state_file.current.configuration
+        if configuration.version <= previous.version:
+            return False
+        if previous.is_final:
+            configuration = replace(previous, version=configuration.version)
+        elif configuration.lifecycle is Lifecycle.RELEASED:
+            # A recovered record no longer has the role that the server must keep.
+            configuration = replace(configuration, role=previous.role, incarnation=previous.incarnation)
+        self.state_file.update(configuration=configuration)
+        return True
+
+    def advance_provisioning(self, event: provisioning.Event) -> None:
+        state = self.state_file.current.provisioning
+        if (successor := provisioning.advance_provisioning(state, event)) is not state:
+            self.state_file.update(provisioning=successor)
+
+    def wake_up(self) -> None:
+        self._wakeup.set()
+
+    async def wait_for_wakeup(self, timeout: float | None) -> None:
+        await wait_for_event(self._wakeup, timeout)
+        self._wakeup.clear()
+
+    async def prepare_engine(self) -> None:
+        """Provide the port, the directories and the current settings. No process may be running."""
+        if not self.state_file.current.port:
+            self.state_file.update(port=self.host.allocate_port())
+        await self.state_file.save(incarnation=None, guarantee=None, released_at=None, semi_sync_period=None)
+        context = create_instance_context(self.state_file, self.host.settings)
+        context.data_directory.mkdir(exist_ok=True)
+        context.runtime_directory.mkdir(exist_ok=True)
+        if context != self.engine.context:
+            self.engine = self.host.create_engine(context)
+
+    def _read_marker_identity(self) -> tuple[int, int] | None:
+        with contextlib.suppress(FileNotFoundError):
+            status = self.engine.context.unsynced_marker_path.stat()
+            return status.st_ino, status.st_ctime_ns
+        return None
+
+    def verify_unsynced_writes(self) -> None:
+        """Call while the process runs. The kernel then holds its writes for as long as this agent runs."""
+        self._verified_marker = self._read_marker_identity()
+
+    def may_have_lost_writes(self) -> bool:
+        """For an instance without a process. Its logs could then disagree with its data, undetectably."""
+        return self._read_marker_identity() not in (None, self._verified_marker)
+
+    def is_restart_ordered(self) -> bool:
+        incarnation = self.state_file.current.incarnation
+        return incarnation is not None and incarnation == self.configuration.restarted_incarnation
+
+    def has_process(self) -> bool:
+        return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)
+
+    async def stop_process(self) -> None:
+        self.detect_unordered_shutdown()
+        if self.has_process():
+            await self.engine.stop()
+        await stop_relays(self.engine.context.runtime_directory)
+        await self.engine.disconnect()
+        await self.state_file.save(incarnation=None, guarantee=None)
+
+    async def delete_files(self) -> None:
+        for directory in (self.engine.context.data_directory, self.engine.context.runtime_directory):
+            if directory.exists():
+                await self.host.deletion_pacer.delete_directory(directory)
+
+    def detect_unordered_shutdown(self) -> None:
+        """A graceful shutdown reports success for waiting commits unless the gate was closed first."""
+        if self.state_file.current.guarantee is None:
+            return
+        if self.engine.get_process_state() in (ProcessState.SHUTTING_DOWN, ProcessState.SHUT_DOWN):
+            self.record_exposure("the engine began a shutdown that the agent did not order")
+
+    def record_exposure(self, cause: str, gtid_set: GtidSet = EMPTY_GTID_SET) -> None:
+        # The barrier of the accepted version may already be written, so only a later one is evidence.
+        exposure = Exposure(self.configuration.version, cause, gtid_set)
+        self.state_file.update(exposure=exposure, guarantee=None, semi_sync_period=None)
+        detail = f"; exposed transactions: {gtid_set}" if gtid_set else ""
+        self.add_notice("exposure", f"commits may have succeeded without their acks: {cause}{detail}")
+
+    def add_notice(self, kind: str, message: str) -> None:
+        self.log.warning(kind, detail=message)
+        notices = self.state_file.current.notices
+        # The wall clock keeps the sequence rising when a notice was reported but not stored.
+        sequence = max(notices[-1].sequence + 1 if notices else 1, int(time.time() * 1000))
+        self.state_file.update(notices=(*notices, Notice(sequence, kind, message))[-MAX_NOTICE_COUNT:])
+
+    def publish_observation(self, state: InstanceState, *, is_urgent: bool = False, **fields: Any) -> None:
+        """Replace the observation. A change of only progress or statistics is pushed at a limited rate."""
+        if state is not InstanceState.RUNNING:
+            self.detect_unordered_shutdown()
+        else:
+            self.advance_provisioning(provisioning.ProvisioningEvent.PROCESS_ANSWERED)
+            if self.is_serving_reads or self.state_file.current.guarantee:
+                self.advance_provisioning(provisioning.ProvisioningEvent.SERVICE_STARTED)
+        stored, durable, settings = self.state_file.current, self.state_file.durable, self.host.settings
+        address = format_address(settings.advertised_host or settings.bind_host, stored.port)
+        is_catching_up = stored.provisioning.phase is provisioning.ProvisioningPhase.CATCHING_UP
+        self.observation = Observation(
+            cluster=self.cluster,
+            instance=self.name,
+            instance_id=stored.configuration.instance_id,
+            state=state,
+            accepted_version=durable.configuration.version if durable else INITIAL_VERSION,
+            client_address=address if stored.port else "",
+            peer_address=address if stored.port else "",
+            notices=stored.notices,
+            exposure=stored.exposure,
+            released_at=stored.released_at,
+            clone_precondition_error=self.engine.get_clone_precondition_error()
+            if state is InstanceState.RUNNING
+            else None,
+            storage_error=self.engine.read_storage_error() if is_catching_up else None,
+            provisioning_phase=stored.provisioning.phase,
+            clone_timing=stored.clone_timing,
+            **fields,
+        )
+        self.observation = self.start_tracker.annotate_observation(
+            self.observation, self.engine, time.monotonic()
+        )
+        self._advance_clone_timer(self.observation)
+        self.is_observed.set()
+        previous, age = self._pushed_observation, time.monotonic() - self._pushed_at
+        if self.observation != previous and (
+            is_urgent or previous is None or age >= _get_report_interval(previous, self.observation)
+        ):
+            self.push_observation()
+
+    def _advance_clone_timer(self, observation: Observation) -> None:
+        if self.clone_timer and (
+            timing := self.clone_timer.add_observation(observation, self.is_serving_reads, time.monotonic())
+        ):
+            self.clone_timer = None
+            self.state_file.update(clone_timing=timing)
+
+    def push_observation(self) -> None:
+        if self.observation is not None:
+            self._pushed_observation, self._pushed_at = self.observation, time.monotonic()
+            self.host.push_observation(self.observation)
+
+    def amend_observation(self, **changes: Any) -> None:
+        if (
+            self.observation is not None
+            and (amended := replace(self.observation, **changes)) != self.observation
+        ):
+            self.observation = amended
+            self.push_observation()
+
+
+def create_instance_context(state_file: StateFile, settings: AgentSettings) -> InstanceContext:
+    state = state_file.current
+    return InstanceContext(
+        cluster=state.configuration.cluster,
+        instance=state.configuration.instance,
+        data_directory=state_file.directory / "data",
+        runtime_directory=state_file.directory / "run",
+        bind_host=settings.bind_host,
+        port=state.port,
+        settings=state.configuration.engine_settings,
+        cluster_secret=state.configuration.cluster_secret,
+        stores_password=state.configuration.stores_password,
+        mysqld_path=settings.mysqld_path,
+        mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,
+    )
+
+
+def _get_report_interval(previous: Observation, current: Observation) -> float:
+    if abs((current.lag_seconds or 0.0) - (previous.lag_seconds or 0.0)) >= MIN_URGENT_LAG_CHANGE:
+        return 0.0
+    current = replace(current, **{field: getattr(previous, field) for field in STATISTIC_FIELDS})
+    if current == previous:
+        return STATISTICS_REPORT_INTERVAL
+    current = replace(current, **{field: getattr(previous, field) for field in POSITION_FIELDS})
+    if current.clone and previous.clone and current.clone.error == previous.clone.error:
+        current = replace(current, clone=replace(previous.clone, attempt=current.clone.attempt))
+    return PROGRESS_REPORT_INTERVAL if current == previous else 0.0

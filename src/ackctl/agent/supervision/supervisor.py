@@ -1,0 +1,272 @@
+"""Drives one instance through its lifecycle: provision, run and restart, stop, delete."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
+from ackctl.agent.storage.log_tail import cut_tail, is_recovery_deferred
+from ackctl.agent.supervision.incarnation import IncarnationMonitor
+from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.supervision.provisioning import provision_instance
+from ackctl.agent.takeover.release import observe_released_instance
+from ackctl.agent.timing import Backoff
+from ackctl.protocol.configuration import Configuration, Lifecycle
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import ProvisioningEvent
+from ackctl.protocol.observation import InstanceState
+
+STABLE_UPTIME = 5.0
+"""A process that ran for this many seconds is restarted without delay."""
+MISSING_DATA_POLL_INTERVAL = 1.0
+CONTROLLER_TIMEOUT = 10.0
+"""After this many seconds without a controller, a crashed primary recovers with its whole log."""
+CONTROLLER_POLL_INTERVAL = 1.0
+SHUTDOWN_START_TIMEOUT = 2.0
+SHUTDOWN_POLL_INTERVAL = 0.02
+FINGERPRINT_CHECK_INTERVAL = 60.0
+"""This only keeps `status` and `plan` current. Each reuse has a check of its own."""
+
+
+class Supervisor:
+    def __init__(self, instance: Instance) -> None:
+        self._instance = instance
+        self._failure_backoff = Backoff(0.1, 5.0)
+        self._restart_backoff = Backoff(0.1, STABLE_UPTIME)
+        self._deferral_deadline: float | None = None
+
+    async def run(self) -> None:
+        instance = self._instance
+        while True:
+            try:
+                await instance.state_file.flush()
+                await self._advance_lifecycle()
+            except Exception as error:
+                description = describe_error(error)
+                instance.log.error(
+                    "supervision_failed", error=description, exc_info=not isinstance(error, OPERATION_ERRORS)
+                )
+                self._publish_failure(description)
+                await instance.wait_for_wakeup(self._failure_backoff.schedule_retry(time.monotonic()))
+            else:
+                self._failure_backoff.reset()
+
+    def _publish_failure(self, description: str) -> None:
+        instance, state = self._instance, self._instance.state_file.current
+        if state.incarnation and instance.has_process():
+            # Rule 13 takes `DOWN` as evidence that the process serves no client.
+            instance.publish_observation(
+                InstanceState.UNRESPONSIVE, incarnation=state.incarnation, error=description
+            )
+        elif state.provisioning.has_had_data:
+            instance.publish_observation(InstanceState.DOWN, error=description)
+        else:
+            instance.publish_observation(InstanceState.PROVISIONING, error=description)
+
+    async def _advance_lifecycle(self) -> None:
+        instance = self._instance
+        configuration = instance.configuration
+        if configuration.lifecycle is Lifecycle.RELEASED:
+            await observe_released_instance(instance)
+        elif not configuration.is_supervised:
+            await self._retire_instance(configuration)
+            await instance.wait_for_wakeup(
+                FINGERPRINT_CHECK_INTERVAL if instance.state_file.current.fingerprint else None
+            )
+        elif instance.state_file.current.fingerprint:
+            await self._clear_fingerprint()
+        elif not instance.state_file.current.provisioning.has_had_data:
+            await provision_instance(instance)
+        elif not instance.engine.has_data_files():
+            await instance.stop_process()
+            directory = instance.engine.context.data_directory
+            instance.publish_observation(InstanceState.WIPED, error=f"data_directory={directory} has no data")
+            await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
+        elif instance.is_restart_ordered():
+            await self._end_restarted_process()
+        elif instance.has_process():
+            await self._monitor_process()
+        elif instance.may_have_lost_writes():
+            error = "it was catching up without fsyncs, and its host may have lost power"
+            instance.publish_observation(InstanceState.WIPED, error=error)
+            await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
+        else:
+            await self._start_process()
+
+    async def _start_process(self) -> None:
+        instance = self._instance
+        instance.detect_unordered_shutdown()
+        if incarnation := instance.state_file.current.incarnation:
+            instance.add_notice("restart", f"incarnation {incarnation} exited; restarting it fenced")
+            instance.state_file.update(incarnation=None, guarantee=None)
+        if await self._wait_for_tail_order():
+            return
+        # A new copy stays in the state `provisioning` until its first process starts.
+        if instance.observation is None or instance.observation.state is not InstanceState.PROVISIONING:
+            instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
+        if (delay := self._restart_backoff.retry_at - time.monotonic()) > 0:
+            await instance.wait_for_wakeup(delay)
+            return
+        self._restart_backoff.schedule_retry(time.monotonic())
+        await instance.engine.disconnect()
+        await cut_tail(instance)
+        self._deferral_deadline = None
+        await instance.prepare_engine()
+        await instance.engine.start()
+        instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
+        await self._monitor_process()
+
+    async def _wait_for_tail_order(self) -> bool:
+        """Return False at once if the process may start."""
+        instance, now = self._instance, time.monotonic()
+        if not is_recovery_deferred(instance):
+            return False
+        if self._deferral_deadline is None or instance.host.is_controller_connected():
+            self._deferral_deadline = now + CONTROLLER_TIMEOUT
+        if now >= self._deferral_deadline:
+            cause = f"no controller has connected for {CONTROLLER_TIMEOUT:g}s"
+            instance.add_notice("tail_not_cut", f"recovers with its unacknowledged transactions: {cause}")
+            instance.state_file.update(semi_sync_period=None)
+            return False
+        instance.publish_observation(InstanceState.DOWN, is_recovery_deferred=True)
+        await instance.wait_for_wakeup(CONTROLLER_POLL_INTERVAL)
+        return True
+
+    async def _monitor_process(self) -> None:
+        instance, started_at = self._instance, time.monotonic()
+        tasks = [
+            asyncio.create_task(IncarnationMonitor(instance).run()),
+            asyncio.create_task(instance.engine.wait_for_exit()),
+        ]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+        for task in tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                task.result()
+        if time.monotonic() - started_at >= STABLE_UPTIME:
+            self._restart_backoff.reset()
+        if not instance.has_process():
+            if instance.state_file.current.incarnation is None:
+                instance.start_tracker.record_startup_exit(instance.engine.read_last_error())
+            if instance.engine.has_data_files():
+                instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
+
+    async def _retire_instance(self, configuration: Configuration) -> None:
+        instance = self._instance
+        can_fingerprint = configuration.lifecycle is Lifecycle.STOPPED and instance.has_process()
+        applied_set = instance.observation.applied_set if instance.observation else EMPTY_GTID_SET
+        if (can_fingerprint and configuration.is_reusable) or (
+            configuration.disposition and not configuration.is_final
+        ):
+            await self._shut_down_process(
+                lambda: not (instance.configuration.is_supervised or instance.configuration.is_final)
+            )
+        await instance.stop_process()
+        await self._export_errant_transactions(configuration)
+        if (
+            can_fingerprint
+            and instance.engine.has_data_files()
+            and not instance.state_file.current.fingerprint
+        ):
+            directory = instance.engine.context.data_directory
+            await instance.state_file.save(
+                fingerprint=await asyncio.to_thread(create_fingerprint, directory, applied_set)
+            )
+        state, held_set = InstanceState.STOPPED, instance.last_held_set
+        if configuration.lifecycle is Lifecycle.DELETED:
+            if instance.engine.context.data_directory.is_symlink():
+                # The paced deletion of an imported server's files can take an hour.
+                instance.publish_observation(state)
+            state, held_set = InstanceState.DELETED, EMPTY_GTID_SET
+            await instance.delete_files()
+            tombstone = replace(instance.state_file.current.configuration, cluster_secret="")
+            await instance.state_file.save(configuration=tombstone, port=0, fingerprint=None)
+        fingerprint, violation = (
+            instance.state_file.current.fingerprint,
+            await self._find_fingerprint_mismatch(),
+        )
+        instance.publish_observation(
+            state,
+            confirmed_version=configuration.version,
+            held_set=held_set,
+            applied_set=fingerprint.applied_set if fingerprint else EMPTY_GTID_SET,
+            has_fingerprint=fingerprint is not None and violation is None,
+            error=violation,
+        )
+
+    async def _end_restarted_process(self) -> None:
+        instance = self._instance
+        await self._shut_down_process(lambda: not instance.configuration.is_final)
+        await instance.stop_process()
+        self._restart_backoff.reset()
+
+    async def _prepare_shutdown(self) -> None:
+        instance = self._instance
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT):
+                await instance.engine.disconnect()
+                await instance.engine.connect()
+                await instance.engine.prepare_shutdown()
+        except OPERATION_ERRORS as error:
+            instance.log.warning("shutdown_not_prepared", error=describe_error(error))
+
+    async def _shut_down_process(self, is_needed: Callable[[], bool]) -> None:
+        """Return when the process has exited, or its shutdown has stalled or lost its purpose."""
+        instance = self._instance
+        # A shutdown reports success for waiting commits. Without a guarantee no client can have one.
+        if instance.state_file.current.guarantee or not instance.has_process():
+            return
+        if not (instance.observation and instance.observation.state is InstanceState.UNRESPONSIVE):
+            await self._prepare_shutdown()
+        await instance.engine.disconnect()
+        if not instance.engine.begin_shutdown():
+            return
+        deadline = time.monotonic() + SHUTDOWN_START_TIMEOUT
+        while instance.has_process() and is_needed():
+            instance.publish_observation(InstanceState.DOWN)
+            activity = instance.observation and instance.observation.activities.get(ActivityKind.START)
+            if time.monotonic() > deadline and not (activity and activity.state is ActivityState.PROGRESSING):
+                return
+            await asyncio.sleep(SHUTDOWN_POLL_INTERVAL)
+
+    async def _find_fingerprint_mismatch(self) -> str | None:
+        fingerprint, directory = (
+            self._instance.state_file.current.fingerprint,
+            self._instance.engine.context.data_directory,
+        )
+        return (
+            await asyncio.to_thread(find_fingerprint_mismatch, directory, fingerprint)
+            if fingerprint
+            else None
+        )
+
+    async def _clear_fingerprint(self) -> None:
+        """Rule 10a: no process starts on retained files that have changed."""
+        instance = self._instance
+        if violation := await self._find_fingerprint_mismatch():
+            await instance.stop_process()
+            instance.publish_observation(InstanceState.WIPED, error=violation)
+            await instance.wait_for_wakeup(None)
+        else:
+            instance.advance_provisioning(ProvisioningEvent.COPY_REUSED)
+            await instance.state_file.save(fingerprint=None)
+            self._restart_backoff.reset()
+
+    async def _export_errant_transactions(self, configuration: Configuration) -> None:
+        instance, errant_set = self._instance, configuration.errant_set
+        state_file = instance.state_file
+        if errant_set <= state_file.current.exported_set or not instance.engine.has_data_files():
+            return
+        epoch, number = configuration.version
+        output_path = state_file.directory / f"errant-transactions-{epoch}-{number}"
+        await instance.engine.export_transactions(errant_set, output_path)
+        instance.add_notice("errant_export", f"exported errant transactions {errant_set} to {output_path}")
+        await state_file.save(exported_set=errant_set)

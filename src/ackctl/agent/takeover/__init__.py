@@ -1,0 +1,1 @@
+"""The import of servers that ackctl did not create, and their release."""

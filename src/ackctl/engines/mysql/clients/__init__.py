@@ -1,0 +1,1 @@
+"""The sessions, locks and connection limits of applications."""

@@ -1,0 +1,101 @@
+"""Lists the sessions of applications and operators, and closes them between two statements."""
+
+from collections.abc import Collection
+
+from ackctl.engines.interface import ClientSession
+from ackctl.engines.mysql.clients.locks import list_explicit_lock_holders
+from ackctl.engines.mysql.configuration.options import IS_OWN_USER
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
+from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.primary.dump_threads import IDLE_DUMP_STATE
+from ackctl.engines.mysql.replica.applier import format_statement
+from ackctl.engines.mysql.replica.readers import OPERATOR_USERS_QUERY
+
+_READ_ONLY_ERRORS = (1290, 1836)
+_QUERIES = f"""
+    SELECT thread_id AS thread_id, processlist_id AS id, processlist_user AS user,
+        processlist_command AS command, processlist_state AS state, processlist_time AS seconds,
+        LEFT(processlist_info, 1000) AS statement, processlist_user IN ({OPERATOR_USERS_QUERY}) AS is_operator
+    FROM performance_schema.threads WHERE connection_type IS NOT NULL AND processlist_command != 'Killed'
+    HAVING NOT {IS_OWN_USER};
+    SELECT thread_id AS thread_id, timer_wait / 1e12 AS seconds
+    FROM performance_schema.events_transactions_current WHERE state = 'ACTIVE';
+    SELECT DISTINCT owner_thread_id AS thread_id, object_type = 'BACKUP LOCK' AS is_backup
+    FROM performance_schema.metadata_locks
+    WHERE lock_type LIKE 'SHARED_WRITE%'
+        OR (object_type, lock_type) IN (('GLOBAL', 'INTENTION_EXCLUSIVE'), ('BACKUP LOCK', 'SHARED'));
+    SELECT DISTINCT thread_id AS thread_id FROM performance_schema.events_statements_history
+    WHERE mysql_errno IN {_READ_ONLY_ERRORS}
+"""
+# The tool's triggers exist from before its copy until it exits. No property identifies its own session.
+_SCHEMA_CHANGE_QUERY = """
+    SELECT definer AS definer, CONCAT(event_object_schema, '.', event_object_table) AS table_name
+    FROM information_schema.triggers WHERE NOT @@global.read_only AND LEFT(trigger_name, 7) = 'pt_osc_'
+"""
+_COMMAND_QUERY = "SELECT processlist_command FROM performance_schema.threads WHERE processlist_id = %s"
+
+
+async def list_sessions(session: Session) -> list[ClientSession]:
+    threads, transactions, locks, refusals, triggers = await session.execute_batch(
+        f"{_QUERIES}; {_SCHEMA_CHANGE_QUERY}"
+    )
+    altered_tables_by_user = {row["definer"].rpartition("@")[0]: row["table_name"] for row in triggers}
+    lock_holder_ids = await list_explicit_lock_holders(session) if threads else set()
+    transaction_seconds = {row["thread_id"]: row["seconds"] or 0.0 for row in transactions}
+    writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
+    backup_threads = {row["thread_id"] for row in locks if row["is_backup"]}
+    refused_threads = {row["thread_id"] for row in refusals}
+
+    def create_session(row: Row) -> ClientSession:
+        thread_id = row["thread_id"]
+        if row["command"].startswith("Binlog Dump"):
+            is_idle = IDLE_DUMP_STATE in (row["state"] or "")
+            return ClientSession(
+                session_id=row["id"],
+                user=row["user"],
+                activity="reads the log",
+                is_idle=is_idle,
+                is_operator=True,
+            )
+        holds_lock = row["id"] in lock_holder_ids or thread_id in backup_threads
+        is_running = row["command"] != "Sleep"
+        if altered_table := altered_tables_by_user.get(row["user"]):
+            activity = f"pt-online-schema-change has triggers on {altered_table}"
+        elif is_running:
+            activity = format_statement(row["statement"] or row["command"])
+        elif holds_lock:
+            activity = "holds a table or backup lock"
+        else:
+            activity = "in a transaction" if thread_id in transaction_seconds else "idle"
+        return ClientSession(
+            session_id=row["id"],
+            user=row["user"],
+            activity=activity,
+            duration=max(transaction_seconds.get(thread_id, 0.0), _get_statement_duration(row) * is_running),
+            is_idle=not (is_running or holds_lock or thread_id in transaction_seconds),
+            is_operator=bool(row["is_operator"]),
+            is_writing=thread_id in writing_threads,
+            holds_backup_lock=holds_lock,
+            may_run_schema_change=altered_table is not None,
+            was_write_refused=thread_id in refused_threads,
+        )
+
+    return list(map(create_session, threads))
+
+
+def _get_statement_duration(row: Row) -> float:
+    """Return a lower bound. processlist_time is the difference of two times in whole seconds."""
+    return max(0.0, (row["seconds"] or 0) - 1.0)
+
+
+async def end_idle_sessions(session: Session, session_ids: Collection[int]) -> None:
+    for session_id in session_ids:
+        if await session.read_value(_COMMAND_QUERY, session_id) == "Sleep":
+            await session.kill_threads([session_id])
+
+
+async def end_sessions_before_shutdown(session: Session) -> None:
+    """A shutdown sleeps for 2 s if it finds an idle session, such as that of a monitoring tool."""
+    await session.kill_threads(
+        await session.list_threads("command = 'Sleep' AND id != CONNECTION_ID() AND user != %s", ADMIN_USER)
+    )

@@ -1,0 +1,144 @@
+"""Keeps connections free for replication, clones and the agent when clients use all of theirs.
+
+MySQL reserves one connection for all privileged accounts together. The driver therefore raises
+max_connections by a reserve, and holds clients to the declared value through max_user_connections, which
+does not apply to an account that has its own limit.
+"""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from ackctl.engines.mysql.clients.locks import require_no_backup_lock
+from ackctl.engines.mysql.configuration.options import (
+    IS_OWN_USER,
+    MAX_CONNECTION_COUNT,
+    UNLIMITED_CONNECTIONS,
+)
+from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.transport.files import write_private_file
+
+RESERVED_CONNECTION_COUNT = 200
+"""The agent needs up to 40 sessions, and each of 8 replicas 2, or 17 while it clones at MySQL's default."""
+STATE_FILE_NAME = "connection-limits.json"
+
+_USAGE_QUERY = f"""
+    SELECT @@global.max_connections AS max_connections, @@global.max_user_connections AS max_user_connections,
+        COUNT(*) AS client_count FROM information_schema.processlist
+        WHERE NOT {IS_OWN_USER} AND user NOT IN ('system user', 'unauthenticated user', 'event_scheduler')
+"""
+
+
+class Limits(NamedTuple):
+    max_connections: int
+    max_user_connections: int
+
+
+class _State(Struct, frozen=True):
+    """Lets the next agent tell the driver's values from the user's."""
+
+    incarnation: str
+    user_limits: Limits
+    own_limits: tuple[Limits, ...]
+    """Those in effect. During a change, those before and after it."""
+
+
+def compute_limits(user_limits: Limits, client_count: int) -> Limits:
+    """With max_user_connections=1, MySQL refuses every account that has a session, and ends no session."""
+    total_limit, account_limit = user_limits
+    return Limits(
+        min(max(total_limit, client_count) + RESERVED_CONNECTION_COUNT, MAX_CONNECTION_COUNT),
+        1 if client_count >= total_limit else min(account_limit or total_limit, total_limit),
+    )
+
+
+async def _exempt_own_accounts(reader: SerialSession, control: SerialSession) -> None:
+    """Only a server that has run since release 0.2 has accounts without their own limit."""
+    async with reader.acquire() as session:
+        rows = await session.execute(
+            f"SELECT user AS user, host AS host FROM mysql.user WHERE {IS_OWN_USER} "
+            "AND max_user_connections = 0 AND account_locked = 'N'"
+        )
+        if rows:
+            await require_no_backup_lock(session)
+    for row in rows:
+        async with control.acquire() as session, suspend_super_read_only(session):
+            await session.execute(
+                f"ALTER USER IF EXISTS %s@%s {UNLIMITED_CONNECTIONS}", row["user"], row["host"]
+            )
+
+
+class ConnectionLimiter:
+    """Valid for one run of the server."""
+
+    def __init__(self, runtime_directory: Path, incarnation: str) -> None:
+        self._path = runtime_directory / STATE_FILE_NAME
+        self._incarnation = incarnation
+        self._state: _State | None = None
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            state = msgspec.json.decode(self._path.read_bytes(), type=_State)
+            self._state = state if state.incarnation == incarnation else None
+
+    def get_user_variables(self) -> dict[str, str]:
+        return (
+            {name: str(value) for name, value in self._state.user_limits._asdict().items()}
+            if self._state
+            else {}
+        )
+
+    async def add_reserve(self, session: Session) -> None:
+        """The agent's first session can have taken the only free connection."""
+        current, user_limits, client_count = await self._read_usage(session)
+        expected = current._replace(max_connections=compute_limits(user_limits, client_count).max_connections)
+        await self._set_limits(session, user_limits, current, expected)
+
+    async def restore_user_limits(self, session: Session) -> None:
+        current, user_limits, _ = await self._read_usage(session)
+        await self._set_limits(session, user_limits, current, user_limits)
+
+    async def enforce_limits(self, serial_session: SerialSession, control: SerialSession) -> list[str]:
+        """Return the warnings. A value that the user has changed with SET GLOBAL becomes the new limit."""
+        async with serial_session.acquire() as session:
+            current, user_limits, client_count = await self._read_usage(session)
+        if (expected := compute_limits(user_limits, client_count)) != current:
+            if expected.max_user_connections < RESERVED_CONNECTION_COUNT:
+                await _exempt_own_accounts(serial_session, control)
+            async with serial_session.acquire() as session:
+                await self._set_limits(session, user_limits, current, expected)
+        if client_count < user_limits.max_connections:
+            return []
+        return [f"clients use all of max_connections={user_limits.max_connections}; further ones are refused"]
+
+    async def _read_usage(self, session: Session) -> tuple[Limits, Limits, int]:
+        (usage,) = await session.execute(_USAGE_QUERY)
+        current = Limits(usage["max_connections"], usage["max_user_connections"])
+        return current, self._find_user_limits(current), usage["client_count"]
+
+    async def _set_limits(
+        self, session: Session, user_limits: Limits, current: Limits, expected: Limits
+    ) -> None:
+        if expected != current:
+            await self._store_state(user_limits, current, expected)
+            await session.execute(
+                "SET GLOBAL max_connections = %s, GLOBAL max_user_connections = %s", *expected
+            )
+            await self._store_state(user_limits, expected)
+
+    def _find_user_limits(self, current: Limits) -> Limits:
+        if (state := self._state) is None:
+            return current
+        return Limits._make(
+            state.user_limits[index] if any(value == own[index] for own in state.own_limits) else value
+            for index, value in enumerate(current)
+        )
+
+    async def _store_state(self, user_limits: Limits, *own_limits: Limits) -> None:
+        self._state = _State(self._incarnation, user_limits, own_limits)
+        # A full disk must not keep clients locked out.
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(self._state))

@@ -1,0 +1,1 @@
+"""Both sides of the clone plugin, and the buffer pool of a new copy."""

@@ -1,0 +1,147 @@
+"""The clone plugin's protocol, for the relay.
+
+A recipient with one clone thread opens two connections. On the first it sends INIT and EXECUTE, whose replies
+are the stream. On the second it sends an ACK at the end of each stage. The donor's data depends on nothing
+else, so one stream is valid for all recipients that send the same INIT.
+"""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+
+from ackctl.engines.clone_stream import CloneEndpoint, CloneStreamError, DonorConnection, RecipientPort
+from ackctl.engines.mysql.connection.wire import (
+    OK_PACKET,
+    PacketConnection,
+    accept_login,
+    encode_packet,
+    log_in,
+)
+
+MAX_NETWORK_TIMEOUT = 2_000_000
+"""Seconds. The planner decides when a clone has stalled. MySQL converts this to milliseconds in 31 bits."""
+EXIT_TIMEOUT = 0.5
+
+_COM_QUERY, _COM_CLONE = b"\x03", b"\x20"
+_INIT, _EXECUTE, _ACK, _EXIT = b"\1", b"\4", b"\5", b"\6"
+_COMPLETE = b"\x63"
+
+
+class MysqlDonorConnection:
+    def __init__(self, data_connection: PacketConnection, ack_connection: PacketConnection) -> None:
+        self.reader = data_connection.reader
+        self._data_connection = data_connection
+        self._ack_connection = ack_connection
+
+    async def send_request(self, request: bytes) -> None:
+        if not request.startswith(_ACK):
+            self._data_connection.send_packet(request)
+        elif (reply := await self._ack_connection.run_command(request)) != _COMPLETE:
+            raise CloneStreamError(f"the donor refused an ACK: {reply[5:].decode(errors='replace')}")
+
+    async def close(self) -> None:
+        """A session that only loses its connection archives redo and blocks DDL for 30 more minutes."""
+        with contextlib.suppress(OSError, EOFError, CloneStreamError):
+            await self._ack_connection.run_command(_EXIT)
+            if not await self._exit_clone():
+                # This connection reaches the same server process, so the thread ID cannot have been reused.
+                statement = b"KILL %d" % self._data_connection.thread_id
+                await self._ack_connection.run_command(_COM_QUERY + statement)
+        self._data_connection.writer.close()
+        self._ack_connection.writer.close()
+
+    async def _exit_clone(self) -> bool:
+        expected = encode_packet(_COMPLETE)
+        with contextlib.suppress(OSError, EOFError):
+            self._data_connection.send_packet(_EXIT)
+            async with asyncio.timeout(EXIT_TIMEOUT):
+                return await self.reader.readexactly(len(expected)) == expected
+        return False
+
+
+class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
+    user: str
+    password: str
+    authority_path: str
+    certificate_path: str
+    key_path: str
+
+    async def connect_to_donor(self, address: str) -> DonorConnection:
+        tls = ssl.create_default_context(cafile=self.authority_path)
+        tls.check_hostname, tls.verify_flags = False, ssl.VERIFY_DEFAULT
+        timeouts = (f"{name}_timeout = {MAX_NETWORK_TIMEOUT}" for name in ("wait", "net_read", "net_write"))
+        statement = f"SET {', '.join(timeouts)}".encode()
+
+        async def open_connection() -> PacketConnection:
+            connection = await log_in(address, tls, self.user, self.password.encode())
+            await connection.run_command(_COM_QUERY + statement)
+            await connection.run_command(_COM_CLONE)
+            return connection
+
+        return MysqlDonorConnection(await open_connection(), await open_connection())
+
+    async def serve_recipient(self, listener: socket.socket, port: RecipientPort) -> None:
+        connections: asyncio.Queue[PacketConnection] = asyncio.Queue()
+        end_cause = "the recipient lost its connection to its relay"
+
+        async def copy_stream(connection: PacketConnection) -> None:
+            nonlocal end_cause
+            with contextlib.suppress(OSError), contextlib.closing(connection.writer):
+                end_cause = await port.copy_stream(connection.writer)
+
+        async with asyncio.TaskGroup() as task_group:
+            tasks: list[asyncio.Task[object]] = [
+                task_group.create_task(self._accept_connections(listener, connections))
+            ]
+            data_connection = await connections.get()
+            tasks.append(task_group.create_task(_serve_commands(await connections.get(), port)))
+            tasks.append(task_group.create_task(copy_stream(data_connection)))
+            if not await _serve_commands(data_connection, port):
+                # A recipient that lacks data connects again, and would keep doing so for 30 minutes.
+                await connections.get()
+                raise CloneStreamError(end_cause)
+            for task in tasks:
+                task.cancel()
+
+    async def _accept_connections(
+        self, listener: socket.socket, connections: asyncio.Queue[PacketConnection]
+    ) -> None:
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(self.certificate_path, self.key_path)
+
+        async def authenticate_client(raw_socket: socket.socket) -> None:
+            with contextlib.suppress(OSError, EOFError):
+                connection = await accept_login(raw_socket, tls, self.password.encode())
+                if await connection.read_packet() == _COM_CLONE:
+                    connection.send_reply(OK_PACKET)
+                    connections.put_nowait(connection)
+                else:
+                    connection.writer.close()
+
+        listener.setblocking(False)
+        async with asyncio.TaskGroup() as task_group:
+            while True:
+                raw_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+                task_group.create_task(authenticate_client(raw_socket))
+
+
+async def _serve_commands(connection: PacketConnection, port: RecipientPort) -> bool:
+    """Return, once the connection is closed, whether the recipient had left the clone protocol."""
+    command = b""
+    with contextlib.suppress(OSError, EOFError):
+        while (command := await connection.read_packet()) != _EXIT:
+            # The donor would abort the clone of every recipient.
+            if command.startswith(_ACK) and (code := int.from_bytes(command[1:5], "little")):
+                raise CloneStreamError(f"the recipient cannot store the data: MySQL error {code}")
+            if not command.startswith((_INIT, _EXECUTE, _ACK)):
+                raise CloneStreamError(f"the recipient sent the unexpected clone command {command[:1].hex()}")
+            port.submit_request(command)
+            if command.startswith(_ACK):
+                connection.send_packet(_COMPLETE)
+        connection.send_packet(_COMPLETE)
+        # COM_RESET_CONNECTION and COM_QUIT follow.
+        await connection.read_packet()
+        connection.send_reply(OK_PACKET)
+        await connection.read_packet()
+    return command == _EXIT

@@ -1,0 +1,141 @@
+"""The donor's side of the clone plugin: what prevents a clone, and what blocks a running one."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
+from ackctl.engines.mysql.connection.credentials import CLONE_USER
+from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+
+POLL_INTERVAL = 2.0
+MAX_SCAN_SHARE = 0.002
+"""The part of the time that the search for obstacles may take. It reads a row for each tablespace."""
+MAX_SCAN_INTERVAL = 60.0
+MIN_PACKET_SIZE = 2 * 1024**2
+MAX_KEEPALIVE_BYTES = 16 * 1024
+"""A clone that sends less than this in one poll interval is waiting."""
+
+_ENCRYPTION_FLAG = 1 << 13
+_OBSTACLE_QUERIES = f"""
+    SELECT @@global.max_allowed_packet AS packet_size;
+    SELECT name AS name, path AS path FROM information_schema.innodb_tablespaces_brief
+        WHERE path LIKE '/%.ibd' AND LEFT(path, CHAR_LENGTH(@@datadir)) != @@datadir LIMIT 1;
+    SELECT name AS name FROM information_schema.innodb_tablespaces_brief
+        WHERE CAST(flag AS UNSIGNED) & {_ENCRYPTION_FLAG} LIMIT 1
+"""
+_SENT_BYTES_QUERY = """
+    SELECT COALESCE(SUM(variable_value), 0) FROM performance_schema.status_by_thread
+        JOIN performance_schema.threads USING (thread_id)
+        WHERE variable_name = 'Bytes_sent' AND processlist_user = %s
+"""
+_DONOR_OPTIONS = {"innodb_redo_log_capacity", "clone_donor_timeout_after_network_failure"}
+_WORKER_CONDITION = "user = 'system user' AND state LIKE %s"
+
+
+async def find_clone_precondition_error(session: Session, *, has_shared_keyring: bool) -> str | None:
+    (variables,), external, encrypted = await session.execute_batch(_OBSTACLE_QUERIES)
+    if (packet_size := variables["packet_size"]) < MIN_PACKET_SIZE:
+        return f"max_allowed_packet={packet_size} is below {MIN_PACKET_SIZE}; raise it"
+    if external:
+        return (
+            f"tablespace {external[0]['name']} is outside the data directory, at {external[0]['path']}; "
+            "copy its rows into a table without DATA DIRECTORY"
+        )
+    if encrypted and not has_shared_keyring:
+        return (
+            f"tablespace {encrypted[0]['name']} is encrypted, and a new instance has no keyring; "
+            "load one in the global manifest mysqld.my on every host"
+        )
+    return None
+
+
+def has_global_keyring_manifest(program: str) -> bool:
+    """A manifest that only refers to the one in the data directory gives a new instance no keyring."""
+    path = Path(program).with_name("mysqld.my")
+    return path.exists() and b"component_keyring" in path.read_bytes()
+
+
+async def ensure_relay_privilege(session: Session) -> None:
+    """Grant BACKUP_ADMIN to the local clone account of release 0.2, unless a backup would block that."""
+    query = (
+        "SELECT @@global.skip_name_resolve OR EXISTS (SELECT 1 FROM mysql.global_grants "
+        "WHERE user = %s AND host = 'localhost' AND priv = 'BACKUP_ADMIN')"
+    )
+    if not await session.read_value(query, CLONE_USER) and not await list_backup_lock_holders(session):
+        async with suspend_super_read_only(session):
+            await session.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
+
+
+async def abort_clones(session: Session) -> None:
+    """Otherwise a session awaits its recipient's return, and meanwhile archives redo and blocks DDL."""
+    await session.kill_threads(await session.list_threads("user = %s", CLONE_USER))
+
+
+class DonorMonitor:
+    """Has its own session and task, so that no status read waits for a scan of the data dictionary."""
+
+    def __init__(
+        self,
+        session: SerialSession,
+        default_options: Mapping[str, str],
+        has_shared_keyring: Callable[[], bool],
+    ) -> None:
+        self.obstacle: str | None = None
+        self._session = session
+        self._has_shared_keyring = has_shared_keyring
+        self._pending_defaults = {
+            name: int(default_options[name]) for name in _DONOR_OPTIONS & default_options.keys()
+        }
+        self._next_scan_at = 0.0
+        self._sent_bytes: float | None = None
+        self._task = asyncio.create_task(self._run())
+
+    def close(self) -> None:
+        self._task.cancel()
+
+    async def _run(self) -> None:
+        while True:
+            with contextlib.suppress(EngineError, OSError):
+                async with self._session.acquire() as session:
+                    await self._resolve_deadlock(session)
+                    await self._scan_for_obstacle(session)
+                    await self._apply_defaults(session)
+            await asyncio.sleep(POLL_INTERVAL)
+
+    async def _apply_defaults(self, session: Session) -> None:
+        """An imported server, or one that an earlier release started, may not restart for months."""
+        query = "SELECT variable_source FROM performance_schema.variables_info WHERE variable_name = %s"
+        for name, value in self._pending_defaults.items():
+            if await session.read_value(query, name) == "COMPILED":
+                await session.execute(f"SET GLOBAL {name} = %s", value)
+        self._pending_defaults = {}
+
+    async def _scan_for_obstacle(self, session: Session) -> None:
+        if (started_at := time.monotonic()) >= self._next_scan_at:
+            self.obstacle = await find_clone_precondition_error(
+                session, has_shared_keyring=self._has_shared_keyring()
+            )
+            self._next_scan_at = started_at + min(
+                (time.monotonic() - started_at) / MAX_SCAN_SHARE, MAX_SCAN_INTERVAL
+            )
+
+    async def _resolve_deadlock(self, session: Session) -> None:
+        """Break a cycle that MySQL does not detect, by rolling back the applier's prepared transactions.
+
+        A replicated DDL statement waits for the end of the page copy, which waits for every prepared
+        transaction, which waits for the DDL statement to commit first. The relay log keeps the
+        transactions, and the agent restarts the applier.
+        """
+        previous_bytes, self._sent_bytes = self._sent_bytes, None
+        if not await session.list_threads(_WORKER_CONDITION, "Waiting for clone%"):
+            return
+        self._sent_bytes = float(await session.read_value(_SENT_BYTES_QUERY, CLONE_USER))
+        if previous_bytes is not None and abs(self._sent_bytes - previous_bytes) < MAX_KEEPALIVE_BYTES:
+            await session.kill_threads(
+                await session.list_threads(_WORKER_CONDITION, "Waiting for preceding transaction%")
+            )

@@ -1,0 +1,1 @@
+"""Server options and the files that hold them."""

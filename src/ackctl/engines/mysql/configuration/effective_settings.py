@@ -1,0 +1,144 @@
+"""Reads which settings are in effect on a running server, and which declared options are not."""
+
+import re
+import time
+from collections.abc import Mapping
+
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.replica.readers import remove_refusal
+from ackctl.protocol.observation import SettingsReport
+
+REFRESH_INTERVAL = 2.0
+
+BASELINE_VALUES = {
+    "activate_all_roles_on_login": "OFF",
+    "auto_increment_increment": "1",
+    "autocommit": "ON",
+    "binlog_row_image": "FULL",
+    "binlog_row_metadata": "MINIMAL",
+    "block_encryption_mode": "aes-128-ecb",
+    "character_set_server": "utf8mb4",
+    "collation_server": "utf8mb4_0900_ai_ci",
+    "completion_type": "NO_CHAIN",
+    "default_collation_for_utf8mb4": "utf8mb4_0900_ai_ci",
+    "default_storage_engine": "InnoDB",
+    "default_week_format": "0",
+    "div_precision_increment": "4",
+    "explicit_defaults_for_timestamp": "ON",
+    "foreign_key_checks": "ON",
+    "group_concat_max_len": "1024",
+    "init_connect": "",
+    "innodb_ft_min_token_size": "3",
+    "innodb_rollback_on_timeout": "OFF",
+    "innodb_strict_mode": "ON",
+    "lc_time_names": "en_US",
+    "local_infile": "OFF",
+    "log_bin_trust_function_creators": "OFF",
+    "lower_case_table_names": "0",
+    "mandatory_roles": "",
+    "max_allowed_packet": "67108864",
+    "mysql_native_password": "OFF",
+    "require_secure_transport": "OFF",
+    "sql_auto_is_null": "OFF",
+    "sql_generate_invisible_primary_key": "OFF",
+    "sql_mode": "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,"
+    "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
+    "sql_require_primary_key": "OFF",
+    "sql_safe_updates": "OFF",
+    "sql_select_limit": str(2**64 - 1),
+    "time_zone": "UTC",
+    "transaction_isolation": "REPEATABLE-READ",
+    "transaction_read_only": "OFF",
+    "unique_checks": "ON",
+}
+"""The settings that change what applications see. A report omits these values, which are MySQL's defaults."""
+
+_VARIABLES_BY_OPTION = {
+    "ansi": ("sql_mode", "transaction_isolation"),
+    "character_set_server": ("character_set_server", "collation_server"),
+    "default_time_zone": ("time_zone",),
+}
+NATIVE_PASSWORD_QUERY = """
+    SELECT 'mysql_native_password' AS name, IF(COUNT(*), 'ON', 'OFF') AS value FROM information_schema.plugins
+        WHERE plugin_name = 'mysql_native_password' AND plugin_status = 'ACTIVE'
+"""
+_VARIABLE_QUERY = f"""
+    SELECT variable_name AS name, variable_value AS value FROM performance_schema.global_variables
+        WHERE variable_name IN %s;
+    {NATIVE_PASSWORD_QUERY}
+"""
+_NUMBER_PATTERN = re.compile(r"([0-9]{1,20}(?:\.[0-9]{1,20})?)([KMGT]?)")
+
+
+def _list_variables(option: str) -> tuple[str, ...]:
+    name = option.removeprefix("loose_")
+    return _VARIABLES_BY_OPTION.get(name, (name,))
+
+
+def _normalize_value(value: str) -> str | float:
+    text = value.upper()
+    if match := _NUMBER_PATTERN.fullmatch(text):
+        return float(match[1]) * (1 << 10 * " KMGT".index(match[2]))
+    return {"ON": 1.0, "TRUE": 1.0, "OFF": 0.0, "FALSE": 0.0}.get(text, text)
+
+
+def select_visible_values(variables: Mapping[str, str]) -> dict[str, str]:
+    time_zone = variables["system_time_zone" if variables["time_zone"] == "SYSTEM" else "time_zone"]
+    values = {**variables, "time_zone": "UTC" if time_zone == "+00:00" else time_zone}
+    return {
+        name: values[name]
+        for name, baseline in BASELINE_VALUES.items()
+        if values.get(name, baseline) != baseline
+    }
+
+
+def create_report(changed_options: Mapping[str, str | None], variables: Mapping[str, str]) -> SettingsReport:
+    """`changed_options` has the declared values that the start did not use. SET GLOBAL can apply them too."""
+
+    def is_in_effect(option: str, declared_value: str | None) -> bool:
+        value = variables.get(_list_variables(option)[0])
+        if declared_value is None or value is None:
+            return False
+        return _normalize_value(value) == _normalize_value(declared_value)
+
+    pending_options = sorted(name for name, value in changed_options.items() if not is_in_effect(name, value))
+    return SettingsReport(
+        values=select_visible_values(variables),
+        pending_options=tuple(pending_options),
+        pending_names=frozenset(
+            name for option in pending_options for name in _list_variables(option) if name in BASELINE_VALUES
+        ),
+    )
+
+
+class SettingsReader:
+    """Valid for one run of the server, and for the declared settings of `context`."""
+
+    def __init__(self, context: InstanceContext) -> None:
+        self.settings = context.settings
+        self._changed_options = files.find_changed_options(context)
+        self._uses_default_foreign_keys = not any(
+            name.endswith(files.NATIVE_FOREIGN_KEYS) for name in files.get_user_options(context)
+        )
+        self._report = SettingsReport()
+        self._expiry = 0.0
+
+    async def read_report(self, session: Session, user_variables: Mapping[str, str]) -> SettingsReport:
+        """`user_variables` has the user's values of the variables that the driver adjusts."""
+        if time.monotonic() >= self._expiry:
+            changed_names = (_list_variables(option)[0] for option in self._changed_options)
+            results = await session.execute_batch(
+                _VARIABLE_QUERY,
+                ("system_time_zone", files.NATIVE_FOREIGN_KEYS, *BASELINE_VALUES, *changed_names),
+            )
+            variables = {row["name"]: row["value"] or "" for rows in results for row in rows}
+            variables["init_connect"] = remove_refusal(variables["init_connect"])
+            changed_options = dict(self._changed_options)
+            if self._uses_default_foreign_keys and files.NATIVE_FOREIGN_KEYS in variables:
+                # A server that release 0.2 or its former service started lacks this default.
+                changed_options[files.NATIVE_FOREIGN_KEYS] = "ON"
+            self._report = create_report(changed_options, {**variables, **user_variables})
+            self._expiry = time.monotonic() + REFRESH_INTERVAL
+        return self._report

@@ -1,0 +1,315 @@
+"""The option files, SQL scripts and certificate in an instance's runtime directory."""
+
+import os
+import re
+import uuid
+from collections.abc import Mapping
+from pathlib import Path
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql.configuration.options import (
+    DURABILITY_OPTIONS,
+    FENCING_OPTIONS,
+    IS_OWN_USER,
+    MAX_CONNECTION_COUNT,
+    REPLICA_USER_PREFIX,
+    REPLICATION_OPTIONS,
+    SERVER_ID_OFFSET,
+    UNLIMITED_CONNECTIONS,
+    is_option_permitted,
+    normalize_option_name,
+    validate_mysql_options,
+)
+from ackctl.engines.mysql.connection.credentials import (
+    ADMIN_USER,
+    CLONE_USER,
+    MARKER_USER,
+    ROOT_USER,
+    derive_certificate,
+    derive_password,
+    get_instance_number,
+)
+from ackctl.engines.mysql.server.imported import load_imported_server
+from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT
+from ackctl.transport.files import sync_directory, write_private_file
+
+OPTION_FILE_NAME = "my.cnf"
+ROOT_OPTION_FILE_NAME = "root.cnf"
+INIT_FILE_NAME = "init.sql"
+SOCKET_NAME = "mysqld.sock"
+ERROR_LOG_NAME = "error.log"
+CERTIFICATE_NAME = "cluster.pem"
+KEY_NAME = "cluster.key"
+EARLIER_UUIDS_NAME = "earlier-uuids"
+EARLIER_UUID_COUNT = 3
+
+NATIVE_FOREIGN_KEYS = "innodb_native_foreign_keys"
+"""New in 9.6. With OFF, REPLACE on a parent row deletes its child rows only on the replicas."""
+
+DEFAULT_OPTIONS = {
+    f"loose_{NATIVE_FOREIGN_KEYS}": "ON",
+    # Workers commit in order, so their number bounds how many transactions share an fsync.
+    "replica_parallel_workers": "64",
+    # A relay carries one stream.
+    "clone_max_concurrency": "1",
+    # The longest interruption of the network, in minutes, after which MySQL can resume a clone.
+    "clone_donor_timeout_after_network_failure": "30",
+    # A clone and a restart load the listed pages before they serve.
+    "innodb_buffer_pool_dump_pct": "100",
+    "max_connections": "1000",
+    # A replica that connects cannot ack until the primary has scanned one log file from its start.
+    "max_binlog_size": "128M",
+    # The built-in default differs between distributions, and a clone requires equal values.
+    "character_set_server": "utf8mb4",
+    # Without a host cache, a load balancer's TCP checks never get its host blocked.
+    "host_cache_size": "0",
+    "skip_name_resolve": "ON",
+    # A clone copies the tables of these engines without their rows, but with the GTIDs that wrote them.
+    "disabled_storage_engines": "ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MyISAM",
+    "auto_generate_certs": "OFF",
+    "sha256_password_auto_generate_rsa_keys": "OFF",
+}
+"""The user's options override these."""
+
+DEFAULT_REDO_CAPACITY = str(2 * 1024**3)
+"""A donor stalls and aborts its clone when the redo archiver falls this far behind. MySQL's is 100 MiB."""
+_REDO_SIZING_OPTIONS = {"innodb_redo_log_capacity", "innodb_log_file_size", "innodb_dedicated_server"}
+
+_EMPTY_RECIPIENT_OPTIONS = {
+    "max_allowed_packet": "64M",
+    "innodb_buffer_pool_size": "64M",
+    "innodb_log_buffer_size": "8M",
+    "innodb_redo_log_capacity": "32M",
+}
+"""These override the user's options until a clone has replaced the data. Allocation dominates a start."""
+
+_RECIPIENT_INITIALIZATION_OPTIONS = _EMPTY_RECIPIENT_OPTIONS | {
+    "innodb_doublewrite": "OFF",
+    "innodb_flush_log_at_trx_commit": "0",
+}
+"""The shutdown that ends an initialization syncs every file, and an interrupted one starts over."""
+
+LOG_OPTIONS = {"log_error_verbosity": "3", "log_error_suppression_list": "MY-010914"}
+"""A refused login, which reveals an unmanaged copy, is a note. So is each aborted connection."""
+
+_RUNTIME_OPTIONS = LOG_OPTIONS | {"event_scheduler": "OFF"}
+"""These override the user's options, and the driver sets them on the running server."""
+
+_FLAG_NAMES = ("ansi", "core_file", "skip_new", "skip_stack_trace")
+"""mysqld rejects these options with any value."""
+_OPTION_LINE_PATTERN = re.compile(r'^([\w.]+)(?:="(.*)")?$', re.MULTILINE)
+
+PLUGIN_LIBRARIES = {
+    "rpl_semi_sync_source": "semisync_source.so",
+    "rpl_semi_sync_replica": "semisync_replica.so",
+    "clone": "mysql_clone.so",
+}
+PLUGIN_OPTIONS = {
+    "plugin_load": ";".join(PLUGIN_LIBRARIES.values()),
+    **dict.fromkeys(PLUGIN_LIBRARIES, "FORCE_PLUS_PERMANENT"),
+}
+
+MARKER_TABLE_STATEMENTS = (
+    "CREATE DATABASE IF NOT EXISTS ackctl",
+    "CREATE TABLE IF NOT EXISTS ackctl.markers (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, "
+    "written_at DATETIME(6) NOT NULL) ENGINE = InnoDB",
+)
+
+_FENCING_SCRIPT = f"""\
+SET sql_log_bin = 0;
+UPDATE mysql.user SET account_locked = 'Y' WHERE user LIKE '{REPLICA_USER_PREFIX}%';
+UPDATE mysql.user SET max_user_connections = {MAX_CONNECTION_COUNT} WHERE {IS_OWN_USER};
+FLUSH PRIVILEGES;
+"""
+"""mysqld runs `init_file` before it accepts a connection and before it enables `super_read_only`."""
+
+
+def write_option_file(path: Path, group: str, options: Mapping[str, object]) -> None:
+    lines = [f"[{group}]"]
+    for name, value in options.items():
+        escaped_value = str(value).replace("\\", "\\\\").replace('"', '\\"')
+        is_flag = name.removeprefix("loose_") in _FLAG_NAMES and value == "ON"
+        lines.append(name if is_flag else f'{name}="{escaped_value}"')
+    write_private_file(path, "\n".join(lines) + "\n")
+
+
+def get_user_options(context: InstanceContext) -> dict[str, str]:
+    assert isinstance(context.settings, MysqlSettings)
+    try:
+        validate_mysql_options(context.settings.options)
+    except ValueError as error:
+        raise EngineError(str(error)) from None
+    options = {normalize_option_name(name): value for name, value in context.settings.options.items()}
+    imported_server = load_imported_server(context.runtime_directory)
+    return imported_server.add_own_options(options) if imported_server else options
+
+
+def get_default_options(context: InstanceContext) -> dict[str, str]:
+    """A default redo capacity would override the other options that size the redo log."""
+    assert isinstance(context.settings, MysqlSettings)
+    names = {normalize_option_name(name).removeprefix("loose_") for name in context.settings.options}
+    return DEFAULT_OPTIONS | (
+        {} if names & _REDO_SIZING_OPTIONS else {"innodb_redo_log_capacity": DEFAULT_REDO_CAPACITY}
+    )
+
+
+def get_authority_path(context: InstanceContext) -> str:
+    """Return the certificate against which replicas and clone recipients verify their peer."""
+    default_path = context.runtime_directory.absolute() / CERTIFICATE_NAME
+    return get_user_options(context).get("ssl_ca", str(default_path))
+
+
+def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
+    directory = context.runtime_directory.absolute()
+    certificate, key = derive_certificate(context)
+    write_private_file(directory / CERTIFICATE_NAME, certificate)
+    write_private_file(directory / KEY_NAME, key)
+    write_private_file(directory / INIT_FILE_NAME, script)
+    root_options = {
+        "user": ROOT_USER,
+        "password": derive_password(context, ROOT_USER),
+        "socket": directory / SOCKET_NAME,
+    }
+    write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
+    tuning_options = get_default_options(context) | get_user_options(context)
+    if "plugin_load" not in fixed_options:
+        # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
+        tuning_options = {
+            f"loose_{name.removeprefix('loose_')}": value for name, value in tuning_options.items()
+        }
+    options = {
+        # plugin_load discards each plugin_load_add that precedes it.
+        **{name: value for name, value in fixed_options.items() if name == "plugin_load"},
+        "ssl_cert": directory / CERTIFICATE_NAME,
+        "ssl_key": directory / KEY_NAME,
+        **tuning_options,
+        **({"user": "root"} if os.geteuid() == 0 else {}),
+        "datadir": context.data_directory.absolute(),
+        "log_error": directory / ERROR_LOG_NAME,
+        "init_file": directory / INIT_FILE_NAME,
+        # mysqld resolves this against datadir. An absolute path could exceed the limit of sun_path.
+        "socket": os.path.relpath((directory / SOCKET_NAME).resolve(), context.data_directory.resolve()),
+        **fixed_options,
+    }
+    write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
+
+
+def read_earlier_uuids(context: InstanceContext) -> list[str]:
+    """Return the UUIDs of the last runs, which may have logged a no-op just before their end."""
+    path = context.runtime_directory / EARLIER_UUIDS_NAME
+    return path.read_text().split() if path.exists() else []
+
+
+def renew_server_uuid(context: InstanceContext) -> None:
+    """Give the next start a new UUID. The server's own UUID would depend on the clock."""
+    if (path := context.data_directory / "auto.cnf").exists():
+        uuids = read_earlier_uuids(context) + re.findall(
+            r"server-uuid=(\S+)", path.read_text(errors="replace")
+        )
+        write_private_file(
+            context.runtime_directory / EARLIER_UUIDS_NAME, " ".join(uuids[-EARLIER_UUID_COUNT:])
+        )
+    text = f"[auto]\nserver-uuid={uuid.uuid4()}\n"
+    write_private_file(path, text, is_durable=True)
+
+
+def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
+    """These override the user's options."""
+    imported_server = load_imported_server(context.runtime_directory)
+    return {
+        "bind_address": context.bind_host,
+        "port": context.port,
+        "pid_file": context.runtime_directory.absolute() / "server.pid",
+        "server_id": SERVER_ID_OFFSET + get_instance_number(context, context.instance),
+        "replica_net_timeout": round(REPLICATION_TIMEOUT),
+        "relay_log_purge": "ON",
+        "clone_ssl_ca": get_authority_path(context),
+        **PLUGIN_OPTIONS,
+        **DURABILITY_OPTIONS,
+        **REPLICATION_OPTIONS,
+        **FENCING_OPTIONS,
+        **_RUNTIME_OPTIONS,
+        **(imported_server.options if imported_server else {}),
+    }
+
+
+def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = False) -> None:
+    """Prepare a fenced start."""
+    recipient_options = _EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}
+    _write_server_files(context, _FENCING_SCRIPT, {**recipient_options, **_get_fixed_options(context)})
+
+
+def write_unfenced_option_files(context: InstanceContext, script: str, options: Mapping[str, object]) -> None:
+    """No agent writes these files again after a power loss, so they are synced."""
+    _write_server_files(context, script, {**_get_fixed_options(context), **options})
+    for name in (OPTION_FILE_NAME, ROOT_OPTION_FILE_NAME, INIT_FILE_NAME, CERTIFICATE_NAME, KEY_NAME):
+        with (context.runtime_directory / name).open("rb") as file:
+            os.fsync(file.fileno())
+    sync_directory(context.runtime_directory)
+
+
+def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
+    """Return the user's options that differ from those of the last start, with None for a removed one."""
+    directory = context.runtime_directory.absolute()
+    started_options = {
+        match[1]: "ON" if match[2] is None else re.sub(r"\\(.)", r"\1", match[2])
+        for match in _OPTION_LINE_PATTERN.finditer((directory / OPTION_FILE_NAME).read_text())
+    }
+    # Only the empty recipient of a clone reads clone_max_concurrency.
+    fixed_names = {"clone_max_concurrency", *_get_fixed_options(context)}
+    options = get_user_options(context)
+    defaults = get_default_options(context) | {
+        "ssl_cert": str(directory / CERTIFICATE_NAME),
+        "ssl_key": str(directory / KEY_NAME),
+    }
+    return {
+        name: options.get(name)
+        for name in (started_options.keys() | options.keys()) - fixed_names
+        if started_options.get(name) != options.get(name, defaults.get(name)) and is_option_permitted(name)
+    }
+
+
+def list_account_statements(context: InstanceContext) -> list[str]:
+    def identify(user: str) -> str:
+        return f"IDENTIFIED BY '{derive_password(context, user)}'"
+
+    return [
+        f"CREATE USER IF NOT EXISTS {ADMIN_USER}@localhost {identify(ADMIN_USER)}",
+        f"GRANT ALL ON *.* TO {ADMIN_USER}@localhost WITH GRANT OPTION",
+        # With an active role, privilege checks use a cache. Without one, SET offline_mode needs the ACL
+        # lock, which an account statement holds for as long as it waits for acks.
+        "CREATE ROLE IF NOT EXISTS ackctl_gate",
+        f"GRANT ackctl_gate TO {ADMIN_USER}@localhost",
+        f"SET DEFAULT ROLE ackctl_gate TO {ADMIN_USER}@localhost",
+        f"CREATE USER IF NOT EXISTS {MARKER_USER}@localhost {identify(MARKER_USER)}",
+        f"GRANT CONNECTION_ADMIN ON *.* TO {MARKER_USER}@localhost",
+        f"GRANT SELECT, INSERT, DELETE ON ackctl.* TO {MARKER_USER}@localhost",
+        # The recipient runs CLONE as the local account. The donor's relay logs in with the remote one, or
+        # with the local one if it connects over loopback and the server resolves host names.
+        f"CREATE USER IF NOT EXISTS {CLONE_USER}@localhost {identify(CLONE_USER)}",
+        f"GRANT CLONE_ADMIN, BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}@localhost",
+        f"CREATE USER IF NOT EXISTS {CLONE_USER} {identify(CLONE_USER)} REQUIRE SSL",
+        f"GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO {CLONE_USER}",
+        f"ALTER USER {ADMIN_USER}@localhost, {MARKER_USER}@localhost, {CLONE_USER}@localhost, {CLONE_USER} "
+        f"{UNLIMITED_CONNECTIONS} PASSWORD EXPIRE NEVER",
+    ]
+
+
+def write_initialization_files(context: InstanceContext, *, is_first_copy: bool) -> None:
+    """Prepare `mysqld --initialize-insecure`. A clone replaces everything that the script creates."""
+    statements = [
+        f"ALTER USER {ROOT_USER}@localhost IDENTIFIED BY '{derive_password(context, ROOT_USER)}'",
+        *list_account_statements(context),
+    ]
+    if is_first_copy:
+        statements += [
+            *MARKER_TABLE_STATEMENTS,
+            f"INSERT INTO mysql.gtid_executed VALUES ('{uuid.uuid4()}', 1, 1, '')",
+        ]
+    script = "".join(f"{statement};\n" for statement in statements)
+    if is_first_copy and context.mysql_bootstrap_file:
+        script += context.mysql_bootstrap_file.read_text()
+    options = {} if is_first_copy else _RECIPIENT_INITIALIZATION_OPTIONS
+    # No server starts on the files of an initialization that ends with innodb_fast_shutdown=2.
+    _write_server_files(context, script, options | {"innodb_fast_shutdown": "1"})

@@ -1,0 +1,1 @@
+"""Sessions, credentials and the client protocol."""

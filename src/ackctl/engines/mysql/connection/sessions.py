@@ -1,0 +1,226 @@
+"""Connections over the Unix socket, each bound to one run of the server."""
+
+import asyncio
+import configparser
+import contextlib
+import math
+import os
+import time
+from collections.abc import AsyncIterator, Collection, Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import asyncmy
+from asyncmy.cursors import DictCursor
+from asyncmy.errors import MySQLError
+
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql.configuration.files import ROOT_OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
+
+Row = dict[str, Any]
+
+POLL_INTERVAL = 0.002
+NO_SUCH_THREAD_ERROR = 1094
+_MAX_WAIT_TIMEOUT = 365 * 86400
+_SESSION_SETTINGS = (
+    f"SET SESSION wait_timeout = {_MAX_WAIT_TIMEOUT}, sql_mode = 'STRICT_ALL_TABLES', sql_notes = OFF, "
+    "max_execution_time = 0, transaction_isolation = 'READ-COMMITTED', transaction_read_only = OFF, "
+    f"completion_type = NO_CHAIN, sql_select_limit = {2**64 - 1}, sql_big_selects = ON"
+)
+"""The server's global defaults, which belong to the user, must not change what a statement does."""
+
+
+class StatementError(EngineError):
+    """The server or the client library reported the MySQL error `code`."""
+
+    def __init__(self, operation: str, error: Exception) -> None:
+        self.code = error.args[0] if error.args else None
+        super().__init__(f"{operation} failed: {error}")
+
+
+class _QuietCursor(DictCursor):
+    async def _show_warnings(self, conn: asyncmy.Connection) -> None:
+        """asyncmy would fetch and log the same deprecation warnings for every status read."""
+
+
+@contextlib.contextmanager
+def _preserve_cancellation() -> Iterator[None]:
+    """asyncmy connects under `wait_for`, which in Python 3.11 drops a cancellation as its operation ends."""
+    task = asyncio.current_task()
+    assert task is not None
+    request_count = task.cancelling()
+    try:
+        yield
+    finally:
+        if task.cancelling() > request_count:
+            raise asyncio.CancelledError
+
+
+async def log_in(connection: asyncmy.Connection) -> None:
+    try:
+        with _preserve_cancellation():
+            await connection.connect()
+    except RuntimeError as error:
+        # asyncmy and uvloop raise this type if the server closes the connection during the handshake.
+        raise ConnectionResetError(str(error)) from error
+
+
+async def _open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
+    # The path through the descriptor fits sun_path, however long runtime_directory is.
+    descriptor = os.open(runtime_directory, os.O_RDONLY | os.O_DIRECTORY)
+    connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
+        unix_socket=f"/proc/self/fd/{descriptor}/{SOCKET_NAME}", user=user, password=password, autocommit=True
+    )
+    try:
+        await log_in(connection)
+    except BaseException:
+        connection.close()
+        raise
+    finally:
+        os.close(descriptor)
+    return connection
+
+
+async def connect_as_root(runtime_directory: Path) -> asyncmy.Connection:
+    """Open the same session as `mysql --defaults-file=RUNTIME_DIRECTORY/root.cnf`."""
+    options = configparser.ConfigParser(interpolation=None)
+    options.read_string((runtime_directory / ROOT_OPTION_FILE_NAME).read_text())
+    if not options.has_option("client", "password"):
+        raise OSError(f"{runtime_directory / ROOT_OPTION_FILE_NAME} has no password")
+    return await _open_connection(runtime_directory, ROOT_USER, options["client"]["password"].strip('"'))
+
+
+class Session:
+    """One connection. Cancelling a statement closes it, but the server can still finish that statement."""
+
+    def __init__(self, connection: asyncmy.Connection) -> None:
+        self._connection = connection
+        self.thread_id = 0
+
+    @property
+    def is_open(self) -> bool:
+        return bool(self._connection.connected)
+
+    def close(self) -> None:
+        self._connection.close()
+
+    async def execute_batch(self, statements: str, *parameters: object) -> list[list[Row]]:
+        """Run semicolon-separated statements in order, in one round trip, and return the rows of each."""
+        cursor = self._connection.cursor(_QuietCursor)
+        try:
+            await cursor.execute(statements, parameters or None)
+            results = [list(await cursor.fetchall() or ())]
+            while await cursor.nextset():
+                results.append(list(await cursor.fetchall() or ()))
+        except (MySQLError, OSError) as error:
+            # Passwords are always parameters, so the statement text holds none.
+            raise StatementError(" ".join(statements.split()[:4]), error) from None
+        except BaseException:
+            self.close()
+            raise
+        return results
+
+    async def execute(self, statements: str, *parameters: object) -> list[Row]:
+        """Return the rows of the last statement."""
+        return (await self.execute_batch(statements, *parameters))[-1]
+
+    async def read_value(self, statements: str, *parameters: object) -> Any:
+        """Return the first column of the first row, or None if there is no row."""
+        rows = await self.execute(statements, *parameters)
+        return next(iter(rows[0].values())) if rows else None
+
+    async def list_threads(self, condition: str, *parameters: object) -> set[int]:
+        """Unlike performance_schema.threads, this table omits no thread under any setting."""
+        statement = f"SELECT id AS id FROM information_schema.processlist WHERE {condition}"
+        return {row["id"] for row in await self.execute(statement, *parameters)}
+
+    async def kill_threads(
+        self, thread_ids: Collection[int], *, scope: Literal["CONNECTION", "QUERY"] = "CONNECTION"
+    ) -> None:
+        """Close the threads' sockets, or end their statements. A thread that waits for acks keeps running.
+
+        The session of an acker needs `ack_receiver.disconnect_sessions` instead.
+        """
+        for thread_id in thread_ids:
+            try:
+                await self.execute(f"KILL {scope} %s", thread_id)
+            except StatementError as error:
+                if error.code != NO_SUCH_THREAD_ERROR:
+                    raise
+
+    async def wait_for_exit(self, thread_ids: Collection[int], *, timeout: float = math.inf) -> set[int]:
+        """Return the threads that still exist after `timeout` seconds."""
+        deadline, live_ids = time.monotonic() + timeout, set(thread_ids)
+        while live_ids and (live_ids := await self.list_threads("id IN %s", tuple(live_ids))):
+            if time.monotonic() >= deadline:
+                break
+            await asyncio.sleep(POLL_INTERVAL)
+        return live_ids
+
+    async def end_threads(self, thread_ids: Collection[int]) -> None:
+        """Kill the threads and wait until they have exited."""
+        await self.kill_threads(thread_ids)
+        await self.wait_for_exit(thread_ids)
+
+
+class Connector:
+    """Opens sessions, and refuses every run of the server other than the first one that it reached."""
+
+    def __init__(self, context: InstanceContext) -> None:
+        self._context = context
+        self._sessions: list[Session] = []
+        self._is_closed = False
+        self.server_uuid = ""
+
+    async def open_session(self, user: str) -> Session:
+        password = derive_password(self._context, user)
+        try:
+            session = Session(await _open_connection(self._context.runtime_directory, user, password))
+        except (MySQLError, OSError) as error:
+            raise StatementError(f"login of {user}", error) from None
+        self._sessions = [*(other for other in self._sessions if other.is_open), session]
+        if user == ADMIN_USER:
+            # A logged account statement would wait for acks, and block every login meanwhile.
+            await session.execute("SET SESSION sql_log_bin = OFF")
+        (row,) = await session.execute(
+            f"{_SESSION_SETTINGS}; SELECT @@server_uuid AS server_uuid, CONNECTION_ID() AS thread_id"
+        )
+        session.thread_id = row["thread_id"]
+        self.server_uuid = self.server_uuid or row["server_uuid"]
+        if self._is_closed or row["server_uuid"] != self.server_uuid:
+            session.close()
+            raise EngineError(f"the sessions with incarnation {self.server_uuid} have ended")
+        return session
+
+    async def cache_password(self, user: str, password: str) -> None:
+        """Spare the next login of `user` the 5,000 rounds of its hash. A locked account stays refused."""
+        with contextlib.suppress(MySQLError, OSError):
+            (await _open_connection(self._context.runtime_directory, user, password)).close()
+
+    def close(self) -> None:
+        self._is_closed = True
+        for session in self._sessions:
+            session.close()
+
+
+class SerialSession:
+    """An admin session on which operations take effect in the order of their calls, cancelled ones too."""
+
+    def __init__(self, connector: Connector, session: Session) -> None:
+        self._connector = connector
+        self._session = session
+        self._lock = asyncio.Lock()
+
+    @contextlib.asynccontextmanager
+    async def acquire(self) -> AsyncIterator[Session]:
+        async with self._lock:
+            if not self._session.is_open:
+                replacement = await self._connector.open_session(ADMIN_USER)
+                try:
+                    await replacement.end_threads([self._session.thread_id])
+                except BaseException:
+                    replacement.close()
+                    raise
+                self._session = replacement
+            yield self._session

@@ -1,0 +1,1 @@
+"""Listing, purging, cutting and exporting binary logs."""

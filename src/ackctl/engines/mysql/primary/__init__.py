@@ -1,0 +1,1 @@
+"""Semi-sync, the write gate and the allow list of a primary."""

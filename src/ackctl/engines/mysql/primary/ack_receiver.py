@@ -1,0 +1,103 @@
+"""The thread of a primary that reads the acks of all replicas, and the ways to end a session that it reads.
+
+KILL CONNECTION marks a TLS connection as shut down. If the thread has then read only the header of an ack,
+each further read fails while the payload stays buffered. It repeats that read and reads no other ack.
+Disabling semi-sync is no repair, because the dump thread then frees the connection that is being read.
+"""
+
+import asyncio
+import contextlib
+import ctypes
+import re
+import signal
+import time
+from collections.abc import Iterator, Set
+from pathlib import Path
+
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
+from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_dump_threads
+
+DUMP_EXIT_TIMEOUT = 0.5
+"""A dump thread that outlasts this many seconds is blocked on a replica that neither reads nor acks."""
+GATE_CLOSURE_DELAY = 0.1
+"""The lease assumes that the gate closes within 0.25 s."""
+STUCK_READ_TIMEOUT = 0.5
+MIN_STUCK_SAMPLE_COUNT = 4
+"""Two samples could enclose a pause of the whole server."""
+IS_KILLED_DUMP_THREAD = "command = 'Killed' AND state = 'Waiting to finalize termination'"
+
+_FROM_ACK_RECEIVER = "FROM performance_schema.threads WHERE name = 'thread/semisync/Ack_receiver'"
+_LIBC = ctypes.CDLL(None)
+
+
+async def read_os_thread_id(session: Session) -> int | None:
+    """Return None while semi-sync is disabled."""
+    thread_id: int | None = await session.read_value(f"SELECT thread_os_id {_FROM_ACK_RECEIVER}")
+    return thread_id
+
+
+async def interrupt_thread(pid: int | None, thread_id: int | None) -> None:
+    """Repeat until cancelled. mysqld interrupts its own threads with SIGALRM, whose handler is empty."""
+    if pid is None or thread_id is None or not hasattr(_LIBC, "tgkill"):
+        return
+    with contextlib.suppress(OSError):
+        match = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{pid}/task/{thread_id}/status").read_text())
+        while match and int(match[1], 16) >> (signal.SIGALRM - 1) & 1:
+            await asyncio.sleep(POLL_INTERVAL)
+            _LIBC.tgkill(pid, thread_id, signal.SIGALRM)
+
+
+@contextlib.contextmanager
+def interrupt_polls(server_pid: int | None, os_thread_id: int | None) -> Iterator[None]:
+    """The thread sees a change only after its poll, whose timeout is 1 s."""
+    interrupts = asyncio.create_task(interrupt_thread(server_pid, os_thread_id))
+    try:
+        yield
+    finally:
+        interrupts.cancel()
+
+
+async def disconnect_sessions(
+    session: Session, thread_ids: Set[int], server_pid: int | None, *, timeout: float = DUMP_EXIT_TIMEOUT
+) -> None:
+    """Close the sessions, of which any may be an acker's. None of them receives a later transaction.
+
+    After KILL QUERY a dump thread unregisters from the ack receiver, and only then closes its connection.
+    """
+    if thread_ids and (os_thread_id := await read_os_thread_id(session)):
+        threads = await read_dump_threads(session)
+        acker_ids = thread_ids & {thread_id for thread_id, thread in threads.items() if thread.is_acking}
+        await session.kill_threads(acker_ids, scope="QUERY")
+        await session.kill_threads(thread_ids - acker_ids)
+        with interrupt_polls(server_pid, os_thread_id):
+            thread_ids = await session.wait_for_exit(acker_ids, timeout=timeout)
+    await session.kill_threads(thread_ids)
+
+
+async def disconnect_foreign_ackers(
+    session: Session, thread_cache: ReplicaThreadCache, server_pid: int | None
+) -> None:
+    """Call before offline_mode is enabled, which ends their sessions as KILL CONNECTION does."""
+    await disconnect_sessions(
+        session, thread_cache.retain_foreign_ackers(), server_pid, timeout=GATE_CLOSURE_DELAY
+    )
+
+
+class StuckReadDetector:
+    """A killed dump thread exits as soon as the ack receiver has finished one round of reads."""
+
+    def __init__(self) -> None:
+        self._samples: dict[int, tuple[float, int]] = {}
+        """By thread ID: the time of the first sample in which it waited for a read, and the sample count."""
+
+    async def is_stuck(self, session: Session, killed_thread_ids: Set[int]) -> bool:
+        now, previous_samples, self._samples = time.monotonic(), self._samples, {}
+        query = f"SELECT LEFT(processlist_state, 7) = 'Reading' {_FROM_ACK_RECEIVER}"
+        if killed_thread_ids and await session.read_value(query):
+            for thread_id in killed_thread_ids:
+                started_at, sample_count = previous_samples.get(thread_id, (now, 0))
+                self._samples[thread_id] = started_at, sample_count + 1
+        return any(
+            now - started_at >= STUCK_READ_TIMEOUT and sample_count >= MIN_STUCK_SAMPLE_COUNT
+            for started_at, sample_count in self._samples.values()
+        )

@@ -1,0 +1,144 @@
+"""The allow list: one account per replica, which exists only while that replica is allowed."""
+
+import asyncio
+from collections.abc import Collection, Set
+
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
+from ackctl.engines.mysql.configuration.options import IS_OWN_USER, REPLICA_USER_PREFIX, UNLIMITED_CONNECTIONS
+from ackctl.engines.mysql.connection.credentials import derive_replica_password
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
+from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
+from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_replica_threads
+from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.engines.mysql.takeover.messages import DumpThread
+
+LOGIN_TIMEOUT = 0.5
+"""How long a login that began before an account was locked may take before it is killed."""
+
+_IS_REPLICA_USER = f"LEFT(user, {len(REPLICA_USER_PREFIX)}) = '{REPLICA_USER_PREFIX}'"
+UNLOCKED_USERS_QUERY = (
+    f"SELECT user AS user FROM mysql.user WHERE {_IS_REPLICA_USER} AND account_locked = 'N'"
+)
+"""A start locks every replica account."""
+_ACCOUNT_QUERY = f"""
+    SELECT user AS user, host AS host, account_locked = 'Y' AS is_locked,
+        NOT user_attributes ->> '$.metadata.comment' <=> 'memory' AS is_stored
+        FROM mysql.user WHERE {_IS_REPLICA_USER}
+"""
+
+
+async def list_unlocked_users(session: Session) -> set[str]:
+    return {row["user"] for row in await session.execute(UNLOCKED_USERS_QUERY)}
+
+
+async def are_accounts_current(session: Session, users: Set[str], *, stores_password: bool) -> bool:
+    rows = await session.execute(_ACCOUNT_QUERY)
+    accounts = {(row["user"], row["is_stored"]) for row in rows if not row["is_locked"]}
+    return accounts == {(user, stores_password) for user in users}
+
+
+async def list_blocking_backups(
+    session: Session, users: Set[str], thread_cache: ReplicaThreadCache, *, stores_password: bool
+) -> set[int]:
+    """Return the holders of the backup lock, unless allowing only `users` needs no account statement."""
+    if not (session_ids := await list_backup_lock_holders(session)):
+        return set()
+    is_current = await are_accounts_current(session, users, stores_password=stores_password)
+    return set() if is_current and not await _read_foreign_ackers(session, thread_cache) else session_ids
+
+
+async def _read_foreign_ackers(session: Session, thread_cache: ReplicaThreadCache) -> dict[int, DumpThread]:
+    return (await read_replica_threads(session)).foreign_ackers | thread_cache.retained_ackers
+
+
+async def update_accounts(
+    session: Session, context: InstanceContext, users: Set[str], *, stores_password: bool
+) -> bool:
+    """Make `users` the only replica accounts, and return whether any changed. Open sessions stay."""
+    rows = await session.execute(_ACCOUNT_QUERY)
+    obsolete_rows = [
+        row
+        for row in rows
+        if row["user"] not in users or row["is_locked"] or row["is_stored"] != stores_password
+    ]
+    new_users = users - {row["user"] for row in rows if row not in obsolete_rows}
+    if not obsolete_rows and not new_users:
+        return False
+    async with suspend_super_read_only(session):
+        if obsolete_rows:
+            await session.execute(
+                f"DROP USER {', '.join(['%s@%s'] * len(obsolete_rows))}",
+                *(row[column] for row in obsolete_rows for column in ("user", "host")),
+            )
+        if new_users:
+            await _create_accounts(session, context, new_users, is_stored=stores_password)
+            await unlock_accounts(session, new_users)
+    return True
+
+
+async def _create_accounts(
+    session: Session, context: InstanceContext, users: Collection[str], *, is_stored: bool
+) -> None:
+    names = ", ".join(["%s"] * len(users))
+    await session.execute(
+        f"CREATE USER {', '.join(['%s IDENTIFIED BY %s'] * len(users))} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
+        "PASSWORD EXPIRE NEVER ACCOUNT LOCK COMMENT %s",
+        *(
+            value
+            for user in users
+            for value in (user, derive_replica_password(context, user, is_stored=is_stored))
+        ),
+        "stored" if is_stored else "memory",
+    )
+    # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
+    await session.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {names}", *users)
+
+
+async def create_locked_accounts(
+    session: Session, context: InstanceContext, users: Set[str], *, stores_password: bool
+) -> None:
+    async with suspend_super_read_only(session):
+        await update_accounts(session, context, set(), stores_password=stores_password)
+        await _create_accounts(session, context, users, is_stored=stores_password)
+
+
+async def unlock_accounts(session: Session, users: Collection[str]) -> None:
+    async with suspend_super_read_only(session):
+        await session.execute(f"ALTER USER {', '.join(['%s'] * len(users))} ACCOUNT UNLOCK", *users)
+
+
+async def _end_pending_logins(session: Session) -> None:
+    """A login copies its account before the handshake, so it can succeed after that account is locked."""
+    is_pending = "user = 'unauthenticated user'"
+    thread_ids = await session.list_threads(is_pending)
+    deadline = asyncio.get_running_loop().time() + LOGIN_TIMEOUT
+    while thread_ids and asyncio.get_running_loop().time() < deadline:
+        await asyncio.sleep(POLL_INTERVAL)
+        thread_ids &= await session.list_threads(is_pending)
+    await session.kill_threads(thread_ids)
+
+
+async def disconnect_other_replicas(
+    session: Session, allowed_users: Collection[str], thread_cache: ReplicaThreadCache, server_pid: int | None
+) -> None:
+    """End the sessions of denied replica accounts, and those of foreign ackers."""
+    foreign_ackers = await _read_foreign_ackers(session, thread_cache)
+    if foreign_ackers and not await session.read_value("SELECT @@global.read_only"):
+        # A receiver reconnects at once, and a session keeps the privileges that it had at its login.
+        await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
+    await _end_pending_logins(session)
+    denied_ids = await session.list_threads(f"{_IS_REPLICA_USER} AND user NOT IN %s", ("", *allowed_users))
+    await disconnect_sessions(session, denied_ids | foreign_ackers.keys(), server_pid)
+    thread_cache.retained_ackers.clear()
+
+
+async def _revoke_log_access(session: Session, users: Set[str]) -> None:
+    """MySQL counts any reader's acks, so each reconnect would close the gate."""
+    rows = await session.execute(
+        "SELECT user AS user, host AS host FROM mysql.user "
+        f"WHERE user IN %s AND repl_slave_priv = 'Y' AND NOT {IS_OWN_USER}",
+        tuple(users),
+    )
+    for row in rows:
+        await session.execute("REVOKE REPLICATION SLAVE ON *.* FROM %s@%s", row["user"], row["host"])

@@ -1,0 +1,63 @@
+"""Heartbeat and barrier transactions. Each inserts a row and deletes it, so it changes no data."""
+
+from pathlib import Path
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.connection.credentials import MARKER_USER
+from ackctl.engines.mysql.connection.sessions import Connector, Session
+from ackctl.engines.mysql.replica.no_ops import read_events_after_gtid
+from ackctl.protocol.gtid import GtidSet
+
+IDLE_SESSION_COUNT = 2
+
+# The condition holds the marker back while an account statement has lifted super_read_only on a replica.
+_INSERT_MARKER = (
+    "INSERT INTO ackctl.markers (written_at) SELECT UTC_TIMESTAMP(6) FROM DUAL "
+    "WHERE %s OR NOT @@global.read_only; SELECT ROW_COUNT()"
+)
+_COMMIT_MARKER = (
+    "DELETE FROM ackctl.markers WHERE id = LAST_INSERT_ID(); COMMIT; SELECT @@global.gtid_executed"
+)
+_MARKER_EVENT_TYPES = ["Query", "Table_map", "Write_rows", "Table_map", "Delete_rows", "Xid"]
+_OPTIONAL_EVENT_TYPES = ("Rows_query", "Transaction_payload")
+
+
+class MarkerWriter:
+    def __init__(self, connector: Connector) -> None:
+        self._connector = connector
+        self._idle_sessions: list[Session] = []
+
+    async def open_sessions(self) -> None:
+        """Log in ahead of time, since logins hang while a logged account statement waits for acks."""
+        while len(self._idle_sessions) < IDLE_SESSION_COUNT:
+            self._idle_sessions.append(await self._connector.open_session(MARKER_USER))
+
+    async def write_marker(self, *, passes_read_only: bool) -> GtidSet:
+        """With binlog_order_commits, gtid_executed after the commit has every earlier transaction."""
+        session = self._idle_sessions.pop() if self._idle_sessions else None
+        session = session or await self._connector.open_session(MARKER_USER)
+        try:
+            await session.execute("BEGIN")
+            if not await session.read_value(_INSERT_MARKER, passes_read_only):
+                raise EngineError("cannot write a marker: read_only is ON")
+            gtid_set = GtidSet.parse(await session.read_value(_COMMIT_MARKER))
+        except BaseException:
+            session.close()
+            raise
+        if len(self._idle_sessions) < IDLE_SESSION_COUNT:
+            self._idle_sessions.append(session)
+        else:
+            session.close()
+        return gtid_set
+
+
+async def are_markers(session: Session, gtid_set: GtidSet) -> bool:
+    index_path = Path(await session.read_value("SELECT @@log_bin_index"))
+    for gtid in gtid_set.iterate_gtids():
+        events = await read_events_after_gtid(session, index_path, gtid, 2 * len(_MARKER_EVENT_TYPES))
+        events = [event for event in events if event["Event_type"] not in _OPTIONAL_EVENT_TYPES]
+        if [event["Event_type"] for event in events[: len(_MARKER_EVENT_TYPES)]] != _MARKER_EVENT_TYPES:
+            return False
+        if not all(table_map["Info"].endswith(" (ackctl.markers)") for table_map in (events[1], events[3])):
+            return False
+    return True

@@ -1,0 +1,45 @@
+"""Enables and disables the primary's wait for acks."""
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.primary import ack_receiver
+
+
+async def set_ack_count(session: Session, ack_count: int | None, server_pid: int | None) -> None:
+    status, (plugin,) = await session.execute_batch(
+        "SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_status'; "
+        "SELECT @@global.rpl_semi_sync_source_enabled AS is_enabled"
+    )
+    if ack_count is None and status[0]["Value"] == "ON":
+        await _require_no_x_protocol_commit(session)
+    # After a fallback nothing waits, and only enabling the plugin again ends the fallback at once.
+    if ack_count is None or (plugin["is_enabled"] and status[0]["Value"] != "ON"):
+        await _disable_plugin(session, server_pid)
+    if ack_count is not None:
+        await session.execute(
+            "SET GLOBAL rpl_semi_sync_source_timeout = %s; "
+            "SET GLOBAL rpl_semi_sync_source_wait_for_replica_count = %s; "
+            "SET GLOBAL rpl_semi_sync_source_enabled = ON",
+            int(DURABILITY_OPTIONS["rpl_semi_sync_source_timeout"]),
+            ack_count,
+        )
+
+
+async def _disable_plugin(session: Session, server_pid: int | None) -> None:
+    """The statement blocks every login until the ack receiver leaves its poll, whose timeout is 1 s."""
+    with ack_receiver.interrupt_polls(server_pid, await ack_receiver.read_os_thread_id(session)):
+        await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+
+
+async def _require_no_x_protocol_commit(session: Session) -> None:
+    """Neither offline_mode nor KILL closes an X Protocol socket. Only an imported server can have one."""
+    # information_schema.processlist omits an X Protocol session that has been killed.
+    if session_count := await session.read_value(
+        "SELECT COUNT(*) FROM performance_schema.threads "
+        "WHERE name = 'thread/mysqlx/worker' AND processlist_info IS NOT NULL"
+    ):
+        raise EngineError(
+            f"cannot disable semi-sync: {session_count} X Protocol sessions could get a success without "
+            "acks; end mysqld with SIGKILL, and it restarts without the X plugin"
+        )

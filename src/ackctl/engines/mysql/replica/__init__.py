@@ -1,0 +1,1 @@
+"""The receiver, the applier and the readers of a replica."""

@@ -1,0 +1,40 @@
+"""Removes replication filters, under which an applier records a GTID without the transaction's rows."""
+
+from ackctl.engines.mysql.connection.sessions import Row, Session
+
+FILTER_SETTING = "replication_filter"
+"""The name of the unsafe setting, and the tag of the GTID that marks a copy with missing rows."""
+
+_RULES = (
+    "Replicate_Do_DB",
+    "Replicate_Ignore_DB",
+    "Replicate_Do_Table",
+    "Replicate_Ignore_Table",
+    "Replicate_Wild_Do_Table",
+    "Replicate_Wild_Ignore_Table",
+    "Replicate_Rewrite_DB",
+)
+_HAS_FILTERED_QUERY = """
+    SELECT MAX(counter > 0 OR (INSTR(filter_name, '_DO_') AND active_since <= (
+        SELECT MAX(last_applied_transaction_end_apply_timestamp)
+        FROM performance_schema.replication_applier_status_by_worker)))
+    FROM performance_schema.replication_applier_filters WHERE filter_rule != ''
+"""
+"""The counter is that of a rule's matches, and a DO rule skips what it does not match."""
+
+
+def list_filters(channel: Row | None) -> list[str]:
+    return [rule for rule in _RULES if channel and channel.get(rule)]
+
+
+async def remove_filters(session: Session) -> None:
+    """Leave the applier stopped. If it has skipped rows, first give the copy an errant transaction.
+
+    That mark survives restarts, and keeps the copy from acking, donating and being promoted.
+    """
+    await session.execute("STOP REPLICA SQL_THREAD")
+    if await session.read_value(_HAS_FILTERED_QUERY):
+        await session.execute(
+            f"SET gtid_next = CONCAT(UUID(), ':{FILTER_SETTING}:1'); BEGIN; COMMIT; SET gtid_next = AUTOMATIC"
+        )
+    await session.execute(f"CHANGE REPLICATION FILTER {', '.join(f'{rule} = ()' for rule in _RULES)}")

@@ -1,0 +1,315 @@
+"""The receiver and the applier of the default replication channel."""
+
+import asyncio
+import contextlib
+import re
+import time
+from collections.abc import AsyncIterator
+
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
+from ackctl.engines.mysql.configuration.files import get_authority_path
+from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
+from ackctl.engines.mysql.connection.credentials import derive_replica_password, get_replica_user
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
+from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT
+from ackctl.transport.addresses import parse_address
+
+_MAX_RETRY_COUNT = 2**31 - 1
+_MAX_SCANNED_LOG_SIZE = 256 * 1024
+"""A scan of this many bytes takes less time than a rotation."""
+_LOGIN_OPTIONS = (
+    "SOURCE_USER = %s, SOURCE_PASSWORD = '', SOURCE_SSL = 1, SOURCE_CONNECT_RETRY = 1, "
+    "SOURCE_RETRY_COUNT = %s, SOURCE_HEARTBEAT_PERIOD = %s"
+)
+_CONVERSION_TIMEOUT = 0.2
+"""Seconds for which a stopped receiver waits for the backlog, or else the conversion is left for later."""
+_IDLE_APPLIER_STATE = "has read all relay log"
+"""The subject is `Replica` or `Slave`, depending on terminology_use_previous."""
+_COORDINATOR_QUERY = (
+    "SELECT processlist_id, processing_transaction FROM performance_schema.threads "
+    "JOIN performance_schema.replication_applier_status_by_coordinator USING (thread_id)"
+)
+
+
+async def read_channel(session: Session) -> Row | None:
+    rows = await session.execute("SHOW REPLICA STATUS")
+    return rows[0] if rows else None
+
+
+def get_unapplied_set(channel: Row | None) -> GtidSet:
+    if channel is None:
+        return EMPTY_GTID_SET
+    return GtidSet.parse(channel["Retrieved_Gtid_Set"]) - GtidSet.parse(channel["Executed_Gtid_Set"])
+
+
+async def discard_cloned_channel(session: Session, context: InstanceContext) -> None:
+    """A clone copies the donor's channel without its relay log, so nothing received is lost."""
+    user = await session.read_value("SELECT user_name FROM mysql.slave_master_info") or ""
+    if user.startswith(REPLICA_USER_PREFIX) and user != get_replica_user(context, context.instance):
+        await session.execute("RESET REPLICA ALL")
+
+
+async def set_source(
+    session: Session,
+    context: InstanceContext,
+    address: str | None,
+    *,
+    acking: bool,
+    stores_password: bool = False,
+) -> None:
+    await configure_source(session, context, address, acking=acking, stores_password=stores_password)
+    if address is not None:
+        await start_receiver(session, context, stores_password=stores_password)
+
+
+async def configure_source(
+    session: Session, context: InstanceContext, address: str | None, *, acking: bool, stores_password: bool
+) -> None:
+    """Leave the receiver stopped and the applier running."""
+    channel = await read_channel(session)
+    if list_filters(channel):
+        await remove_filters(session)
+        channel = await read_channel(session)
+    if channel and await _is_reset(session, channel):
+        await session.execute("RESET REPLICA ALL")
+        channel = None
+    if channel is None:
+        await _create_channel(session, context)
+    elif channel["Replica_IO_Running"] != "No":
+        await session.execute("STOP REPLICA IO_THREAD")
+    if channel and address is not None and await _permit_statement_events(session, context, channel):
+        channel = await read_channel(session)
+    # The receiver reads this variable only when it starts.
+    await session.execute(
+        "SET GLOBAL rpl_semi_sync_replica_enabled = %s", int(acking and address is not None)
+    )
+    if channel is None or channel["Replica_SQL_Running"] == "No":
+        await session.execute("START REPLICA SQL_THREAD")
+    if address is None:
+        return
+    host, port = parse_address(address)
+    authority_path = get_authority_path(context)
+    source = (host, port, authority_path)
+    if (
+        not channel
+        or (channel["Source_Host"], channel["Source_Port"], channel["Source_SSL_CA_File"]) != source
+    ):
+        await _require_working_applier(
+            session, was_running=not channel or channel["Replica_SQL_Running"] == "Yes"
+        )
+        await session.execute(
+            "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
+        )
+    is_applier_stable = not channel or _is_applier_working(channel) or not get_unapplied_set(channel)
+    # With an applier that is about to fail, the change would delete the relay log.
+    if is_applier_stable and await has_stored_password(session) != stores_password:
+        password = derive_replica_password(
+            context, get_replica_user(context, context.instance), is_stored=True
+        )
+        await session.execute(
+            "CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s", password if stores_password else ""
+        )
+
+
+async def _is_reset(session: Session, channel: Row) -> bool:
+    """After RESET REPLICA the channel has no relay log, and its applier cannot start without its receiver."""
+    return (
+        channel["Replica_IO_Running"] == channel["Replica_SQL_Running"] == "No"
+        and not get_unapplied_set(channel)
+        and not await session.read_value("SELECT COUNT(*) FROM mysql.slave_relay_log_info")
+    )
+
+
+async def has_stored_password(session: Session) -> bool:
+    return bool(await session.read_value("SELECT user_password != '' FROM mysql.slave_master_info"))
+
+
+async def store_password(session: Session, context: InstanceContext) -> None:
+    """Store the password that the receiver has in memory, so that a plain START REPLICA works."""
+    if (channel := await read_channel(session)) is None or await has_stored_password(session):
+        return
+    await _require_working_applier(session, was_running=channel["Replica_SQL_Running"] == "Yes")
+    password = derive_replica_password(context, get_replica_user(context, context.instance), is_stored=False)
+    await session.execute(
+        "STOP REPLICA IO_THREAD; CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s; START REPLICA IO_THREAD",
+        password,
+    )
+
+
+async def start_receiver(session: Session, context: InstanceContext, *, stores_password: bool) -> None:
+    """The password of START REPLICA stays in memory, so a copy of the data directory cannot log in."""
+    user = get_replica_user(context, context.instance)
+    password = derive_replica_password(context, user, is_stored=stores_password)
+    await session.execute("START REPLICA IO_THREAD USER = %s PASSWORD = %s", user, password)
+
+
+async def is_receiver_without_password(session: Session) -> bool:
+    """A START REPLICA by a DBA or a backup tool starts such a receiver, and it retries without end."""
+    return bool(
+        await session.read_value(
+            "SELECT service_state != 'OFF' AND INSTR(last_error_message, '(using password: NO)') "
+            "FROM performance_schema.replication_connection_status"
+        )
+    )
+
+
+@contextlib.asynccontextmanager
+async def pause_applier(session: Session) -> AsyncIterator[None]:
+    """Enabling super_read_only deadlocks with workers that commit in order, which then sleep for 1 s."""
+    channel = await read_channel(session)
+    if channel is None or channel["Replica_SQL_Running"] != "Yes":
+        yield
+        return
+    await session.execute("STOP REPLICA SQL_THREAD")
+    try:
+        yield
+    finally:
+        if session.is_open:
+            await session.execute("START REPLICA SQL_THREAD")
+
+
+async def prepare_channel(session: Session, context: InstanceContext) -> None:
+    """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
+    if await read_channel(session) is None:
+        await set_source(session, context, None, acking=False)
+
+
+async def rotate_log_for_promotion(session: Session) -> None:
+    """A dump thread scans a log file from its start, so the first acks would wait for the current file.
+
+    With semi-sync enabled the server is already a primary, where a waiting commit would block the rotation.
+    """
+    if await session.read_value("SELECT @@global.rpl_semi_sync_source_enabled"):
+        return
+    if (await session.execute("SHOW BINARY LOG STATUS"))[0]["Position"] > _MAX_SCANNED_LOG_SIZE:
+        await session.execute("FLUSH LOCAL BINARY LOGS")
+
+
+async def _create_channel(session: Session, context: InstanceContext) -> None:
+    """The applier starts only on a channel that has a source. This placeholder is never contacted."""
+    await session.execute(
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_AUTO_POSITION = 1, "
+        f"{_LOGIN_OPTIONS}",
+        context.bind_host,
+        context.port,
+        *_get_login_values(context),
+    )
+
+
+def _get_login_values(context: InstanceContext) -> tuple[object, ...]:
+    user = get_replica_user(context, context.instance)
+    return user, _MAX_RETRY_COUNT, REPLICATION_TIMEOUT / 6
+
+
+async def change_account(session: Session, context: InstanceContext) -> None:
+    """Give the stopped receiver of an imported server the instance's own account. The relay log stays.
+
+    Its earlier TLS and bind options are reset, because the test of the new login does not use them.
+    """
+    await _require_working_applier(session, was_running=True)
+    await session.execute(
+        f"CHANGE REPLICATION SOURCE TO {_LOGIN_OPTIONS}, SOURCE_SSL_VERIFY_SERVER_CERT = 0, "
+        "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = '', SOURCE_SSL_CAPATH = '', SOURCE_SSL_CRL = '', "
+        "SOURCE_SSL_CRLPATH = '', SOURCE_SSL_CIPHER = '', SOURCE_TLS_VERSION = '', "
+        "SOURCE_TLS_CIPHERSUITES = NULL, SOURCE_BIND = ''",
+        *_get_login_values(context),
+    )
+
+
+def _is_applier_working(channel: Row) -> bool:
+    """A failed applier reports its error first, and counts as running until its last worker has exited."""
+    return bool(channel["Replica_SQL_Running"] == "Yes" and not channel["Last_SQL_Error"])
+
+
+async def _require_working_applier(session: Session, *, was_running: bool) -> None:
+    """CHANGE REPLICATION SOURCE deletes the relay log unless the applier is running.
+
+    An applier that was just started may be about to fail again, so it must first apply a transaction.
+    """
+    initial_set = None
+    while (channel := await read_channel(session)) and (unapplied_set := get_unapplied_set(channel)):
+        if not _is_applier_working(channel):
+            raise EngineError(
+                f"cannot change the source: that would discard {unapplied_set}, which the applier "
+                f"failed to apply: {channel['Last_SQL_Error']}"
+            )
+        initial_set = initial_set or unapplied_set
+        if was_running or unapplied_set != initial_set:
+            return
+        await asyncio.sleep(POLL_INTERVAL)
+
+
+async def discard_partial_transaction(session: Session) -> None:
+    """Roll back a transaction of which the stopped receiver got only a part. It was never acknowledged.
+
+    The applier would hold its locks until the rest arrives, and STOP REPLICA would wait 60 s for it.
+    """
+    while True:
+        channel = await read_channel(session)
+        if (
+            channel is None
+            or (channel["Replica_IO_Running"], channel["Replica_SQL_Running"]) != ("No", "Yes")
+            or get_unapplied_set(channel)
+        ):
+            return
+        if _IDLE_APPLIER_STATE in (channel["Replica_SQL_Running_State"] or ""):
+            break
+        await asyncio.sleep(POLL_INTERVAL)
+    for coordinator in await session.execute(_COORDINATOR_QUERY):
+        if coordinator["processing_transaction"]:
+            await session.end_threads([coordinator["processlist_id"]])
+            await session.execute("STOP REPLICA; RESET REPLICA ALL")
+
+
+async def _permit_statement_events(session: Session, context: InstanceContext, channel: Row) -> bool:
+    """Replace a channel of ackctl 0.2, which requires row events. Return whether the channel has changed.
+
+    The receiver must be stopped. The replacement deletes the relay log, so the applier must finish it first.
+    """
+    if channel["Auto_Position"] and not await session.read_value(
+        "SELECT gtid_only AND privilege_checks_username IS NULL "
+        "FROM mysql.slave_master_info JOIN mysql.slave_relay_log_info"
+    ):
+        return False
+    # The server refuses to stop the applier during a backup, and the receiver must not wait for its end.
+    if channel["Auto_Position"] and await list_backup_lock_holders(session):
+        return False
+    if channel["Auto_Position"] and not await _has_refused_statement(session, channel):
+        deadline = time.monotonic() + _CONVERSION_TIMEOUT
+        while get_unapplied_set(await read_channel(session)):
+            if time.monotonic() >= deadline:
+                return False
+            await asyncio.sleep(POLL_INTERVAL)
+    else:
+        await _apply_refused_statements(session, channel)
+    await discard_partial_transaction(session)
+    await session.execute("STOP REPLICA; RESET REPLICA ALL")
+    await _create_channel(session, context)
+    return True
+
+
+async def _has_refused_statement(session: Session, channel: Row) -> bool:
+    workers = await session.execute(
+        "SELECT last_error_message AS error FROM performance_schema.replication_applier_status_by_worker"
+    )
+    errors = " ".join([channel["Last_SQL_Error"], *(worker["error"] for worker in workers)])
+    return re.search("row.format", errors, re.IGNORECASE) is not None
+
+
+async def _apply_refused_statements(session: Session, channel: Row) -> None:
+    """Only an explicit relay log position keeps the relay log, and that excludes SOURCE_AUTO_POSITION."""
+    if channel["Auto_Position"]:
+        await session.execute(
+            "STOP REPLICA; CHANGE REPLICATION SOURCE TO GTID_ONLY = 0, REQUIRE_ROW_FORMAT = 0, "
+            "SOURCE_AUTO_POSITION = 0, RELAY_LOG_FILE = %s, RELAY_LOG_POS = %s",
+            channel["Relay_Log_File"],
+            channel["Relay_Log_Pos"],
+        )
+    await session.execute("START REPLICA SQL_THREAD")
+    while (current := await read_channel(session)) and (unapplied_set := get_unapplied_set(current)):
+        if current["Replica_SQL_Running"] == "No":
+            raise EngineError(f"cannot apply {unapplied_set}: {current['Last_SQL_Error']}")
+        await asyncio.sleep(POLL_INTERVAL)

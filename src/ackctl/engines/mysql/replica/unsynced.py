@@ -1,0 +1,68 @@
+"""The settings of a replica that applies without fsyncs. journal/fast-catch-up.md has the measurements."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+from ackctl.engines.interface import ApplierMode, InstanceContext
+from ackctl.engines.mysql.configuration.files import get_default_options, get_user_options
+from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.replica.replication import read_channel
+
+UNSYNCED_OPTIONS = {"sync_binlog": "0", "innodb_flush_log_at_trx_commit": "2"}
+"""Both logs still reach the kernel in order, so a crash of the process alone loses nothing."""
+LIMITED_WORKER_COUNT = 8
+MAX_WORKER_COUNT = 1024
+_STOP_TIMEOUT = 2
+"""MySQL's minimum, in seconds. The applier then still finishes its statement, and the agent restarts it."""
+
+
+async def skip_fsync(session: Session) -> None:
+    for name, value in UNSYNCED_OPTIONS.items():
+        await session.execute(f"SET GLOBAL {name} = {value}")
+
+
+async def restore_syncs(session: Session) -> None:
+    """Return when every applied transaction is on disk."""
+    for name in UNSYNCED_OPTIONS:
+        await session.execute(f"SET GLOBAL {name} = {DURABILITY_OPTIONS[name]}")
+    index_path = await session.read_value("FLUSH LOCAL ENGINE LOGS; SELECT @@global.log_bin_index")
+    await asyncio.to_thread(_sync_binary_logs, Path(index_path))
+
+
+def _sync_binary_logs(index_path: Path) -> None:
+    for name in index_path.read_text().splitlines():
+        with contextlib.suppress(FileNotFoundError), (index_path.parent / name).open("rb") as file:
+            os.fdatasync(file.fileno())
+
+
+async def set_applier_mode(session: Session, context: InstanceContext, mode: ApplierMode) -> None:
+    """In commit order each worker must wake the next one, which limits the rate more than fsyncs do."""
+    worker_count = int((get_default_options(context) | get_user_options(context))["replica_parallel_workers"])
+    max_count = LIMITED_WORKER_COUNT if mode is ApplierMode.FEW_WORKERS else MAX_WORKER_COUNT
+    # A start clamps the option to the server's range, which excludes 0 on 9.x. SET GLOBAL would fail.
+    worker_count = min(max(worker_count, 1), max_count)
+    values = (worker_count, int(mode is ApplierMode.ORDERED))
+    if await session.read_value(
+        "SELECT (@@global.replica_parallel_workers, @@global.replica_preserve_commit_order) = %s", values
+    ):
+        return
+    if was_running := await _is_applier_running(session):
+        await session.execute(
+            f"SET GLOBAL rpl_stop_replica_timeout = {_STOP_TIMEOUT}; STOP REPLICA SQL_THREAD; "
+            "SET GLOBAL rpl_stop_replica_timeout = DEFAULT"
+        )
+        if await _is_applier_running(session):
+            return
+    await session.execute(
+        "SET GLOBAL replica_parallel_workers = %s, GLOBAL replica_preserve_commit_order = %s", *values
+    )
+    if was_running:
+        await session.execute("START REPLICA SQL_THREAD")
+
+
+async def _is_applier_running(session: Session) -> bool:
+    channel = await read_channel(session)
+    return channel is not None and channel["Replica_SQL_Running"] == "Yes"

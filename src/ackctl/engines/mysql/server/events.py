@@ -1,0 +1,225 @@
+"""Runs scheduled events on the primary only, and carries their status to the next primary.
+
+A replica stores every event that it receives as REPLICA_SIDE_DISABLED, whether the user enabled it or not.
+The primary therefore records each status in a replicated table, with the time of the event's last change.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.connection.credentials import MARKER_USER
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
+
+NO_SUCH_TABLE_ERROR = 1146
+
+_SERVER_QUERY = """
+    SELECT @@global.read_only AS is_read_only, @@global.offline_mode AS is_gate_closed,
+        @@global.event_scheduler = 'ON' AS is_scheduler_on,
+        @@global.rpl_semi_sync_source_enabled AS is_semi_sync, UNIX_TIMESTAMP(SYSDATE()) AS now
+"""
+_EVENT_QUERY = """
+    SET SESSION time_zone = '+00:00', lock_wait_timeout = 1;
+    SELECT event_schema AS schema_name, event_name AS name, definer AS definer, status AS status,
+        UNIX_TIMESTAMP(last_altered) DIV 1 AS altered_at,
+        UNIX_TIMESTAMP(CONVERT_TZ(execute_at, time_zone, '+00:00')) DIV 1 AS execute_at,
+        character_set_client AS character_set, collation_connection AS collation_name
+        FROM information_schema.events
+"""
+_CREATE_TABLE = (
+    "CREATE TABLE IF NOT EXISTS ackctl.event_states (schema_name VARCHAR(64), event_name VARCHAR(64), "
+    "altered_at BIGINT NOT NULL, is_enabled BOOL NOT NULL, PRIMARY KEY (schema_name, event_name)) "
+    "ENGINE = InnoDB COLLATE = utf8mb4_bin"
+)
+
+EventVersion = tuple[str, str, int]
+"""The schema, the name, and the time of the last change, which is the same on every copy."""
+
+
+class Event(Struct, frozen=True, kw_only=True):
+    schema_name: str
+    name: str
+    definer: str
+    status: str
+    altered_at: int
+    execute_at: int | None
+    """None for a recurring event."""
+    character_set: str
+    collation_name: str
+
+    @property
+    def version(self) -> EventVersion:
+        return self.schema_name, self.name, self.altered_at
+
+    @property
+    def is_enabled(self) -> bool | None:
+        """None for an event that the server received as a replica."""
+        return {"ENABLED": True, "DISABLED": False}.get(self.status)
+
+
+def decide_event_status(event: Event, recorded_status: bool | None, now: int) -> bool | None:
+    """Return whether `event` is enabled on a primary, or None if only its user can tell."""
+    if event.execute_at is not None and event.execute_at <= now:
+        # The completion of a one-time event is not logged, so an earlier primary may have run it.
+        return False if recorded_status is False else event.is_enabled
+    return recorded_status if event.is_enabled is None else event.is_enabled
+
+
+async def stop_scheduler(session: Session) -> None:
+    """An event with a privileged definer passes both offline_mode and read_only."""
+    if await session.read_value("SELECT @@global.event_scheduler = 'ON'"):
+        await session.execute("SET GLOBAL event_scheduler = OFF")
+        workers = await session.execute(
+            "SELECT processlist_id AS id FROM performance_schema.threads "
+            "WHERE name = 'thread/sql/event_worker' AND processlist_id IS NOT NULL"
+        )
+        await session.kill_threads([row["id"] for row in workers])
+
+
+def _quote_identifier(name: str) -> str:
+    return "`" + name.replace("`", "``") + "`"
+
+
+async def _alter_status(session: Session, event: Event, *, is_enabled: bool) -> None:
+    """ALTER EVENT also stores the session's account, character set, collation and time in the event."""
+    user, _, host = event.definer.rpartition("@")
+    statement = "ALTER DEFINER = {}@{} EVENT {}.{} {}".format(
+        *map(_quote_identifier, (user, host, event.schema_name, event.name)),
+        "ENABLE" if is_enabled else "DISABLE",
+    )
+    try:
+        await session.execute(
+            "SET SESSION timestamp = %s, character_set_client = %s, collation_connection = %s",
+            event.altered_at,
+            event.character_set,
+            event.collation_name,
+        )
+        await session.execute(statement)
+    finally:
+        if session.is_open:
+            await session.execute("SET NAMES utf8mb4, SESSION timestamp = DEFAULT")
+
+
+async def _read_recorded_statuses(session: Session) -> dict[EventVersion, bool] | None:
+    """Return None without the table, which a cluster gets with its first event."""
+    try:
+        rows = await session.execute("SELECT * FROM ackctl.event_states")
+    except StatementError as error:
+        if error.code != NO_SUCH_TABLE_ERROR:
+            raise
+        return None
+    return {
+        (row["schema_name"], row["event_name"], row["altered_at"]): bool(row["is_enabled"]) for row in rows
+    }
+
+
+class EventScheduler:
+    """Valid for one run of the server."""
+
+    def __init__(self, connector: Connector, session: SerialSession, *, is_declared_on: bool) -> None:
+        self._connector = connector
+        self._session = session
+        self._is_declared_on = is_declared_on
+        self._needs_start = False
+        self._recording: asyncio.Task[str | None] | None = None
+        """It waits for acks. Its result is its error."""
+
+    def request_start(self) -> None:
+        """Call when the gate has opened. At other times, a scheduler that a DBA has stopped stays off."""
+        self._needs_start = True
+
+    def declare_scheduler(self, *, is_on: bool) -> None:
+        self._needs_start |= is_on and not self._is_declared_on
+        self._is_declared_on = is_on
+
+    def cancel_recording(self) -> None:
+        if self._recording:
+            self._recording.cancel()
+
+    async def prepare_demotion(self) -> None:
+        """Stop the events and record their last changes. This can block behind waiting commits."""
+        async with self._session.acquire() as session:
+            await stop_scheduler(session)
+        await self._wait_for_recording()
+        # A change that is not recorded is reported by the next primary.
+        with contextlib.suppress(EngineError):
+            await self.reconcile_events(is_final=True)
+        await self._wait_for_recording()
+
+    async def _wait_for_recording(self) -> None:
+        if self._recording:
+            await asyncio.wait([self._recording])
+
+    async def reconcile_events(self, *, is_final: bool = False) -> list[str]:
+        """Return the warnings."""
+        async with self._session.acquire() as session:
+            (server,) = await session.execute(_SERVER_QUERY)
+            is_serving = not (server["is_read_only"] or server["is_gate_closed"] or is_final)
+            may_run = is_serving and self._is_declared_on
+            if server["is_scheduler_on"] and not may_run:
+                await stop_scheduler(session)
+            if server["is_read_only"] or not (is_serving or is_final):
+                return []
+            events = [Event(**row) for row in await session.execute(_EVENT_QUERY)]
+            recorded = await _read_recorded_statuses(session) if events else {}
+            statuses, warnings = await _restore_statuses(session, events, recorded or {}, server["now"])
+            if may_run and self._needs_start:
+                await session.execute("SET GLOBAL event_scheduler = ON")
+                self._needs_start = False
+            elif may_run and not server["is_scheduler_on"] and any(statuses.values()):
+                warnings.append("no event runs until you run SET GLOBAL event_scheduler = ON")
+            if self._recording and not self._recording.done():
+                return warnings
+            if self._recording and (error := self._recording.result()):
+                warnings.append(f"cannot record the status of the events: {error}")
+            # A further change within the current second would have the same version.
+            statuses = {key: value for key, value in statuses.items() if is_final or key[2] != server["now"]}
+            if statuses != (recorded or {}) and server["is_semi_sync"]:
+                if recorded is None:
+                    await session.execute(f"GRANT CREATE ON ackctl.* TO {MARKER_USER}@localhost")
+                self._recording = asyncio.create_task(
+                    self._record_statuses(statuses, creates_table=recorded is None)
+                )
+            return warnings
+
+    async def _record_statuses(
+        self, statuses: Mapping[EventVersion, bool], *, creates_table: bool
+    ) -> str | None:
+        try:
+            with contextlib.closing(await self._connector.open_session(MARKER_USER)) as session:
+                if creates_table:
+                    await session.execute(_CREATE_TABLE)
+                await session.execute("BEGIN; DELETE FROM ackctl.event_states WHERE schema_name > ''")
+                if rows := [(*version, int(is_enabled)) for version, is_enabled in statuses.items()]:
+                    placeholders = ", ".join(["%s"] * len(rows))
+                    await session.execute(f"INSERT INTO ackctl.event_states VALUES {placeholders}", *rows)
+                await session.execute("COMMIT")
+        except EngineError as error:
+            return str(error)
+        return None
+
+
+async def _restore_statuses(
+    session: Session, events: list[Event], recorded: Mapping[EventVersion, bool], now: int
+) -> tuple[dict[EventVersion, bool], list[str]]:
+    """Return the statuses that are known, and a warning for each event that does not have its status."""
+    statuses, warnings = {}, []
+    for event in events:
+        name = f"{event.schema_name}.{event.name}"
+        is_enabled = decide_event_status(event, recorded.get(event.version), now)
+        if is_enabled is None:
+            warnings.append(
+                f"event {name} does not run, because an earlier primary may have disabled or completed it; "
+                "run ALTER EVENT with ENABLE or DISABLE"
+            )
+            continue
+        statuses[event.version] = is_enabled
+        if is_enabled != event.is_enabled:
+            try:
+                await _alter_status(session, event, is_enabled=is_enabled)
+            except StatementError as error:
+                warnings.append(f"cannot restore the status of event {name}: {error}")
+    return statuses, warnings

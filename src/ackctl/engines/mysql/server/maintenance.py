@@ -1,0 +1,129 @@
+"""What the driver does by itself for one run of a server, whatever the instance's role."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from dataclasses import replace
+
+import psutil
+
+from ackctl.config.spec import EngineSettings
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
+from ackctl.engines.mysql.cloning import donor
+from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
+from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.configuration.effective_settings import SettingsReader
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session
+from ackctl.engines.mysql.primary import allow_list
+from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
+from ackctl.engines.mysql.primary.unmanaged_copies import CopyDetector
+from ackctl.engines.mysql.replica import replication
+from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
+from ackctl.engines.mysql.server.events import EventScheduler
+from ackctl.engines.mysql.server.periodic import PeriodicTask
+from ackctl.protocol.node.engine_status import EngineWarning
+from ackctl.protocol.observation import SettingsReport
+
+
+def is_scheduler_declared_on(context: InstanceContext) -> bool:
+    options = files.get_user_options(context)
+    return options.get("event_scheduler", options.get("loose_event_scheduler", "ON")).upper() in ("ON", "1")
+
+
+class Maintenance:
+    def __init__(
+        self,
+        context: InstanceContext,
+        connector: Connector,
+        session: SerialSession,
+        limiter: ConnectionLimiter,
+        commit_reader: CommitHistogramReader,
+        find_process: Callable[[], psutil.Process | None],
+    ) -> None:
+        self._context = context
+        self._session = session
+        self._limiter = limiter
+        self._settings_reader = SettingsReader(context)
+        self._tasks: dict[str, PeriodicTask] = {}
+        self.events = EventScheduler(connector, session, is_declared_on=is_scheduler_declared_on(context))
+        self.buffer_pool = BufferPool(session)
+        self.backlog_tuner = BacklogTuner(context, session, find_process)
+        self.commit_reader = commit_reader
+        self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
+
+    async def start_tasks(self, control: SerialSession) -> None:
+        # A server that release 0.2 or its former service started has other values.
+        async with self._session.acquire() as session:
+            await session.execute(
+                "SET GLOBAL log_error_suppression_list = %s, GLOBAL log_error_verbosity = %s",
+                files.LOG_OPTIONS["log_error_suppression_list"],
+                int(files.LOG_OPTIONS["log_error_verbosity"]),
+            )
+            await donor.ensure_relay_privilege(session)
+        self._tasks = {
+            kind: PeriodicTask(kind, run_once)
+            for kind, run_once in (
+                ("connection_limit", lambda: self._limiter.enforce_limits(self._session, control)),
+                ("scheduled_event", self.events.reconcile_events),
+                ("receiver", lambda: self._repair_receiver(control)),
+                ("buffer_pool", self.buffer_pool.dump_page_list),
+                ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
+                ("backlog_tuning", self.backlog_tuner.reconcile_settings),
+                ("unmanaged_copy", self._find_copies),
+                ("commit_histogram", self.commit_reader.update_histogram),
+            )
+        }
+
+    def cancel_tasks(self) -> None:
+        self.events.cancel_recording()
+        for task in self._tasks.values():
+            task.cancel()
+
+    async def restore_user_settings(self, session: Session) -> None:
+        """The last statement of a cancelled task can still be running, so every other admin session ends."""
+        self.cancel_tasks()
+        await session.end_threads(
+            await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
+        )
+        await self._limiter.restore_user_limits(session)
+        await self.backlog_tuner.apply_settings(session, is_tuned=False)
+        await set_load_throttle(session, is_enabled=True)
+
+    def handle_gate_change(self, *, is_open: bool) -> None:
+        if is_open:
+            self.events.request_start()
+        if task := self._tasks.get("scheduled_event"):
+            task.wake_up()
+
+    def declare_settings(self, settings: EngineSettings) -> None:
+        if settings != self._settings_reader.settings:
+            context = replace(self._context, settings=settings)
+            self._settings_reader = SettingsReader(context)
+            self.events.declare_scheduler(is_on=is_scheduler_declared_on(context))
+
+    async def read_settings(self, session: Session) -> SettingsReport:
+        return await self._settings_reader.read_report(session, self._limiter.get_user_variables())
+
+    def get_warnings(self) -> tuple[EngineWarning, ...]:
+        return tuple(warning for task in self._tasks.values() for warning in task.warnings)
+
+    async def _repair_receiver(self, control: SerialSession) -> list[str]:
+        async with self._session.acquire() as session:
+            if not await replication.is_receiver_without_password(session):
+                return []
+        async with control.acquire() as session:
+            if await replication.is_receiver_without_password(session):
+                await session.execute("STOP REPLICA IO_THREAD")
+                await replication.start_receiver(session, self._context, stores_password=False)
+        return []
+
+    async def _find_copies(self) -> list[str]:
+        async with self._session.acquire() as session:
+            users = await allow_list.list_unlocked_users(session)
+        return [
+            f"a server on {host} tries to replicate as {get_replica_instance(self._context, user)} and is "
+            "refused; if it is a copy of that instance, run STOP REPLICA and RESET REPLICA ALL on it"
+            for user, host in await asyncio.to_thread(self.copy_detector.find_copies, users, time.monotonic())
+        ]

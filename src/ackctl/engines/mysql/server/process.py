@@ -1,0 +1,204 @@
+"""The mysqld process, which outlives the agent that started it."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+from asyncmy.constants import ER
+
+from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
+from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.connection.sessions import StatementError
+from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
+from ackctl.engines.process_work import ProcessWorkMeter
+from ackctl.protocol.instance.activity import ActivitySample
+
+PID_FILE_NAME = "mysqld.pid"
+MALLOC_ENVIRONMENT = {"MALLOC_MMAP_THRESHOLD_": str(4 * 1024**2), "MALLOC_TRIM_THRESHOLD_": str(8 * 1024**2)}
+"""Each start of the applier allocates about 8 MB per worker. With its dynamic thresholds, glibc would keep
+that after each stop, in up to 8 arenas per core (journal/multi-zone.md)."""
+
+_LINE_PREFIX = rb"(?m)^\S+ [0-9]+ "
+"""The time and the thread ID. A message can quote a client's text, in which the server replaces newlines."""
+_SHUTDOWN_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
+"""Received SHUTDOWN, received RESTART, normal shutdown, shutdown complete. No verbosity hides them."""
+_STORAGE_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
+_READY_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010931\]")
+
+
+def resolve_program(mysqld_path: str) -> str:
+    if program := shutil.which(mysqld_path):
+        # mysqld finds its plugins relative to argv[0]. A link to a launcher must keep its name.
+        target = Path(program).resolve()
+        return str(target) if target.name.startswith("mysqld") else os.path.abspath(program)
+    raise EngineError(f"mysqld_path={mysqld_path!r} is not an executable file")
+
+
+class ServerProcess:
+    def __init__(self, context: InstanceContext, imported_server: ImportedServer | None) -> None:
+        self._context = context
+        self._imported_server = imported_server
+        self._directory = context.runtime_directory.resolve()
+        self._option_file_argument = f"--defaults-file={self._directory / OPTION_FILE_NAME}"
+        self._error_log_path = self._directory / ERROR_LOG_NAME
+        has_original_log = imported_server and self._error_log_path.is_symlink()
+        self._error_log_offset = (
+            imported_server.error_log_offset if imported_server and has_original_log else 0
+        )
+        self._has_begun_shutdown = False
+        self._is_ready = False
+        self._storage_error: str | None = None
+        self._login_refusal: str | None = None
+        self._work_meter = ProcessWorkMeter()
+        self._process: psutil.Process | None = None
+
+    def find_program(self) -> str:
+        if self._imported_server and shutil.which(self._imported_server.program):
+            return self._imported_server.program
+        return resolve_program(self._context.mysqld_path)
+
+    def get_command(self) -> list[str]:
+        return [self.find_program(), self._option_file_argument]
+
+    def spawn(self, *arguments: str) -> "subprocess.Popen[bytes]":
+        command = [*self.get_command(), *arguments]
+        with contextlib.suppress(FileNotFoundError):
+            self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
+        self._error_log_offset = 0
+        self._has_begun_shutdown = self._is_ready = False
+        self._storage_error = self._login_refusal = None
+        # mysqld refuses to start if the PID in a stale lock file has been reused.
+        Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
+        with self._error_log_path.open("ab") as error_log:
+            # The child writes the PID file, so an agent that crashes here leaves no unknown process.
+            child = subprocess.Popen(
+                ["/bin/sh", "-c", f'echo $$ > {PID_FILE_NAME} && exec "$@"', "sh", *command],
+                cwd=self._directory,
+                env={**MALLOC_ENVIRONMENT, **os.environ},
+                stdin=subprocess.DEVNULL,
+                stdout=error_log,
+                stderr=error_log,
+                start_new_session=True,
+            )
+        self._process = psutil.Process(child.pid)
+        threading.Thread(target=child.wait, name=f"wait-{child.pid}", daemon=True).start()
+        return child
+
+    def get_state(self) -> ProcessState:
+        # The log is read second: a process that exits in between has already logged its shutdown.
+        is_running = self.find_process() is not None
+        if self._read_shutdown_flag():
+            return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
+        return ProcessState.RUNNING if is_running else ProcessState.EXITED
+
+    @contextlib.contextmanager
+    def detect_login_refusal(self) -> Iterator[None]:
+        """A start has failed if the server refuses the agent's password, as on another cluster's files."""
+        try:
+            yield
+        except StatementError as error:
+            self._login_refusal = str(error) if error.code == ER.ACCESS_DENIED_ERROR else None
+            raise
+        self._login_refusal = None
+
+    def read_start_sample(self) -> ActivitySample | None:
+        process, has_begun_shutdown = self.find_process(), self._read_shutdown_flag()
+        if process and self._login_refusal and not has_begun_shutdown:
+            return ActivitySample(error=self._login_refusal)
+        if process is None or (self._is_ready and not has_begun_shutdown):
+            return None
+        position = self._work_meter.read_position(process.pid)
+        return ActivitySample(position=position, detail="shutdown" if has_begun_shutdown else "start")
+
+    def ignore_earlier_runs(self) -> None:
+        """Call when the server answers: a shutdown before its last start belongs to an earlier run."""
+        if self._read_shutdown_flag():
+            with contextlib.suppress(FileNotFoundError):
+                starts = [
+                    match.start() for match in _READY_PATTERN.finditer(self._error_log_path.read_bytes())
+                ]
+                if starts:
+                    self._error_log_offset, self._has_begun_shutdown = starts[-1], False
+
+    def read_storage_error(self) -> str | None:
+        self._read_shutdown_flag()
+        return self._storage_error
+
+    def read_errors(self) -> str:
+        """Return the first errors of the last run, which name the cause of a failed start."""
+        with contextlib.suppress(FileNotFoundError), self._error_log_path.open(errors="replace") as error_log:
+            errors = [line.split("] ", 3)[-1].strip() for line in error_log if "[ERROR]" in line]
+            return f"{' '.join(errors[:3])} (see {self._error_log_path})"
+        return "mysqld has not been started"
+
+    async def wait_for_exit(self) -> None:
+        loop = asyncio.get_running_loop()
+        has_exited = asyncio.Event()
+        with self._open_pidfd() as pidfd:
+            if pidfd is not None:
+                loop.add_reader(pidfd, has_exited.set)
+                try:
+                    await has_exited.wait()
+                finally:
+                    loop.remove_reader(pidfd)
+
+    async def kill(self) -> None:
+        """SIGKILL is the only safe signal: a graceful shutdown reports success for waiting commits."""
+        # An adopted server can have a second process, which its former service started.
+        while self.find_process():
+            self.send_signal(signal.SIGKILL)
+            await self.wait_for_exit()
+
+    def send_signal(self, signal_number: int) -> None:
+        with self._open_pidfd() as pidfd, contextlib.suppress(ProcessLookupError):
+            if pidfd is not None:
+                signal.pidfd_send_signal(pidfd, signal_number)
+
+    @contextlib.contextmanager
+    def _open_pidfd(self) -> Iterator[int | None]:
+        pidfd = None
+        if process := self.find_process():
+            with contextlib.suppress(ProcessLookupError):
+                pidfd = os.pidfd_open(process.pid)
+        try:
+            yield pidfd
+        finally:
+            if pidfd is not None:
+                os.close(pidfd)
+
+    def find_process(self) -> psutil.Process | None:
+        with contextlib.suppress(psutil.Error, FileNotFoundError, ValueError):
+            if self._process is None:
+                candidate = psutil.Process(int((self._directory / PID_FILE_NAME).read_text()))
+                if self._option_file_argument in candidate.cmdline():
+                    self._process = candidate
+            # The main thread becomes a zombie while the other threads still hold the files and the port.
+            if (
+                (process := self._process)
+                and process.is_running()
+                and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
+            ):
+                return process
+        self._process = find_server_process(self._context.data_directory) if self._imported_server else None
+        return self._process
+
+    def _read_shutdown_flag(self) -> bool:
+        with contextlib.suppress(FileNotFoundError), self._error_log_path.open("rb") as error_log:
+            if os.fstat(error_log.fileno()).st_size < self._error_log_offset:
+                self._error_log_offset = 0
+            error_log.seek(self._error_log_offset)
+            new_text = error_log.read()
+            self._error_log_offset += new_text.rfind(b"\n") + 1
+            self._has_begun_shutdown |= _SHUTDOWN_PATTERN.search(new_text) is not None
+            self._is_ready |= _READY_PATTERN.search(new_text) is not None
+            if self._storage_error is None and (match := _STORAGE_ERROR_PATTERN.search(new_text)):
+                self._storage_error = match[1].decode(errors="replace")
+        return self._has_begun_shutdown

@@ -1,0 +1,1 @@
+"""Decisions that retain, purge or cut a log."""

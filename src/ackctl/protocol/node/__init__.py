@@ -1,0 +1,1 @@
+"""Decisions that an agent takes without a controller."""

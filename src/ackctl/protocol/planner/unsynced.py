@@ -1,0 +1,51 @@
+"""Rule 14: a replica that is far behind and does not count as a copy applies without fsyncs."""
+
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.steps import ConfigureReplica, MarkDurable, RelaxSyncs
+from ackctl.protocol.view import ClusterView
+
+REUSE_DELAY = 2.0
+MAX_SYNCED_BACKLOG_COUNT = 2000
+"""With this backlog a reused copy keeps its fsyncs for `REUSE_DELAY`: the flush would cancel the gain."""
+FINAL_LAG_SHARE = 0.25
+"""The syncs return at this part of `max_replica_lag`, which leaves the rest for the flush and a barrier."""
+
+
+def plan_fsync_changes(view: ClusterView) -> Decisions:
+    for replica in view.replicas:
+        role = replica.configuration.role
+        if not isinstance(role, ReplicaRole) or (replica.is_caught_up and not role.skips_fsync):
+            continue
+        lag, max_lag = view.get_lag(replica), view.record.spec.max_replica_lag
+        if role.skips_fsync and (lag <= max_lag * FINAL_LAG_SHARE or not _may_skip_fsync(view, replica)):
+            yield ConfigureReplica(replica.name, replace(role, skips_fsync=False))
+        elif not role.skips_fsync and role.source and lag > max_lag and _may_skip_fsync(view, replica):
+            # Each restart of a failed applier makes the lag unknown, which would restore the syncs again.
+            if view.get_problem(replica):
+                continue
+            reuse = replica.reuse
+            if (
+                reuse
+                and (reuse.backlog_count or 0) <= MAX_SYNCED_BACKLOG_COUNT
+                and view.now < (deadline := reuse.sampled_at + REUSE_DELAY)
+            ):
+                yield Timer(deadline)
+            else:
+                yield RelaxSyncs(replica.name, replace(role, skips_fsync=True))
+
+
+def plan_durability(view: ClusterView) -> Decisions:
+    """This runs in every phase, since a failover can need the replica."""
+    for instance in view.instances:
+        if instance.is_unsynced and view.has_confirmed_syncs(instance):
+            yield MarkDurable(instance.name)
+
+
+def _may_skip_fsync(view: ClusterView, replica: InstanceRecord) -> bool:
+    return (
+        view.record.established_ack_count > 0 and view.has_ack_quorum() and not view.counts_as_copy(replica)
+    )

@@ -1,0 +1,238 @@
+"""What observations prove about a record (rule 2). No predicate here reads a clock or judges health."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.record import (
+    UNKNOWN_INCARNATION,
+    ClusterRecord,
+    InstanceRecord,
+    Member,
+    ReplacementCause,
+    RestartPhase,
+)
+
+
+def _omit_no_ops(observation: Observation, no_op_set: GtidSet) -> Observation:
+    return replace(
+        observation,
+        held_set=observation.held_set - no_op_set,
+        applied_set=observation.applied_set - no_op_set,
+        purged_set=observation.purged_set - no_op_set,
+        barrier_set=observation.barrier_set and observation.barrier_set - no_op_set,
+    )
+
+
+class ClusterEvidence:
+    def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation]) -> None:
+        self.record = record
+        self.observations = observations
+        if no_op_set := record.no_op_set - record.durability.checkpoint:
+            self.observations = {name: _omit_no_ops(item, no_op_set) for name, item in observations.items()}
+        self.primary = record.primary_instance
+        self.active_members = record.durability.active_members
+        self.instances = [instance for instance in record.instances.values() if not instance.is_removed]
+        self.replicas = [instance for instance in self.instances if instance is not self.primary]
+        self.primary_observation = (
+            self.get_live_observation(self.primary) if self._is_primary_current() else None
+        )
+
+    def _is_primary_current(self) -> bool:
+        return self.primary is not None and self.primary.member == self.record.primary
+
+    def get_current_observation(self, instance: InstanceRecord) -> Observation | None:
+        """Return the observation if the agent made it after it had accepted the recorded configuration."""
+        observation = self.observations.get(instance.name)
+        is_current = observation and observation.accepted_version == instance.configuration.version
+        return observation if is_current else None
+
+    def get_live_observation(self, instance: InstanceRecord | None) -> Observation | None:
+        """Return the observation if it shows the recorded incarnation running, at any version."""
+        observation = self.observations.get(instance.name) if instance else None
+        if instance is None or observation is None or observation.state is not InstanceState.RUNNING:
+            return None
+        return observation if observation.incarnation == instance.configuration.incarnation else None
+
+    def get_evidence(self, instance: InstanceRecord | None) -> Observation | None:
+        """Return the observation if its incarnation and confirmed version both match the record."""
+        observation = self.get_live_observation(instance)
+        if instance is None or observation is None or instance.configuration.is_restart_ordered:
+            return None
+        return observation if observation.confirmed_version == instance.configuration.version else None
+
+    def get_fenced_evidence(self, instance: InstanceRecord | None) -> Observation | None:
+        return (
+            self.get_evidence(instance) if instance and instance.configuration.role == FENCED_ROLE else None
+        )
+
+    def may_primary_serve(self) -> bool:
+        """Return whether the primary is known neither to be fenced nor to have exited."""
+        if self.primary is None or self.get_fenced_evidence(self.primary):
+            return False
+        observation = self.get_current_observation(self.primary)
+        return observation is None or observation.state not in (InstanceState.DOWN, InstanceState.WIPED)
+
+    def may_primary_hold_lease(self) -> bool:
+        """Return whether the primary may serve, and a fenced acker's grant still runs."""
+        return self.may_primary_serve() and any(
+            (evidence := self.get_fenced_evidence(replica)) and evidence.is_lease_granted
+            for replica in self.replicas
+        )
+
+    def get_unaccounted_members(self) -> list[Member]:
+        """Return the members of `ack_set` whose log no fenced incarnation holds or continues."""
+        return [
+            member
+            for member in self.record.durability.ack_set
+            if (evidence := self.get_fenced_evidence(self.record.instances.get(member.instance))) is None
+            or member.incarnation not in (evidence.incarnation, *evidence.continued_incarnations)
+        ]
+
+    def find_continued_quorum(self) -> list[InstanceRecord]:
+        """Return the instances of `ack_set` if they meet rule 9 with their restarted members, or else none.
+
+        A working primary is one of them. All must be fenced, so that a wrong claim of continuity loses no
+        write that any of them still holds.
+        """
+        durability = self.record.durability
+        names = durability.instance_names
+        if self.primary and self.primary.name in names:
+            return []
+        observation = self.get_live_observation(self.primary)
+        if self.primary and observation and not (observation.is_log_failed or self.primary.is_defective):
+            names |= {self.primary.name}
+        holders = [item for item in self.instances if item.name in names and self.get_fenced_evidence(item)]
+        is_quorum = (
+            len(holders) == len(names) and len(self.get_unaccounted_members()) < durability.min_ack_count
+        )
+        return holders if is_quorum and durability.ack_set else []
+
+    def get_barrier(self) -> GtidSet | None:
+        """Return the barrier that follows the primary's recorded configuration, once it is written."""
+        evidence = self.get_evidence(self.primary) if self.record.primary_role else None
+        return evidence.barrier_set if evidence else None
+
+    def has_received(self, instance: InstanceRecord, gtid_set: GtidSet) -> bool:
+        evidence = self.get_evidence(instance)
+        return evidence is not None and gtid_set <= evidence.held_set
+
+    def has_applied(self, instance: InstanceRecord, gtid_set: GtidSet) -> bool:
+        evidence = self.get_evidence(instance)
+        return evidence is not None and gtid_set <= evidence.applied_set
+
+    def has_barrier_passed(self) -> bool:
+        primary = self.primary
+        return primary is not None and self.record.durability.passed_barrier == primary.configuration.version
+
+    def get_proved_no_ops(self, observation: Observation) -> GtidSet:
+        """A primary's transactions are history, whatever they change."""
+        primary = self.record.primary
+        return observation.no_op_set.exclude_uuid(primary.incarnation) if primary else EMPTY_GTID_SET
+
+    def get_errant_set(self, observation: Observation) -> GtidSet:
+        """Return what the instance holds outside the primary's history.
+
+        That history is the checkpoint, which includes all that the primary held at its promotion, plus all
+        GTIDs with the primary's UUID. The result is therefore independent of the order of observations.
+        """
+        if self.record.primary is None:
+            return EMPTY_GTID_SET
+        if self._is_history_unknown():
+            return self.record.instances[observation.instance].configuration.errant_set
+        foreign_set = observation.held_set.exclude_uuid(self.record.primary.incarnation)
+        errant_set = foreign_set - self.record.durability.checkpoint if foreign_set else foreign_set
+        if errant_set and self.primary_observation:
+            return errant_set - self.primary_observation.held_set
+        return errant_set
+
+    def _is_history_unknown(self) -> bool:
+        """A recovery without a manifest found no running primary, so the checkpoint may be incomplete.
+
+        Another copy can hold acknowledged writes beyond it. Marking that copy errant would discard them.
+        """
+        if self.primary is None or self.primary_observation:
+            return False
+        return Member(self.primary.name, UNKNOWN_INCARNATION) in self.record.durability.ack_set
+
+    def is_acker(self, instance: InstanceRecord) -> bool:
+        return instance.member in self.active_members
+
+    def is_ack_eligible(self, instance: InstanceRecord) -> bool:
+        if not self.record.spec.cross_zone_acks or self.primary is None:
+            return True
+        return instance.placement.zone != self.primary.placement.zone
+
+    def has_confirmed_syncs(self, instance: InstanceRecord) -> bool:
+        return not instance.skips_fsync and self.get_evidence(instance) is not None
+
+    def counts_as_copy(self, instance: InstanceRecord) -> bool:
+        """Return whether it is the primary, may ack or serve, or is a donor."""
+        return (
+            instance is self.primary
+            or instance.is_caught_up
+            or instance.name in self.record.durability.instance_names
+            or any(
+                item.clone_order and item.clone_order.donor.instance == instance.name
+                for item in self.instances
+            )
+        )
+
+    def get_unconfirmed_stops(self) -> tuple[str, ...]:
+        """Rule 17: an unreachable member is exempt only if the confirmed stops prevent every commit."""
+        observed = [instance for instance in self.instances if instance.name in self.observations]
+        durability = self.record.durability
+        may_commit = (
+            self.primary not in observed
+            and sum(member.instance not in self.observations for member in durability.ack_set)
+            >= durability.min_ack_count
+        )
+        return tuple(
+            instance.name
+            for instance in (observed if observed and not may_commit else self.instances)
+            if (observation := self.get_current_observation(instance)) is None
+            or observation.state not in (InstanceState.STOPPED, InstanceState.DELETED)
+        )
+
+    def is_detached_for_restart(self, replica: InstanceRecord) -> bool:
+        restart = self.record.restart
+        return restart is not None and restart.phases.get(replica.name) is RestartPhase.DETACHED
+
+    def get_attachable_replicas(self) -> list[InstanceRecord]:
+        return [
+            replica
+            for replica in self.replicas
+            if replica.has_data
+            and not replica.is_leaving
+            and not replica.is_defective
+            and not self.is_detached_for_restart(replica)
+        ]
+
+    def get_possible_holders(self) -> list[InstanceRecord]:
+        """Return the replicas that may hold an acknowledged write. An errant acker keeps what it acked."""
+        acker_names = self.record.durability.instance_names
+
+        def is_wiped(replica: InstanceRecord) -> bool:
+            observation = self.get_current_observation(replica)
+            is_observed_wiped = observation is not None and observation.state is InstanceState.WIPED
+            return is_observed_wiped or replica.replacement_cause is ReplacementCause.WIPED
+
+        return [
+            replica
+            for replica in self.replicas
+            if (replica.has_data or self.may_clone_exceed_donor(replica))
+            and (not replica.is_defective or (replica.name in acker_names and not is_wiped(replica)))
+        ]
+
+    def may_clone_exceed_donor(self, recipient: InstanceRecord) -> bool:
+        """Return whether the clone has not failed, and its donor may have restarted with an older disk."""
+        observation = self.observations.get(recipient.name)
+        if (order := recipient.clone_order) is None:
+            return recipient.may_have_unknown_clone and observation is None
+        progress = observation.clone if observation else None
+        donor = self.record.instances.get(order.donor.instance)
+        has_failed = progress is not None and progress.attempt == order.attempt and progress.error is not None
+        return not has_failed and not (donor and donor.is_caught_up)
