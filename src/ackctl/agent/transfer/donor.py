@@ -2,6 +2,8 @@
 
 import asyncio
 import shutil
+from collections.abc import Iterable
+from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -26,7 +28,13 @@ class SourceRequest(Struct, frozen=True):
 
 
 def start_relay(
-    instance: Instance, relay: RelayProcess, request: SourceRequest, source_address: str, *, is_member: bool
+    instance: Instance,
+    relay: RelayProcess,
+    request: SourceRequest,
+    source_address: str,
+    *,
+    is_member: bool,
+    basis_directories: Iterable[Path] = (),
 ) -> None:
     endpoint, host = instance.engine.get_clone_endpoint(), instance.host
     assert endpoint is not None
@@ -37,6 +45,7 @@ def start_relay(
         endpoint=endpoint,  # type: ignore[arg-type]
         limits=request.limits,
         data_size=instance.observation.data_size if instance.observation else 0,
+        basis_directories=tuple(str(directory.absolute()) for directory in basis_directories),
     )
     relay.start(settings, host.settings, host.allocate_port(), instance.configuration.cluster_secret)
 

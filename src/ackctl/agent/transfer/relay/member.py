@@ -63,6 +63,7 @@ class MemberRelay:
         self._max_rate = update.limits.max_rate if update.limits else self._max_rate
         return RelayStatus(
             offset=self._consumed_offset,
+            link_bytes=self._consumed_offset,
             max_rate=self._max_rate,
             rate_limit=self._route.rate_limit,
             error=self._route.end_cause if self._route.end_offset == 0 else None,

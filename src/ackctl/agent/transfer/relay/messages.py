@@ -50,6 +50,8 @@ class RelaySettings(Struct, frozen=True, kw_only=True):
     """Where other relays reach this one."""
     engine_address: str = ""
     """Where a member's recipient reaches it."""
+    basis_directories: tuple[str, ...] = ()
+    """Absolute paths of old or partial data directories on a member's host, in order of preference."""
 
 
 class RelayUpdate(Struct, frozen=True):
@@ -62,6 +64,9 @@ class RelayUpdate(Struct, frozen=True):
 
 class RelayStatus(Struct, frozen=True, kw_only=True):
     offset: int = 0
+    """The bytes of the donor's data that have passed this relay."""
+    link_bytes: int = 0
+    """Their size on the link. `max_rate` and `rate_limit` bound these. 0 from a relay of format 1."""
     max_rate: int = 1
     rate_limit: float = 0.0
     error: str | None = None
