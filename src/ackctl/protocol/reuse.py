@@ -7,6 +7,7 @@ from ackctl.config.units import format_duration
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log.replication import can_replicate_from
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.reasons import Reason
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
@@ -114,7 +115,8 @@ def _find_copy_obstacle(view: ClusterView, copy: InstanceRecord) -> Reason | Non
             CopyUnverifiable(observation.error) if observation and observation.error else CopyUnverifiable()
         )
     primary = view.primary_observation
-    if primary and not primary.purged_set - view.record.no_op_set <= _get_applied_set(view, copy):
+    # `retained_set` omits the no-ops, so a missing one is found only after the start.
+    if primary and not can_replicate_from(_get_applied_set(view, copy) | view.record.no_op_set, primary):
         return BacklogPurged()
     return None
 

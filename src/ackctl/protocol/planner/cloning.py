@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.log.replication import can_replicate_from, get_applied_position
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import (
@@ -245,7 +246,7 @@ def _rank_donors(
         and observation.clone_precondition_error is None
         and not replica.reuse
         and not view.get_errant_set(observation)
-        and primary_observation.purged_set <= observation.applied_set
+        and can_replicate_from(get_applied_position(observation), primary_observation)
         and not view.is_past_grace_period(replica)
     ]
     # Every commit crosses the primary's link, so waiting for a busy replica is better unless no write runs.

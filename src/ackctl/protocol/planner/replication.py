@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
+from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.log.retention import get_position, needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
@@ -35,7 +36,7 @@ def plan_purged_replicas(view: ClusterView, primary_observation: Observation) ->
         is_static = replica.configuration.role == FENCED_ROLE or view.is_past_grace_period(replica)
         if evidence is None or not is_static or evidence.is_source_connected:
             continue
-        if not primary_observation.purged_set <= evidence.held_set:
+        if not can_replicate_from(get_received_position(evidence), primary_observation):
             yield ScheduleReplacement(replica.name, ReplacementCause.LOG_PURGED)
 
 

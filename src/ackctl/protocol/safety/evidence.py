@@ -18,11 +18,12 @@ from ackctl.protocol.record import (
 
 
 def _omit_no_ops(observation: Observation, no_op_set: GtidSet) -> Observation:
+    """Move the accepted no-ops to `no_op_set`. They stay in `purged_set`, because a source requires them."""
     return replace(
         observation,
         held_set=observation.held_set - no_op_set,
         applied_set=observation.applied_set - no_op_set,
-        purged_set=observation.purged_set - no_op_set,
+        no_op_set=observation.no_op_set | (observation.held_set & no_op_set),
         barrier_set=observation.barrier_set and observation.barrier_set - no_op_set,
     )
 
