@@ -47,6 +47,13 @@ class InstanceContext:
     mysqld_path: str = "mysqld"
     mysql_bootstrap_file: Path | None = None
     """SQL that creates the initial databases and accounts on the first copy of a cluster."""
+    keyring_root: Path | None = None
+    """Where a new keyring gets its directory, to which `keyring_path` then leads through a link."""
+
+    @property
+    def keyring_path(self) -> Path:
+        """Its directory exists only if the instance has a keyring of its own."""
+        return self.runtime_directory.with_name("keyring") / "keys.json"
 
     @property
     def unsynced_marker_path(self) -> Path:

@@ -1,0 +1,1 @@
+"""Keyrings, and the files that are encrypted with their keys."""
