@@ -42,6 +42,13 @@ measurement. The write gate and failure detection, the applier, and disk space h
 | `IDEMPOTENCY_KEY_RETENTION`, 24 hours | It covers the retry of a request, which returns before the resize. |
 | The dry run's `MAX_STEP_COUNT` | Virtual time jumps to the next event. |
 
+## One structure
+
+The constants that depend on each other stood in 13 modules, and only the grant was derived from another. `protocol/timeouts.py` now has them,
+and `tests/protocol/test_timeouts.py` has their inequalities, each named by what it protects. A second test scales each value by 100 both ways and
+requires a violation, so no value in the structure is unconstrained. All inequalities held at the existing values. I did not derive one value
+from another, because most relations have slack that a derivation would hide.
+
 ## Open
 
 - The throttle's baseline is frozen while a clone runs. If load rises over 3 hours, the clone can stay at `MIN_SHARE`,

@@ -12,8 +12,9 @@ from ackctl.agent.primary.leases import LeaseExchange
 from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision import incarnation
 from ackctl.protocol.configuration import PrimaryRole
-from ackctl.protocol.node.gate_policy import LEASE_DURATION, Lease
+from ackctl.protocol.node.gate_policy import Lease
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.timeouts import TIMEOUTS
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 
 
@@ -63,7 +64,7 @@ async def test_blocked_monitor_keeps_its_lease(agent, monkeypatch, evidence):
     else:
         drop_grants(monkeypatch)
 
-    await poll_until(lambda: instance.lease_expires_at > blocked_at + 2.5 * LEASE_DURATION)
+    await poll_until(lambda: instance.lease_expires_at > blocked_at + 2.5 * TIMEOUTS.lease)
     assert await agent.write_key() == "OK"
 
 

@@ -1,9 +1,11 @@
 """Without its source's agent, a replica serves only while the controller of its cluster answers."""
 
 import pytest
+from msgspec.structs import replace
 
-from ackctl.agent.replica.controller_probe import PROBE_TIMEOUT, ControllerProbe
-from ackctl.protocol.messages import KEEPALIVE_INTERVAL, Subscribe
+from ackctl.agent.replica.controller_probe import ControllerProbe
+from ackctl.protocol.messages import Subscribe
+from ackctl.protocol.timeouts import TIMEOUTS
 from tests.support.agent_harness import CLUSTER, REPLICA
 from tests.support.engine_cluster import wait_until
 
@@ -12,10 +14,10 @@ def test_probe_sends_pings_only_between_a_request_and_its_answer():
     probe = ControllerProbe({CLUSTER})
     assert not probe.take_ping(100.0)
     assert probe.check_responsiveness(100.0) and probe.take_ping(100.0)
-    assert not probe.take_ping(100.0 + KEEPALIVE_INTERVAL / 2)
-    assert probe.take_ping(100.0 + KEEPALIVE_INTERVAL)
-    assert probe.check_responsiveness(100.0 + PROBE_TIMEOUT / 2)
-    assert not probe.check_responsiveness(100.0 + PROBE_TIMEOUT)
+    assert not probe.take_ping(100.0 + TIMEOUTS.keepalive_interval / 2)
+    assert probe.take_ping(100.0 + TIMEOUTS.keepalive_interval)
+    assert probe.check_responsiveness(100.0 + TIMEOUTS.controller_probe / 2)
+    assert not probe.check_responsiveness(100.0 + TIMEOUTS.controller_probe)
     probe.record_answer()
     assert not probe.take_ping(200.0)
     assert probe.check_responsiveness(200.0)
@@ -30,7 +32,7 @@ async def test_replica_stops_serving_although_the_stream_stays_open(agent, monke
         pass
 
     await agent.create_cluster(REPLICA)
-    monkeypatch.setattr("ackctl.agent.primary.leases.AGENT_LOSS_TIMEOUT", 0.0)
+    monkeypatch.setattr("ackctl.agent.primary.leases.TIMEOUTS", replace(TIMEOUTS, source_agent_loss=0.0))
     await agent.wait_until(REPLICA, lambda seen: seen.is_source_agent_lost)
     await wait_until(is_serving)
 

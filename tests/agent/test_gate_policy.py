@@ -5,7 +5,6 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.primary.leases import GRANT_DURATION
 from ackctl.lab.model.gate import EMPTY_ENGINE_STATUS
 from ackctl.protocol.configuration import PrimaryRole, WriteMode
 from ackctl.protocol.gtid import GtidSet
@@ -20,6 +19,7 @@ from ackctl.protocol.node.gate_policy import (
     ReplicaProgress,
     WriteMarker,
 )
+from ackctl.protocol.timeouts import TIMEOUTS
 
 REPLICAS = frozenset("ab")
 POLL_INTERVAL = 1 / 16
@@ -93,7 +93,7 @@ def test_gate_closes_before_the_grants_of_a_lost_quorum_expire(grantors):
     primary = Primary(commit_timeout=120)
     primary.grantors, granted_at = grantors, primary.now
     assert primary.run_until_closure() == (ClosureCause.LEASE_EXPIRED, 1.75)
-    assert primary.now - granted_at <= GRANT_DURATION - 0.2
+    assert primary.now - granted_at <= TIMEOUTS.grant - 0.2
 
 
 def test_grant_of_a_denied_replica_does_not_count():
@@ -212,7 +212,7 @@ def test_connections_do_not_renew_the_lease_for_a_wait_that_began_while_the_moni
         )
         primary.state = replace(primary.state, lease=lease)
     assert primary.run_until_closure()[0] == ClosureCause.LEASE_EXPIRED
-    assert primary.now - granted_at <= GRANT_DURATION - 0.2
+    assert primary.now - granted_at <= TIMEOUTS.grant - 0.2
 
 
 @pytest.mark.parametrize("is_isolated", [False, True])

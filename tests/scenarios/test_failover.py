@@ -6,7 +6,7 @@ from pathlib import Path
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.planner.failure_detection import AGENT_RETURN_TIMEOUT
+from ackctl.protocol.timeouts import TIMEOUTS
 from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT, assert_throughout
 
 
@@ -163,7 +163,7 @@ def test_primary_that_only_the_controller_has_lost_is_not_failed_over(start_scen
     with start_scenario() as scenario:
         with scenario.inject(faults.Partition(scenario.primary, peers="controllers")):
             scenario.wait_for_status(lambda status: status.reason_code == "primary_unreachable")
-            assert_throughout(AGENT_RETURN_TIMEOUT + 2, lambda: not scenario.get_events("start_failover"))
+            assert_throughout(TIMEOUTS.agent_return + 2, lambda: not scenario.get_events("start_failover"))
             scenario.wait_for_writes()
         assert scenario.wait_until_ready().primary == scenario.primary
 

@@ -2,8 +2,7 @@
 
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
-from ackctl.protocol.planner.sizing import URGENT_REPLACEMENT_TIMEOUT
-from ackctl.protocol.view import FAILURE_GRACE_PERIOD
+from ackctl.protocol.timeouts import TIMEOUTS
 from tests.support.scenario import TIMEOUT, assert_throughout
 
 
@@ -34,7 +33,7 @@ def test_copy_survives_a_network_pause_a_slow_recovery_and_an_agent_restart(star
             scenario.inject(faults.Kill(f"agent:{recipient}")).heal()
             scenario.wait_for_status(lambda status: status.reason_code == "recovering")
             assert_throughout(
-                FAILURE_GRACE_PERIOD + URGENT_REPLACEMENT_TIMEOUT,
+                TIMEOUTS.failure_grace_period + TIMEOUTS.urgent_replacement,
                 lambda: get_instance_state(scenario.get_status(), recipient) == "recovering",
             )
         scenario.wait_until_ready()

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.store import StoreSettings
 from ackctl.transport.addresses import format_address, parse_address
 from ackctl.transport.logs import LogLevel
@@ -22,9 +23,9 @@ class ControllerSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The host:port at which other controllers reach this one. The default is the bound address."""
     peer_host_map: dict[str, str] = {}
     """Rewrites the host of connections to agents, for networks with NAT."""
-    host_timeout: Annotated[float, Meta(ge=1)] = 2.0
+    host_timeout: Annotated[float, Meta(ge=1)] = TIMEOUTS.host_loss
     """A host that sends nothing for this many seconds is unreachable."""
-    lease_ttl: Annotated[int, Meta(ge=2)] = 3
+    lease_ttl: Annotated[int, Meta(ge=2)] = TIMEOUTS.controller_lease
     """The seconds after which the clusters of a dead controller move."""
     max_event_batches: Annotated[int, Meta(ge=1)] = 50_000
     """The size of the event log. A batch holds the events of one commit for one cluster or host."""

@@ -9,8 +9,6 @@ from ackctl.protocol.observation import Observation
 
 PROTOCOL_VERSION = 2
 """A controller ignores an agent with a lower version, which would confirm fields that it does not apply."""
-KEEPALIVE_INTERVAL = 0.5
-"""An agent sends a `Report`, empty if need be, at least this often."""
 LEASE_PROBE = b"lease"
 """The payload of a ping that a controller answers only while it holds its lease in the store."""
 

@@ -12,9 +12,8 @@ from ackctl.protocol.record import (
     InstanceRecord,
 )
 from ackctl.protocol.safety.evidence import ClusterEvidence
+from ackctl.protocol.timeouts import TIMEOUTS
 
-FAILURE_GRACE_PERIOD = 3.0
-"""Seconds for which a replica may be disconnected or unreachable before it counts as failed."""
 ACK_RETRY_DELAYS = (0.0, 10.0, 60.0, 300.0)
 """Seconds from each consecutive failure of an acker to its next attempt. After one more it is unhealthy."""
 
@@ -103,7 +102,7 @@ class ClusterView(ClusterEvidence):
 
     def is_past_grace_period(self, instance: InstanceRecord) -> bool:
         since = instance.unhealthy_since
-        return since is not None and self.now >= since + FAILURE_GRACE_PERIOD
+        return since is not None and self.now >= since + TIMEOUTS.failure_grace_period
 
     def has_acker_failed(self, instance: InstanceRecord) -> bool:
         return instance.name in self.late_acker_names or self._is_acker_lost(instance)

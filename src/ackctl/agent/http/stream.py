@@ -12,7 +12,6 @@ from ackctl.agent.replica.controller_probe import ControllerProbe
 from ackctl.agent.supervision.host import Host, InvalidMessageError
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.messages import (
-    KEEPALIVE_INTERVAL,
     LEASE_PROBE,
     PROTOCOL_VERSION,
     Configure,
@@ -22,6 +21,7 @@ from ackctl.protocol.messages import (
     Subscribe,
 )
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.timeouts import TIMEOUTS
 
 MAX_CLOSE_REASON_LENGTH = 120
 PING_INTERVAL = 30.0
@@ -109,7 +109,7 @@ class ControllerStream:
         with contextlib.suppress(ConnectionError):
             while True:
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(KEEPALIVE_INTERVAL):
+                    async with asyncio.timeout(TIMEOUTS.keepalive_interval):
                         await self._has_pending_report.wait()
                 self._has_pending_report.clear()
                 report = Report(

@@ -8,10 +8,10 @@ from collections.abc import Callable
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance
 from ackctl.protocol.configuration import PrimaryRole
-from ackctl.protocol.node.gate_policy import LEASE_RENEWAL_AGE, Lease, StatusSample, advance_lease
+from ackctl.protocol.node.gate_policy import Lease, StatusSample, advance_lease
+from ackctl.protocol.timeouts import TIMEOUTS
 
-OVERDUE_LEASE_POLL_INTERVAL = 0.05
-MIN_START_DELAY = 2 * OVERDUE_LEASE_POLL_INTERVAL
+MIN_START_DELAY = 2 * TIMEOUTS.overdue_lease_poll_interval
 """A monitor that is not blocked takes its next decision first."""
 
 
@@ -36,7 +36,7 @@ class LeaseWatchdog:
         self._instance = instance
         self._role = role
         self._start_marker = start_marker
-        delay = max(MIN_START_DELAY, lease.renewed_at + LEASE_RENEWAL_AGE - time.monotonic())
+        delay = max(MIN_START_DELAY, lease.renewed_at + TIMEOUTS.lease_renewal_age - time.monotonic())
         # Nearly every watchdog is cancelled before this delay ends, and a timer costs less than a task.
         self._work: asyncio.TimerHandle | asyncio.Task[None] = asyncio.get_running_loop().call_later(
             delay, self._start_task, closure_message
@@ -63,7 +63,7 @@ class LeaseWatchdog:
             with contextlib.suppress(*OPERATION_ERRORS):
                 await shield_operation(self._instance.engine.set_gate(is_open=False))
                 return
-            await asyncio.sleep(OVERDUE_LEASE_POLL_INTERVAL)
+            await asyncio.sleep(TIMEOUTS.overdue_lease_poll_interval)
 
     async def _renew_until_lost(self) -> None:
         instance = self._instance
@@ -82,7 +82,7 @@ class LeaseWatchdog:
                 read = read or asyncio.create_task(self._read_sample())
                 if sample and (marker is None or marker.done()):
                     marker = self._start_marker()
-            await asyncio.sleep(OVERDUE_LEASE_POLL_INTERVAL)
+            await asyncio.sleep(TIMEOUTS.overdue_lease_poll_interval)
 
     async def _read_sample(self) -> StatusSample | None:
         """Return None unless commits wait for `ack_count` acks. The monitor may be applying another role."""

@@ -24,16 +24,9 @@ from ackctl.agent.timing import align_interval
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.node.engine_status import EngineStatus
-from ackctl.protocol.node.gate_policy import LEASE_DURATION, ReplicaProgress
+from ackctl.protocol.node.gate_policy import ReplicaProgress
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.settings import SettingsError
-
-EXCHANGE_INTERVAL = 0.25
-GRANT_DURATION = LEASE_DURATION + 0.25
-"""The margin covers different clock rates, and the time that the primary's agent needs to close the gate."""
-AGENT_LOSS_TIMEOUT = 1.5
-UNLEASED_SOURCE_TIMEOUT = 1.5
-"""Seconds after the expiry of a primary's lease at which its replicas stop serving: it may be deposed."""
-REPORT_RETENTION = 10.0
 
 log = structlog.get_logger()
 
@@ -87,7 +80,7 @@ class LeaseGrantor:
         self.source: Peer | None = None
         self.answered_at = time.monotonic()
         """When the source's agent last answered, or the source was set."""
-        self.grant_expires_at = self.answered_at + GRANT_DURATION
+        self.grant_expires_at = self.answered_at + TIMEOUTS.grant
         """The initial value covers what a previous agent or process has granted."""
         self._is_source_leased = True
         self._is_acking = False
@@ -97,7 +90,7 @@ class LeaseGrantor:
         """`role` is in effect, and `status` was read before `now`."""
         # Whatever the receiver acknowledges, a heartbeat too, can renew the primary's lease.
         if self._status is None or _get_receive_state(status) != _get_receive_state(self._status):
-            self.grant_expires_at = now + GRANT_DURATION
+            self.grant_expires_at = now + TIMEOUTS.grant
         source = role.source if isinstance(role, ReplicaRole) else None
         if source != self.source:
             self.answered_at, self._is_source_leased = now, True
@@ -115,12 +108,12 @@ class LeaseGrantor:
         return self._is_source_leased and (not self.is_source_agent_lost(now) or probe_controllers())
 
     def is_source_agent_lost(self, now: float) -> bool:
-        return self.source is not None and now - self.answered_at >= AGENT_LOSS_TIMEOUT
+        return self.source is not None and now - self.answered_at >= TIMEOUTS.source_agent_loss
 
     def grant_lease(self, round_trip: RoundTrip) -> ReplicaReport:
         assert self.source is not None and self._status is not None
         if self._is_acking:
-            self.grant_expires_at = max(self.grant_expires_at, round_trip.ended_at + GRANT_DURATION)
+            self.grant_expires_at = max(self.grant_expires_at, round_trip.ended_at + TIMEOUTS.grant)
         sample = self._status.activities.get(ActivityKind.RECEIVE)
         progress = ReplicaProgress(
             granted_at=round_trip.timestamp.time if self._is_acking else -math.inf,
@@ -134,7 +127,7 @@ class LeaseGrantor:
 
 def _get_answer_delay(arrived_at: float, progress: ReplicaProgress, now: float) -> float:
     """An earlier delay decays with each report, so that a flapping link stays late between its outages."""
-    return max(0.0, max(now - arrived_at, progress.answer_delay) - EXCHANGE_INTERVAL)
+    return max(0.0, max(now - arrived_at, progress.answer_delay) - TIMEOUTS.lease_exchange_interval)
 
 
 class LeaseExchange:
@@ -185,7 +178,9 @@ class LeaseExchange:
         """Return the reports of the replicas whose agents are still in the exchange."""
         reports, now = self._progress.setdefault(source, {}), time.monotonic()
         for name in [
-            name for name, (arrived_at, _) in reports.items() if now - arrived_at > REPORT_RETENTION
+            name
+            for name, (arrived_at, _) in reports.items()
+            if now - arrived_at > TIMEOUTS.lease_report_retention
         ]:
             del reports[name]
         return {
@@ -214,7 +209,7 @@ class LeaseExchange:
         unleased_sources = frozenset(
             source
             for source in sources
-            if now - self._lease_expiries.get(source, now) >= UNLEASED_SOURCE_TIMEOUT
+            if now - self._lease_expiries.get(source, now) >= TIMEOUTS.unleased_source
         )
         waiting_sources = frozenset(self._waiting_sources & sources)
         return msgspec.msgpack.encode(
@@ -238,7 +233,7 @@ class LeaseExchange:
                     round_trip, last_error = RoundTrip(reply.timestamp, time.monotonic()), None
                     for grantor in grantors:
                         grantor.handle_reply(reply)
-                await asyncio.sleep(align_interval(EXCHANGE_INTERVAL, time.monotonic()))
+                await asyncio.sleep(align_interval(TIMEOUTS.lease_exchange_interval, time.monotonic()))
         finally:
             del self._tasks[address]
             await channel.close()

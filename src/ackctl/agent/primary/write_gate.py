@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from ackctl.agent.primary.lease_watchdog import OVERDUE_LEASE_POLL_INTERVAL, LeaseWatchdog, publish_lease
+from ackctl.agent.primary.lease_watchdog import LeaseWatchdog, publish_lease
 from ackctl.agent.primary.tcp_table import list_responsive_peer_ports
 from ackctl.agent.storage.state_file import AckGuarantee
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance, describe_error
@@ -15,8 +15,6 @@ from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.node.gate_policy import (
-    LEASE_DURATION,
-    LEASE_RENEWAL_AGE,
     Closed,
     CloseGate,
     ClosureCause,
@@ -31,11 +29,12 @@ from ackctl.protocol.node.gate_policy import (
     get_late_replicas,
     is_marker_delayed_by_workload,
 )
+from ackctl.protocol.timeouts import TIMEOUTS
 
 _CLOSURE_MESSAGES = {
     ClosureCause.TOO_FEW_ACKERS: "too few ackers are connected",
     ClosureCause.COMMIT_TIMEOUT: "a commit has made no progress for commit_timeout={commit_timeout:g}s",
-    ClosureCause.LEASE_EXPIRED: f"too few ackers have answered for {LEASE_DURATION:g}s, so the lease expired",
+    ClosureCause.LEASE_EXPIRED: f"too few ackers have answered for {TIMEOUTS.lease:g}s, so the lease expired",
     ClosureCause.LOG_FAILED: "the engine cannot write its log",
     ClosureCause.NOT_PERMITTED: "no barrier has passed since waiting commits were released",
 }
@@ -92,8 +91,8 @@ class WriteGate:
         if isinstance(self._state.phase, Closed):
             return interval
         if lease.overdue_seconds is not None:
-            return min(interval, OVERDUE_LEASE_POLL_INTERVAL)
-        return min(interval, max(MIN_POLL_INTERVAL, lease.renewed_at + LEASE_RENEWAL_AGE - now))
+            return min(interval, TIMEOUTS.overdue_lease_poll_interval)
+        return min(interval, max(MIN_POLL_INTERVAL, lease.renewed_at + TIMEOUTS.lease_renewal_age - now))
 
     async def enforce_policy(
         self, role: PrimaryRole, status: EngineStatus, read_at: float, *, may_only_close: bool = False

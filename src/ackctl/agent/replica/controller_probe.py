@@ -6,10 +6,7 @@ An open stream proves nothing: its controller may be partitioned, paused, or cut
 import math
 from collections.abc import Set
 
-from ackctl.protocol.messages import KEEPALIVE_INTERVAL
-
-PROBE_TIMEOUT = 4.0
-"""Seconds. It matters only while a primary's agent is lost too, and its expiry closes no stream."""
+from ackctl.protocol.timeouts import TIMEOUTS
 
 
 class ControllerProbe:
@@ -25,11 +22,11 @@ class ControllerProbe:
         """Request an answer, and return False if an earlier request is overdue."""
         if self._requested_at is None:
             self._requested_at = now
-        return now - self._requested_at < PROBE_TIMEOUT
+        return now - self._requested_at < TIMEOUTS.controller_probe
 
     def take_ping(self, now: float) -> bool:
         """Return whether to send a ping. It is repeated, because a controller without a lease drops it."""
-        if self._requested_at is None or now - self._sent_at < KEEPALIVE_INTERVAL:
+        if self._requested_at is None or now - self._sent_at < TIMEOUTS.keepalive_interval:
             return False
         self._sent_at = now
         return True

@@ -12,7 +12,8 @@ from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.instance.lag_limit import exceeds_lag_limit
-from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT, EngineStatus
+from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
@@ -51,7 +52,7 @@ class ReplicaMonitor:
             self._connected_at = now
         self._update_readmission(role, self.get_lag(status))
         # Without a leased source a replica cannot bound its lag, and a controller may not reach it either.
-        is_lag_unbounded = not is_source_leased or now - self._connected_at > REPLICATION_TIMEOUT
+        is_lag_unbounded = not is_source_leased or now - self._connected_at > TIMEOUTS.replication
         is_draining = is_lag_unbounded or self.is_drained_for_lag(role)
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)

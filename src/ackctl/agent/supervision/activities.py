@@ -10,12 +10,13 @@ from ackctl.protocol.instance.activity import (
     ActivityState,
     classify_activity,
 )
+from ackctl.protocol.timeouts import TIMEOUTS
 
 STALL_TIMEOUTS = {
     ActivityKind.START: 60.0,
     ActivityKind.CLONE: 60.0,
-    ActivityKind.LOG_WRITE: 5.0,
-    ActivityKind.RECEIVE: 1.5,
+    ActivityKind.LOG_WRITE: TIMEOUTS.log_write_stall,
+    ActivityKind.RECEIVE: TIMEOUTS.receive_stall,
     ActivityKind.ACK: 5.0,
     ActivityKind.APPLY: 5.0,
 }

@@ -51,14 +51,11 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.timeouts import TIMEOUTS
 
 UNRESPONSIVE_TIMEOUT = 2.0
 BUSY_APPLY_RATE = 2.0
 """Above this many transactions per second, the instance has more than heartbeats to process."""
-BUSY_PRIMARY_POLL_INTERVAL = 0.1
-IDLE_PRIMARY_POLL_INTERVAL = 0.5
-BUSY_REPLICA_POLL_INTERVAL = 0.25
-IDLE_REPLICA_POLL_INTERVAL = 1.0
 HANDOVER_DURATION = 0.1
 """A primary is read-only within this many seconds of the watch that accompanies that order."""
 MAX_REUSED_STATUS_AGE = 0.025
@@ -200,7 +197,7 @@ class IncarnationMonitor:
 
     def _track_activities(self, status: EngineStatus, read_at: float) -> EngineStatus:
         """Return `status`, in which a stalled log counts as failed."""
-        self._observed_seconds += min(read_at - self._read_at, IDLE_REPLICA_POLL_INTERVAL)
+        self._observed_seconds += min(read_at - self._read_at, TIMEOUTS.idle_replica_poll_interval)
         self._read_at = read_at
         self._activities = self._activity_tracker.add_samples(status.activities, self._observed_seconds)
         is_log_stalled = self._activities.get(ActivityKind.LOG_WRITE) == Activity(ActivityState.STALLED)
@@ -437,14 +434,14 @@ class IncarnationMonitor:
         if isinstance(role, PrimaryRole):
             is_short_of_ackers = status.is_gate_open and status.connected_acker_count < role.ack_count
             is_busy |= status.has_waiting_commits or is_short_of_ackers
-            interval = BUSY_PRIMARY_POLL_INTERVAL if is_busy else IDLE_PRIMARY_POLL_INTERVAL
+            interval = TIMEOUTS.busy_primary_poll_interval if is_busy else TIMEOUTS.idle_primary_poll_interval
             interval = self._gate.limit_poll_interval(interval, now)
             is_pending = (
                 status.connected_replicas != role.allowed_replicas
                 or status.connected_acker_count < role.ack_count
             )
         else:
-            interval = BUSY_REPLICA_POLL_INTERVAL if is_busy else IDLE_REPLICA_POLL_INTERVAL
+            interval = TIMEOUTS.busy_replica_poll_interval if is_busy else TIMEOUTS.idle_replica_poll_interval
             if (observation := self._instance.observation) and observation.is_lease_granted:
                 interval = min(interval, self._grantor.grant_expires_at - now)
             is_pending = (

@@ -24,12 +24,11 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.timeouts import TIMEOUTS
 
 DRAIN_TIMEOUT = 0.05
 """How long waiting commits get to receive their acks before a change to read-only releases them."""
 READ_ONLY_TIMEOUT = 0.25
-RUNNING_WRITE_TIMEOUT = 1.25
-"""How long a planned change to read-only waits for running writes. New writes are queued meanwhile."""
 
 
 class DemotionBlockedError(EngineError):
@@ -216,12 +215,12 @@ async def begin_prepared_demotion(instance: Instance, role: Role, status: Engine
         return False
     may_end_sessions = preparation.is_forced or not preparation.timeout
     try:
-        async with asyncio.timeout(READ_ONLY_TIMEOUT if may_end_sessions else RUNNING_WRITE_TIMEOUT):
+        async with asyncio.timeout(READ_ONLY_TIMEOUT if may_end_sessions else TIMEOUTS.running_write):
             await instance.engine.set_read_only(is_read_only=True)
     except TimeoutError:
         if not (may_end_sessions or status.is_read_only):
             await instance.engine.set_read_only(is_read_only=False)
-            raise DemotionBlockedError(f"writes that ran for over {RUNNING_WRITE_TIMEOUT:g} s") from None
+            raise DemotionBlockedError(f"writes that ran for over {TIMEOUTS.running_write:g} s") from None
         await instance.engine.set_gate(is_open=False)
     return True
 

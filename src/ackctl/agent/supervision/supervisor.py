@@ -19,12 +19,11 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningEvent
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.timeouts import TIMEOUTS
 
 STABLE_UPTIME = 5.0
 """A process that ran for this many seconds is restarted without delay."""
 MISSING_DATA_POLL_INTERVAL = 1.0
-CONTROLLER_TIMEOUT = 10.0
-"""After this many seconds without a controller, a crashed primary recovers with its whole log."""
 CONTROLLER_POLL_INTERVAL = 1.0
 SHUTDOWN_START_TIMEOUT = 2.0
 SHUTDOWN_POLL_INTERVAL = 0.02
@@ -126,9 +125,9 @@ class Supervisor:
         if not is_recovery_deferred(instance):
             return False
         if self._deferral_deadline is None or instance.host.is_controller_connected():
-            self._deferral_deadline = now + CONTROLLER_TIMEOUT
+            self._deferral_deadline = now + TIMEOUTS.recovery_deferral
         if now >= self._deferral_deadline:
-            cause = f"no controller has connected for {CONTROLLER_TIMEOUT:g}s"
+            cause = f"no controller has connected for {TIMEOUTS.recovery_deferral:g}s"
             instance.add_notice("tail_not_cut", f"recovers with its unacknowledged transactions: {cause}")
             instance.state_file.update(semi_sync_period=None)
             return False

@@ -36,7 +36,7 @@ from ackctl.engines.mysql.takeover.messages import StepRequest
 from ackctl.engines.mysql.takeover.report import StepKind
 from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase, ProvisioningState
-from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import parse_address
 
 POLL_INTERVAL = 0.02
@@ -120,7 +120,7 @@ class ServerTakeover:
         for name, value in DURABILITY_OPTIONS.items():
             if variables.get(name) != value:
                 await session.execute(f"SET GLOBAL {name} = {value}")
-        await session.execute("SET GLOBAL replica_net_timeout = %s", round(REPLICATION_TIMEOUT))
+        await session.execute("SET GLOBAL replica_net_timeout = %s", round(TIMEOUTS.replication))
         if isinstance(self._role, PrimaryRole):
             users = {get_replica_user(context, instance) for instance in self._allowed_replicas}
             await allow_list.update_accounts(session, context, users, stores_password=context.stores_password)

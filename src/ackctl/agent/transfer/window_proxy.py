@@ -10,7 +10,7 @@ import socket
 from collections.abc import Callable
 
 from ackctl.engines.clone_stream import write_bytes
-from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import format_address, parse_address
 
 MAX_WINDOW_SIZE = 192 * 1024
@@ -90,7 +90,7 @@ class WindowProxy:
 
     async def _connect_upstream(self) -> socket.socket:
         loop = asyncio.get_running_loop()
-        async with asyncio.timeout(REPLICATION_TIMEOUT):
+        async with asyncio.timeout(TIMEOUTS.replication):
             host, port = parse_address(self._upstream_address)
             for family, _, _, _, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
                 with contextlib.suppress(OSError), contextlib.ExitStack() as exit_stack:

@@ -31,8 +31,9 @@ from ackctl.engines.sim.session import AdminSession
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
 from ackctl.protocol.log.tail import CutTail
-from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT, EngineStatus
+from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.observation import SettingsReport
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import get_local_host, parse_address
 from ackctl.transport.files import write_private_file
 
@@ -77,7 +78,7 @@ class SimEngine(Engine):
             "admin_password": self._derive_admin_password(context.instance),
             "cluster_secret": context.cluster_secret,
             "ack_timeout": None,
-            "replication_timeout": REPLICATION_TIMEOUT,
+            "replication_timeout": TIMEOUTS.replication,
             "evidence_directory": os.environ.get(EVIDENCE_DIRECTORY_VARIABLE) or None,
             **msgspec.structs.asdict(settings),
         }

@@ -8,7 +8,6 @@ from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.node.gate_policy import (
-    RECONNECT_GRACE_PERIOD,
     Closed,
     GateAction,
     GateState,
@@ -17,6 +16,7 @@ from ackctl.protocol.node.gate_policy import (
     ReplicaProgress,
     decide_gate,
 )
+from ackctl.protocol.timeouts import TIMEOUTS
 
 _CURRENT_GRANT = ReplicaProgress(granted_at=0.0, held_set=EMPTY_GTID_SET)
 EMPTY_ENGINE_STATUS = EngineStatus(
@@ -52,7 +52,7 @@ def decide_node_gate(world: World, node: Node, role: PrimaryRole) -> tuple[Open 
     status = _read_gate_status(world, node)
     state, actions = decide_gate(GateState(phase=node.gate_phase), role, status, 0.0)
     if state.shortage_since is not None and not actions:
-        state, actions = decide_gate(state, role, status, RECONNECT_GRACE_PERIOD)
+        state, actions = decide_gate(state, role, status, TIMEOUTS.reconnect_grace_period)
     return state.phase, actions
 
 

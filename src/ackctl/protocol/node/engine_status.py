@@ -7,9 +7,6 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from ackctl.protocol.observation import SettingsReport
 
-REPLICATION_TIMEOUT = 3.0
-"""A receiver that hears nothing for this many seconds treats the source as lost and reconnects."""
-
 
 class EngineWarning(Struct, frozen=True):
     kind: str

@@ -16,27 +16,11 @@ from msgspec.structs import replace
 from ackctl.protocol.configuration import PrimaryRole, Version, WriteMode
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, extend_stall_timeout
-from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT, EngineStatus
+from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.timeouts import TIMEOUTS
 
-LEASE_DURATION = 1.75
-LEASE_RENEWAL_AGE = 0.75
-"""A lease that no grant or commit has renewed for this many seconds is renewed with a marker."""
-LEASE_RENEWAL_TIMEOUT = LEASE_DURATION - LEASE_RENEWAL_AGE
-BLOCKED_MARKER_TIMEOUT = 0.5
-"""A marker that is not logged within this many seconds is blocked on the primary, not by its ackers."""
-CONNECTION_EVIDENCE_AGE = 0.75
-"""A connection to an unreachable peer retransmits within this: a heartbeat period and TCP's timeout."""
-MAX_COUNTED_POLL_INTERVAL = 0.25
-"""A longer interval between two decisions is a pause of the agent, which says nothing about the replicas."""
-RECONNECT_GRACE_PERIOD = 0.5
-"""An acker that reconnects within this many seconds delays writes but fails none."""
 LOST_ACK_TIMEOUT = 0.09
 """After this many seconds without a commit, a new marker asks the replicas for a new ack."""
-LOG_PROBE_INTERVAL = 1.0
-"""While one session commits for this long, a marker shows whether the log still accepts other commits."""
-BLOCKED_LOG_TIMEOUT = 2.0
-MIN_CONTACT_DURATION = 3.0
-"""Reports must arrive for this long to end an isolation, because a healed partition delivers old ones."""
 MAX_MARKER_INTERVAL = 2.0
 MAX_PENDING_MARKER_COUNT = 32
 """Each pending marker occupies a database session."""
@@ -109,11 +93,11 @@ class Lease(Struct, frozen=True, kw_only=True):
 
     @property
     def expires_at(self) -> float:
-        return self.renewed_at + LEASE_DURATION
+        return self.renewed_at + TIMEOUTS.lease
 
     @property
     def is_lost(self) -> bool:
-        return self.checked_at >= self.expires_at and (self.overdue_seconds or 0.0) >= LEASE_RENEWAL_TIMEOUT
+        return self.checked_at >= self.expires_at and (self.overdue_seconds or 0.0) >= TIMEOUTS.lease_renewal
 
 
 class StatusSample(Struct, frozen=True):
@@ -187,7 +171,7 @@ def decide_gate(
     takes_writes = engine.is_gate_open and not engine.is_read_only
     has_only_readers = engine.keeps_readers or (engine.is_gate_open and engine.is_read_only)
     # In a switchover both primaries serve reads, for as long as a replica would without its source.
-    if has_only_readers and (state.lease.overdue_seconds or 0.0) >= REPLICATION_TIMEOUT:
+    if has_only_readers and (state.lease.overdue_seconds or 0.0) >= TIMEOUTS.replication:
         phase = Closed(engine.held_set, ClosureCause.LEASE_EXPIRED)
         actions.append(CloseGate(ClosureCause.LEASE_EXPIRED))
     elif takes_writes and cause:
@@ -219,7 +203,7 @@ def decide_gate(
 
 def get_late_replicas(state: GateState, role: PrimaryRole, status: GateStatus) -> frozenset[str]:
     """Return the replicas that have closed the gate, and those whose round trip would close it."""
-    timeout = min(role.commit_timeout, LEASE_RENEWAL_TIMEOUT)
+    timeout = min(role.commit_timeout, TIMEOUTS.lease_renewal)
     names = frozenset(name for name, replica in status.replicas.items() if replica.answer_delay >= timeout)
     if isinstance(state.phase, Open):
         return names
@@ -254,7 +238,7 @@ def _track_isolation(
     if isolated_at is None:
         return -math.inf if status.replicas else None
     report_count = sum(
-        replica.granted_at > -math.inf and replica.answer_delay < LEASE_RENEWAL_TIMEOUT
+        replica.granted_at > -math.inf and replica.answer_delay < TIMEOUTS.lease_renewal
         for replica in status.replicas.values()
     )
     return isolated_at if report_count >= role.ack_count else now
@@ -282,12 +266,14 @@ def advance_lease(
     if len(grant_times) >= role.ack_count:
         renewed_at = max(renewed_at, grant_times[-role.ack_count])
     is_just_renewed = renewed_at > lease.renewed_at and renewed_at >= lease.checked_at
-    if is_just_renewed or now - renewed_at < LEASE_RENEWAL_AGE:
+    if is_just_renewed or now - renewed_at < TIMEOUTS.lease_renewal_age:
         overdue_seconds = None
     elif lease.overdue_seconds is None:
         overdue_seconds = 0.0
     else:
-        overdue_seconds = lease.overdue_seconds + min(now - lease.checked_at, MAX_COUNTED_POLL_INTERVAL)
+        overdue_seconds = lease.overdue_seconds + min(
+            now - lease.checked_at, TIMEOUTS.max_counted_poll_interval
+        )
     return Lease(
         renewed_at=renewed_at,
         probe_set=probe_set,
@@ -303,15 +289,15 @@ def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: f
     if status.responsive_acker_count >= role.ack_count and is_marker_delayed_by_workload(state, status, now):
         return replace(
             lease,
-            renewed_at=max(lease.renewed_at, now - CONNECTION_EVIDENCE_AGE),
-            overdue_seconds=lease.overdue_seconds and BLOCKED_MARKER_TIMEOUT,
+            renewed_at=max(lease.renewed_at, now - TIMEOUTS.connection_evidence_age),
+            overdue_seconds=lease.overdue_seconds and TIMEOUTS.blocked_marker,
         )
     return lease
 
 
 def is_marker_delayed_by_workload(state: GateState, status: GateStatus, now: float) -> bool:
     """Return whether a lock or a large transaction explains why no commit renews the lease."""
-    if (state.lease.overdue_seconds or 0.0) < BLOCKED_MARKER_TIMEOUT:
+    if (state.lease.overdue_seconds or 0.0) < TIMEOUTS.blocked_marker:
         return False
     if not status.engine.has_waiting_commits:
         return status.is_marker_pending
@@ -355,7 +341,7 @@ def _find_closure_cause(
 ) -> ClosureCause | None:
     wait, lease = state.ack_wait, state.lease
     is_lease_expired = now >= lease.expires_at
-    grace_period = 0.0 if is_lease_expired else min(RECONNECT_GRACE_PERIOD, role.commit_timeout)
+    grace_period = 0.0 if is_lease_expired else min(TIMEOUTS.reconnect_grace_period, role.commit_timeout)
     if _get_age(state.shortage_since, now) >= grace_period:
         return ClosureCause.TOO_FEW_ACKERS
     if wait and now - wait.progressed_at >= extend_stall_timeout(role.commit_timeout, wait.unsynced_size):
@@ -401,12 +387,12 @@ def _find_release_cause(
         return None
     if role.is_donor and state.shortage_since is not None:
         return ReleaseCause.CLONE_BLOCKED
-    if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= BLOCKED_LOG_TIMEOUT:
+    if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= TIMEOUTS.blocked_log:
         return ReleaseCause.LOGINS_BLOCKED
-    if state.isolated_at is not None and now - state.isolated_at < MIN_CONTACT_DURATION:
+    if state.isolated_at is not None and now - state.isolated_at < TIMEOUTS.min_contact_duration:
         # No commit could get K acks after the release, and a deposed primary would need a clone (rule 15).
         return None
-    if _get_age(state.unlogged_marker_since, now) >= BLOCKED_LOG_TIMEOUT:
+    if _get_age(state.unlogged_marker_since, now) >= TIMEOUTS.blocked_log:
         return ReleaseCause.LOG_BLOCKED
     if status.marker_session_count >= MAX_PENDING_MARKER_COUNT:
         return ReleaseCause.TOO_MANY_MARKERS
@@ -432,7 +418,7 @@ def _needs_marker(state: GateState, role: PrimaryRole, status: GateStatus, now: 
         return not _has_working_quorum(state, status, now)
     interval = status.heartbeat_interval
     if ActivityKind.LOG_WRITE in status.engine.activities:
-        interval = min(interval, LOG_PROBE_INTERVAL)
+        interval = min(interval, TIMEOUTS.log_probe_interval)
     return state.lease.overdue_seconds is not None or now - state.committed_at >= interval
 
 

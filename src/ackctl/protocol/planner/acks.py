@@ -24,7 +24,8 @@ from ackctl.protocol.steps import (
     StartAcking,
     StopAcking,
 )
-from ackctl.protocol.view import ACK_RETRY_DELAYS, FAILURE_GRACE_PERIOD, ClusterView
+from ackctl.protocol.timeouts import TIMEOUTS
+from ackctl.protocol.view import ACK_RETRY_DELAYS, ClusterView
 
 
 def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
@@ -48,7 +49,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
         and not observation.is_log_failed
     ]
     # Right after a promotion the replicas have nearly no lag, so all ack at once and none counts as lost.
-    rejoin_deadline = record.promoted_at + FAILURE_GRACE_PERIOD
+    rejoin_deadline = record.promoted_at + TIMEOUTS.failure_grace_period
     is_rejoining = view.now < rejoin_deadline
     if is_rejoining:
         yield Timer(rejoin_deadline)

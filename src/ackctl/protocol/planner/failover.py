@@ -29,14 +29,8 @@ from ackctl.protocol.steps import (
     PromoteWithDataLoss,
     ResumePrimary,
 )
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
-
-FENCE_TIMEOUT = 1.0
-"""Seconds to wait for reachable replicas beyond the quorum; one that is passed over may need a rebuild."""
-FAILOVER_TIMEOUT = 5.0
-"""Seconds after which a failover reports `blocked`, or passes over a candidate that cannot apply."""
-HOST_RETURN_TIMEOUT = 10.0
-"""Seconds to wait for a needed primary whose host does not answer. Its recovery has no time limit."""
 
 
 def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Decisions:
@@ -50,13 +44,13 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
     if observation and primary.configuration.role != FENCED_ROLE:
         yield choose_primary_fence(view, observation)
     # The replicas receive until a reachable primary stops, or its last commits would make it errant.
-    if observation and not view.get_evidence(primary) and view.now < failover.started_at + FENCE_TIMEOUT:
-        yield Wait(AwaitingConfirmation((primary.name,)), failover.started_at + FENCE_TIMEOUT)
+    if observation and not view.get_evidence(primary) and view.now < failover.started_at + TIMEOUTS.fence:
+        yield Wait(AwaitingConfirmation((primary.name,)), failover.started_at + TIMEOUTS.fence)
         return
     for replica in view.replicas:
         if replica.configuration.role != FENCED_ROLE:
             yield FenceInstance(replica.name)
-    for timeout in (FENCE_TIMEOUT, FAILOVER_TIMEOUT, HOST_RETURN_TIMEOUT):
+    for timeout in (TIMEOUTS.fence, TIMEOUTS.failover, TIMEOUTS.host_return):
         if view.now < failover.started_at + timeout:
             yield Timer(failover.started_at + timeout)
     decision = _Election(view, primary, failover).decide()
@@ -65,7 +59,7 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
     for replica in view.replicas if isinstance(decision, Blocked) else ():
         if replica.detected_cause is ReplacementCause.LOG_PURGED and view.get_fenced_evidence(replica):
             yield CancelReplacement(replica.name)
-    is_overdue = view.now >= failover.started_at + FAILOVER_TIMEOUT
+    is_overdue = view.now >= failover.started_at + TIMEOUTS.failover
     if is_primary_healthy and is_overdue and not isinstance(decision, Promote):
         yield AbortFailover(primary.name, "no replica could be promoted in time")
     if isinstance(decision, Promote) and view.may_primary_hold_lease():
@@ -101,7 +95,7 @@ class _Election:
             for replica in self.usable_replicas
             if replica.name not in self.fenced and self.view.get_live_observation(replica)
         )
-        if unconfirmed and not self._has_elapsed(FENCE_TIMEOUT):
+        if unconfirmed and not self._has_elapsed(TIMEOUTS.fence):
             return Wait(AwaitingConfirmation(unconfirmed))
         decision = self._plan_promotion() or self._plan_resumption() or self._plan_continued_promotion()
         if decision is None or isinstance(decision, Blocked):
@@ -111,7 +105,7 @@ class _Election:
         reason = FailoverUnsafe(
             self.view.record.name, self._get_missing_instances(), self._get_discontinuous_instances()
         )
-        return Blocked(reason) if self._has_elapsed(FAILOVER_TIMEOUT) else Wait(reason)
+        return Blocked(reason) if self._has_elapsed(TIMEOUTS.failover) else Wait(reason)
 
     def _has_elapsed(self, timeout: float) -> bool:
         return self.view.now >= self.failover.started_at + timeout
@@ -175,7 +169,7 @@ class _Election:
             bool(is_restarted)
             or self.view.is_starting(self.primary)
             or bool(observation and observation.is_recovery_deferred and not observation.error)
-            or not self._has_elapsed(HOST_RETURN_TIMEOUT)
+            or not self._has_elapsed(TIMEOUTS.host_return)
         )
 
     def _plan_resumption(self) -> Decision | None:
@@ -214,14 +208,14 @@ class _Election:
         candidates += self._get_primary_candidates(EMPTY_GTID_SET)
         defective = [replica for replica in self.view.replicas if replica.is_defective]
         if defective and not self._get_holders(candidates, self.durability.checkpoint):
-            if not self._has_elapsed(FAILOVER_TIMEOUT):
+            if not self._has_elapsed(TIMEOUTS.failover):
                 return None
             # An errant or outdated copy is the last one with the checkpoint, or the last one left.
             defective = [replica for replica in defective if replica.name in self.fenced]
             candidates = list(filter(self._can_apply_checkpoint, defective)) or candidates or defective
         if not candidates:
             return None
-        if self._has_elapsed(FAILOVER_TIMEOUT):
+        if self._has_elapsed(TIMEOUTS.failover):
             candidates = list(filter(self._is_working, candidates)) or candidates
         # Here a shorter wait would lose more.
         held_counts = {candidate.name: len(self.fenced[candidate.name].held_set) for candidate in candidates}
@@ -245,7 +239,7 @@ class _Election:
 
     def _await_apply(self, evidence: Observation) -> Wait | Blocked | None:
         backlog = evidence.held_set - evidence.applied_set
-        if backlog and evidence.is_applier_failed and self._has_elapsed(FAILOVER_TIMEOUT):
+        if backlog and evidence.is_applier_failed and self._has_elapsed(TIMEOUTS.failover):
             return Blocked(CandidateCannotApply(self.view.record.name, evidence.instance, len(backlog)))
         return Wait(AwaitingApply(evidence.instance, len(backlog))) if backlog else None
 

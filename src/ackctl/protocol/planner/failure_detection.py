@@ -6,10 +6,9 @@ from ackctl.protocol.planner.decisions import Decision
 from ackctl.protocol.reasons import Blocked, PrimaryLogStalled, PrimaryUnreachable, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import StartFailover
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
-AGENT_RETURN_TIMEOUT = 9.0
-"""Seconds to wait for the agent of a primary that still replicates. A restart of the agent takes 1 to 3."""
 DISK_RETURN_TIMEOUT = 300.0
 """Seconds to wait for a stalled log if a failover would stop writes until a clone has finished."""
 
@@ -41,7 +40,7 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
     is_unsupervised = is_agent_reachable or all(live.is_source_agent_lost for live in receivers)
     if not is_unsupervised or primary.unhealthy_since is None or not can_failover_restore_writes(view):
         return Wait(reason)
-    if view.now < (deadline := primary.unhealthy_since + AGENT_RETURN_TIMEOUT):
+    if view.now < (deadline := primary.unhealthy_since + TIMEOUTS.agent_return):
         return Wait(reason, deadline)
     return StartFailover(f"no agent has a session with {primary.name}", is_primary_running=True)
 

@@ -24,10 +24,9 @@ from ackctl.protocol.steps import (
     DiscardInstance,
     ScheduleReplacement,
 )
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
-URGENT_REPLACEMENT_TIMEOUT = 10.0
-"""Replaces `replace_after` while writes are stopped, and for an instance that cannot be created."""
 MAX_CLONE_ATTEMPTS = 5
 MAX_PROVISIONING_FAILURES = 3
 """After this many in sequence the cause is unlikely to be one host, so an operator must look."""
@@ -86,7 +85,7 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     if instance.unhealthy_since is None:
         return
     if is_urgent:
-        deadline = instance.unhealthy_since + min(record.spec.replace_after, URGENT_REPLACEMENT_TIMEOUT)
+        deadline = instance.unhealthy_since + min(record.spec.replace_after, TIMEOUTS.urgent_replacement)
     else:
         timeout = max(
             record.spec.replace_after, _estimate_clone_loss(view, instance, instance.unhealthy_since)

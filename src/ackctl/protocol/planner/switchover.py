@@ -24,6 +24,7 @@ from ackctl.protocol.steps import (
     Promote,
     StartAcking,
 )
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.versions import find_older_followers
 from ackctl.protocol.view import ClusterView
 
@@ -31,8 +32,6 @@ TARGET_LAG = 0.1
 TARGET_LAG_GROWTH = 0.05
 """The accepted lag starts at `TARGET_LAG` seconds and grows by this much a second, to `max_replica_lag`."""
 TARGET_TIMEOUT = 30.0
-GATE_TIMEOUT = 5.0
-"""Seconds after which a switchover is rolled back: without a target, and with the gate closed."""
 ADMISSION_DELAY = 0.5
 
 
@@ -134,9 +133,9 @@ def plan_gated_switchover(
     if not target.is_caught_up or view.get_live_observation(target) is None:
         yield AbortSwitchover(f"the target {target_name} has failed")
     yield _plan_handover(view, primary, target)
-    if view.now >= gated_at + GATE_TIMEOUT:
-        yield AbortSwitchover(f"it did not finish within {GATE_TIMEOUT:g} s of closing the gate")
-    yield Timer(gated_at + GATE_TIMEOUT)
+    if view.now >= gated_at + TIMEOUTS.switchover:
+        yield AbortSwitchover(f"it did not finish within {TIMEOUTS.switchover:g} s of closing the gate")
+    yield Timer(gated_at + TIMEOUTS.switchover)
 
 
 def defer_spare_admissions(view: ClusterView, decisions: Decisions) -> Decisions:

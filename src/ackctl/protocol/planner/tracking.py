@@ -16,7 +16,8 @@ from ackctl.protocol.steps import (
     ScheduleReplacement,
     UpdateHealth,
 )
-from ackctl.protocol.view import FAILURE_GRACE_PERIOD, ClusterView
+from ackctl.protocol.timeouts import TIMEOUTS
+from ackctl.protocol.view import ClusterView
 
 
 def plan_tracking(view: ClusterView) -> Decisions:
@@ -33,7 +34,7 @@ def plan_tracking(view: ClusterView) -> Decisions:
         if is_healthy != (instance.unhealthy_since is None):
             yield UpdateHealth(instance.name, is_healthy)
         elif instance.unhealthy_since is not None and not view.is_past_grace_period(instance):
-            yield Timer(instance.unhealthy_since + FAILURE_GRACE_PERIOD)
+            yield Timer(instance.unhealthy_since + TIMEOUTS.failure_grace_period)
 
 
 def plan_notices(instance: InstanceRecord, observation: Observation) -> Decisions:

@@ -31,7 +31,7 @@ from ackctl.engines.mysql.connection.credentials import (
     get_instance_number,
 )
 from ackctl.engines.mysql.server.imported import load_imported_server
-from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.files import sync_directory, write_private_file
 
 OPTION_FILE_NAME = "my.cnf"
@@ -222,7 +222,7 @@ def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
         "port": context.port,
         "pid_file": context.runtime_directory.absolute() / "server.pid",
         "server_id": SERVER_ID_OFFSET + get_instance_number(context, context.instance),
-        "replica_net_timeout": round(REPLICATION_TIMEOUT),
+        "replica_net_timeout": round(TIMEOUTS.replication),
         "relay_log_purge": "ON",
         "clone_ssl_ca": get_authority_path(context),
         **PLUGIN_OPTIONS,

@@ -14,7 +14,7 @@ from ackctl.engines.mysql.connection.credentials import derive_replica_password,
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.node.engine_status import REPLICATION_TIMEOUT
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import parse_address
 
 _MAX_RETRY_COUNT = 2**31 - 1
@@ -201,7 +201,7 @@ async def _create_channel(session: Session, context: InstanceContext) -> None:
 
 def _get_login_values(context: InstanceContext) -> tuple[object, ...]:
     user = get_replica_user(context, context.instance)
-    return user, _MAX_RETRY_COUNT, REPLICATION_TIMEOUT / 6
+    return user, _MAX_RETRY_COUNT, TIMEOUTS.replication_heartbeat_interval
 
 
 async def change_account(session: Session, context: InstanceContext) -> None:
