@@ -94,11 +94,12 @@ def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen
 
 
 def format_haproxy_configuration(socket_path: str, primary_port: int, replica_port: int) -> str:
-    """Replace only the addresses of the example."""
+    """Replace only the addresses and paths of the example."""
     return (
         (EXAMPLE_DIRECTORY / "haproxy.cfg")
         .read_text()
         .replace("/run/haproxy/admin.sock", socket_path)
+        .replace("/etc/haproxy/", f"{EXAMPLE_DIRECTORY}/")
         .replace("abns@", f"abns@{uuid.uuid4().hex}-")
         .replace(":3306\n", f":{primary_port}\n")
         .replace(":3307\n", f":{replica_port}\n")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import select
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
@@ -9,6 +10,7 @@ import pytest
 
 from ackctl.lab.jobs.mysql import MysqlJobs
 from ackctl.lab.waiting import wait_until
+from benchmarks.clients.applications import connect_with_retries
 from benchmarks.clients.deployment import CLUSTER, fetch_rows, run_haproxy
 from benchmarks.clients.scenarios import run_refresh, run_switchovers
 from tests.support.fleet_files import format_fleet_file
@@ -128,3 +130,22 @@ def test_new_replica_loads_the_pages_of_its_donor_before_it_serves(start_deploym
     )
     deployment.change_cluster("resize", "--replicas", "2")
     assert len(read_cached_pages(fleet.get_status(CLUSTER).instances[-1])) > 300
+
+
+def test_failover_ends_the_sessions_on_a_suspended_primary_before_its_successor_serves(start_deployment):
+    deployment = start_deployment(3)
+    fleet, frontend = deployment.fleet, deployment.primary
+    frontend.run_query("CREATE TABLE item (id INT PRIMARY KEY)")
+    (primary,) = (item for item in fleet.get_status(CLUSTER).instances if item.role == "primary")
+    connections = [frontend.open_connection() for _ in range(4)]
+    with contextlib.ExitStack() as resumptions:
+        for process in map(fleet.find_process, (primary.host, primary.name)):
+            process.suspend()
+            resumptions.callback(process.resume)
+        fleet.wait_for_status(CLUSTER, lambda status: status.primary != primary.name)
+        with connect_with_retries(frontend) as writer:
+            fetch_rows(writer, "INSERT INTO item VALUES (1)")
+        # A session that is still open would block here, and read no row once the host resumes.
+        sockets = [connection._sock for connection in connections]
+        assert select.select(sockets, [], [], 0)[0] == sockets
+    assert not any(map(is_connected, connections))

@@ -24,8 +24,6 @@ def is_writable_primary(instance: Instance, observation: Observation) -> bool:
 
 def is_serving_replica(instance: Instance, observation: Observation) -> bool:
     is_serving = instance.is_serving_reads and instance.drain_started_at is None
-    if is_serving:
-        instance.replica_checked_at = time.monotonic()
     return is_serving and observation.is_source_connected and not observation.is_applier_failed
 
 
@@ -78,5 +76,9 @@ def _create_response(
             and observation.state in (InstanceState.RUNNING, InstanceState.RELEASED)
             and predicate(instance, observation)
         ):
-            return web.Response(text=f"{instance.name}\n")
+            instance.routed_at = time.monotonic()
+            manifest = instance.configuration.manifest
+            deposed_names = " ".join(item.instance for item in (manifest.predecessors if manifest else ()))
+            headers = {"X-Ackctl-Instance": instance.name, "X-Ackctl-Deposed": deposed_names}
+            return web.Response(text=f"{instance.name}\n", headers=headers)
     return web.Response(status=503, text=f"no matching instance is available as {request.path[1:]}\n")

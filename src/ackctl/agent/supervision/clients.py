@@ -110,7 +110,7 @@ class ClientMonitor:
 
     async def _drain_readers(self) -> str | None:
         instance, now = self._instance, time.monotonic()
-        is_routed = now - instance.replica_checked_at < HEALTH_CHECK_MAX_AGE
+        is_routed = now - instance.routed_at < HEALTH_CHECK_MAX_AGE
         if is_routed and now - (instance.drain_started_at or now) < ROUTING_DELAY:
             return "load balancers to notice its failed health check"
         sessions = await instance.engine.list_client_sessions()

@@ -88,8 +88,8 @@ class Instance:
         self.is_observed = asyncio.Event()
         self.is_serving_reads = False
         self.drain_started_at: float | None = None
-        self.replica_checked_at = -math.inf
-        """When a health check last found that the instance serves reads."""
+        self.routed_at = -math.inf
+        """When the instance last passed a health check, as a primary or as a replica."""
         self._verified_marker: tuple[int, int] | None = None
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""
