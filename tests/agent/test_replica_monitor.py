@@ -37,8 +37,10 @@ async def test_replica_without_its_source_drains_its_readers(agent):
 
     await agent.change_role(PRIMARY, allowed_replicas=frozenset())
     await wait_until(read_draining)
+    await agent.wait_until(REPLICA, lambda seen: seen.refuses_readers)
     await agent.change_role(PRIMARY, allowed_replicas=frozenset({REPLICA}))
     await wait_until(read_draining, lambda is_draining: not is_draining)
+    await agent.wait_until(REPLICA, lambda seen: not seen.refuses_readers)
 
 
 async def test_drained_replica_serves_while_it_is_within_its_lag_limit(agent):

@@ -184,3 +184,11 @@ def test_new_replica_that_falls_behind_again_holds_the_raise_and_is_reported():
     cluster.changes["db-4"] = cluster.changes.pop("db-5") | {"lag_seconds": 5, "apply_rate": 1500}
     assert "raise_ack_count" not in get_kinds(cluster.run_for(10))
     assert cluster.outcome.reason.code == "catch_up_diverging"
+
+
+def test_cluster_is_not_ready_while_an_agent_refuses_the_readers_of_a_replica():
+    cluster = ClusterWithBacklogs(replicas=2, ack_count=1)
+    for refuses_readers, expected_code in [(True, "awaiting_confirmation"), (False, "converged")]:
+        cluster.changes["db-2"] = {"refuses_readers": refuses_readers}
+        cluster.run_for(0.1)
+        assert cluster.outcome.reason.code == expected_code

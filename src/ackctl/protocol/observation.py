@@ -150,6 +150,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The agent of the source does not answer this instance's agent."""
     is_lease_granted: bool = False
     """The instance is fenced, and a primary may still serve under a lease that it granted before."""
+    refuses_readers: bool = False
+    """The agent has drained the replica, by order or because it cannot bound the replica's lag."""
     is_applier_failed: bool = False
     """The applier has stopped with an error, or has work and has made no progress for several seconds."""
     lag_seconds: float | None = None

@@ -37,6 +37,8 @@ class ReplicaMonitor:
         self._worker_tuner: WorkerTuner | None = None
         self._connected_at = self._unblocked_at = time.monotonic()
         self._is_readmitted = False
+        self.refuses_readers = False
+        """The drain is in effect on the engine."""
 
     def get_lag(self, status: EngineStatus) -> float | None:
         return status.lag_seconds and round(max(0.0, status.lag_seconds - self._clock_offset), 3)
@@ -56,6 +58,7 @@ class ReplicaMonitor:
         is_draining = is_lag_unbounded or self.is_drained_for_lag(role)
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)
+            self.refuses_readers = is_draining
         await self._preempt_locks(role, status, now)
         await self._tune_workers(status, now)
         if (

@@ -375,6 +375,7 @@ class IncarnationMonitor:
                 "is_source_connected": status.is_source_connected,
                 "is_applier_failed": (is_applier_stalled or is_applier_stopped)
                 and not self._repair.is_held(self._role),
+                "refuses_readers": self._replica_monitor.refuses_readers,
                 "lag_seconds": self._replica_monitor.get_lag(status),
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.
@@ -387,6 +388,7 @@ class IncarnationMonitor:
             isinstance(self._role, ReplicaRole)
             and self._role.serving
             and not self._replica_monitor.is_drained_for_lag(self._role)
+            and not self._replica_monitor.refuses_readers
             and self._is_source_leased()
         )
         instance.publish_observation(

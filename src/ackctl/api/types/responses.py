@@ -95,7 +95,7 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     warnings: tuple[str, ...] = ()
     lag_seconds: float | None = None
     is_draining: Annotated[
-        bool, Meta(description="The replica refuses readers, because it lags while a fresher one serves.")
+        bool, Meta(description="The replica refuses readers, because it lags or has lost its source.")
     ] = False
     busy_with: Annotated[
         str | None, Meta(description="The long statement or the lock that holds the applier.")

@@ -157,7 +157,7 @@ def _create_instance_status(
         ),
         warnings=observation.warnings,
         lag_seconds=observation.lag_seconds,
-        is_draining=isinstance(role, ReplicaRole) and role.draining,
+        is_draining=(isinstance(role, ReplicaRole) and role.draining) or observation.refuses_readers,
         busy_with=observation.get_apply_detail(),
         apply_rate=observation.apply_rate,
         data_size=observation.data_size,

@@ -6,7 +6,7 @@ from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.instance.lag_limit import HYSTERESIS_FACTOR, exceeds_lag_limit
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, check_lag
-from ackctl.protocol.reasons import CatchUpDiverging, ReplicaLagging, Wait
+from ackctl.protocol.reasons import AwaitingConfirmation, CatchUpDiverging, ReplicaLagging, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.view import ClusterView
 
@@ -47,10 +47,15 @@ def _observe_serving_replicas(view: ClusterView) -> list[Observation]:
 
 
 def explain_lag(view: ClusterView) -> Wait | None:
-    """Lag keeps a cluster from being ready, but does not keep its resize from being complete."""
+    """Lag or a drain keeps a cluster from being ready, but does not keep its resize from being complete."""
     replicas = [replica for replica in view.replicas if view.is_lagging(replica) or is_draining(replica)]
     if not replicas:
-        return None
+        names = tuple(
+            replica.name
+            for replica in view.replicas
+            if (observation := view.get_live_observation(replica)) and observation.refuses_readers
+        )
+        return Wait(AwaitingConfirmation(names)) if names else None
     slowest = max(replicas, key=view.get_lag)
     observation, primary = view.observations[slowest.name], view.primary_observation
     cause = observation.get_apply_detail() or (
