@@ -22,10 +22,10 @@ from ackctl.config.spec import ClusterSpec
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.lab.verdict import find_logged_exceptions
 from ackctl.lab.waiting import wait_until
+from benchmarks.fleet.cpu_usage import UsageMeter, describe_usage
 from benchmarks.fleet.in_memory.fleet import MAX_CLUSTER_COUNT, InMemoryFleet
 from benchmarks.fleet.in_memory.state import CLUSTER_PREFIX
 from benchmarks.fleet.measurement import (
-    UsageMeter,
     measure_duration,
     open_fleet_directory,
     print_figure,
@@ -113,11 +113,16 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
             for _ in range(options.rounds):
                 specs, meter = swap_ack_counts(specs), UsageMeter(fleet)
                 figures = measure_round(fleet.client, specs)
-                print_figure(f"{controller_count} controllers", f"{figures}; {meter.describe_usage()}")
+                print_figure(
+                    f"{controller_count} controllers",
+                    f"{figures}; {describe_usage(meter.read_core_counts())}",
+                )
                 problems += fleet.check_clusters(specs)
             meter = UsageMeter(fleet)
             time.sleep(options.idle_seconds)
-            print_figure(f"{controller_count} controllers", f"idle; {meter.describe_usage()}")
+            print_figure(
+                f"{controller_count} controllers", f"idle; {describe_usage(meter.read_core_counts())}"
+            )
         measure_restart(fleet)
         problems += fleet.check_clusters(specs) + find_logged_exceptions(fleet)
     problems = list(dict.fromkeys(problems))

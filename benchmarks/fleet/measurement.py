@@ -3,22 +3,21 @@
 import contextlib
 import http.client
 import json
+import math
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import psutil
-
 from ackctl.api import types as api
-from ackctl.api.client import Client
+from ackctl.api.client import ApiError, Client
 from ackctl.lab.fleet import LocalFleet
-from ackctl.lab.local.layout import NodeKind
 from ackctl.lab.waiting import wait_until
 
 MIB = 1024**2
 MEMORY_DIRECTORY = Path("/dev/shm")
-PROCESS_KINDS: tuple[NodeKind, ...] = ("controller", "store", "agent")
+REQUEST_INTERVAL = 2.0
 
 
 def print_figure(name: str, text: str) -> None:
@@ -42,38 +41,26 @@ def open_fleet_directory(directory: Path | None) -> Iterator[Path]:
         yield directory or Path(temporary_directory)
 
 
-class UsageMeter:
-    """The CPU time since construction, and the present memory, of the running nodes of a fleet."""
+@contextlib.contextmanager
+def sample_request_durations(client: Client) -> Iterator[list[float]]:
+    """Request the status of every cluster periodically. A failed request has an infinite duration."""
+    durations: list[float] = []
+    is_stopping = threading.Event()
 
-    def __init__(self, fleet: LocalFleet) -> None:
-        self._processes = {
-            kind: [
-                process for node in fleet.layout.get_nodes(kind) if (process := fleet.find_process(node.name))
-            ]
-            for kind in PROCESS_KINDS
-        }
-        self._started_at = time.monotonic()
-        self._initial_times = {kind: self._read_cpu_time(kind) for kind in PROCESS_KINDS}
-        self._initial_machine_times = self._read_machine_times()
+    def repeat_request() -> None:
+        while not is_stopping.wait(REQUEST_INTERVAL):
+            try:
+                durations.append(measure_duration(lambda: client.call(api.STATUS, api.Selection())))
+            except ApiError:
+                durations.append(math.inf)
 
-    def describe_usage(self) -> str:
-        duration = time.monotonic() - self._started_at
-        cores = {
-            kind: (self._read_cpu_time(kind) - self._initial_times[kind]) / duration for kind in PROCESS_KINDS
-        }
-        for name, seconds in self._read_machine_times().items():
-            cores[name] = (seconds - self._initial_machine_times[name]) / duration
-        memory = sum(process.memory_info().rss for process in self._processes["controller"])
-        usage = ", ".join(f"{kind} {core_count:.2f}" for kind, core_count in cores.items())
-        return f"cores: {usage}; controllers {memory / MIB:.0f} MiB"
-
-    def _read_cpu_time(self, kind: NodeKind) -> float:
-        return sum(sum(process.cpu_times()[:2]) for process in self._processes[kind])
-
-    @staticmethod
-    def _read_machine_times() -> dict[str, float]:
-        times = psutil.cpu_times()
-        return {"machine": sum(times) - times.idle - times.iowait - times.steal, "steal": times.steal}
+    thread = threading.Thread(target=repeat_request)
+    thread.start()
+    try:
+        yield durations
+    finally:
+        is_stopping.set()
+        thread.join()
 
 
 def wait_until_ready(client: Client, timeout: float) -> None:

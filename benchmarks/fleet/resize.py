@@ -2,9 +2,10 @@
 
 import argparse
 import contextlib
+import statistics
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from unittest import mock
 
@@ -16,19 +17,21 @@ from ackctl.config.limits import FleetLimits
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.faults import Kill, Pause
 from ackctl.lab.fleet import FleetOptions, LocalFleet
+from ackctl.lab.load import LatencySummary
 from ackctl.lab.local import layout
 from ackctl.lab.waiting import wait_until
 from benchmarks.deployment import SIM_RATES
 from benchmarks.fleet.clone_log import describe_clones, read_clones
 from benchmarks.fleet.cpu_affinity import reserve_cores
+from benchmarks.fleet.cpu_usage import CONTROL_KINDS, UsageMeter, describe_usage
 from benchmarks.fleet.measurement import (
     MIB,
-    UsageMeter,
     find_etcd_leader,
     find_orphans,
     measure_duration,
     open_fleet_directory,
     print_figure,
+    sample_request_durations,
     wait_until_ready,
 )
 
@@ -40,6 +43,8 @@ UNEVEN_ZONES = tuple("abacababac")
 FAULT_DURATION = 6.0
 RESIZE_TIMEOUT = 600.0
 STATUS_SAMPLE_COUNT = 5
+MIN_BUSY_RATE = 50
+"""Writes/s. A lower rate leaves too few samples in the baseline for a p99."""
 
 CHANGES = {
     "grow": ((4, 1), (6, 2)),
@@ -115,6 +120,27 @@ def measure_status(fleet: LocalFleet) -> str:
     return f"command {min(durations):.2f} to {max(durations):.2f} s, request at most {request_duration:.2f} s"
 
 
+def describe_durations(durations: Sequence[float]) -> str:
+    return f"median {statistics.median(durations or [0]):.2f} s, longest {max(durations, default=0):.2f} s"
+
+
+def describe_busy_clusters(
+    latencies: Mapping[str, Mapping[str, LatencySummary]], baseline_duration: float
+) -> str:
+    ratios = sorted(
+        (phases["resize"].p99 / phases["baseline"].p99, name)
+        for name, phases in latencies.items()
+        if "baseline" in phases and phases["baseline"].write_count >= MIN_BUSY_RATE * baseline_duration
+    )
+    if not ratios:
+        return "none"
+    ratio, name = ratios[-1]
+    return (
+        f"{len(ratios)}; median p99 ratio {ratios[len(ratios) // 2][0]:.2f}; "
+        f"highest {ratio:.2f}, on {name}: {latencies[name]['resize'].describe()}"
+    )
+
+
 def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: int | None) -> None:
     fleet, fleet_file = experiment.fleet, format_fleet_file(changes, clone_budget, is_resized=True)
     for name, spec in parse_fleet_file(fleet_file.encode()).clusters.items():
@@ -157,26 +183,33 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         experiment.begin_phase("baseline")
         meter = UsageMeter(fleet)
         time.sleep(options.baseline_duration)
-        print_figure("before the resize", meter.describe_usage())
+        idle_cores = meter.read_core_counts()
+        print_figure("before the resize", describe_usage(idle_cores))
 
+        meter = UsageMeter(fleet)
         experiment.begin_phase("resize")
         started_at, unix_start_time = time.monotonic(), time.time()
-        start_resize(experiment, changes, clone_budget)
-        inject_control_plane_faults(experiment)
-        meter = UsageMeter(fleet)
         try:
-            wait_until_ready(fleet.client, RESIZE_TIMEOUT)
-            duration = time.monotonic() - started_at
+            with sample_request_durations(fleet.client) as request_durations:
+                start_resize(experiment, changes, clone_budget)
+                if not options.omit_faults:
+                    inject_control_plane_faults(experiment)
+                wait_until_ready(fleet.client, RESIZE_TIMEOUT)
+                duration = time.monotonic() - started_at
             experiment.begin_phase("after")
         finally:
             # These also explain a resize that did not finish.
-            print_figure("resize after the faults", meter.describe_usage())
+            cores = meter.read_core_counts()
+            print_figure("during the resize", describe_usage(cores))
+            print_figure("status requests", describe_durations(request_durations))
             clones = list(read_clones(fleet.client, unix_start_time))
             print_figure("clones", describe_clones(clones, clone_budget or default_budget))
         print_figure(
             "resize",
             f"{duration:.1f} s for {clone_count} clones; {duration / bound:.2f} x the bound of {bound:.0f} s",
         )
+        added_cores = sum(cores.get(kind, 0.0) - idle_cores.get(kind, 0.0) for kind in CONTROL_KINDS)
+        print_figure("CPU time for each clone", f"{added_cores * duration / clone_count:.2f} s")
         time.sleep(options.baseline_duration)
         experiment.begin_phase("check")
         if orphans := find_orphans(fleet):
@@ -192,6 +225,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
     print_figure("hot baseline", baseline.describe())
     print_figure("hot resize", f"{resize.describe()}; p99 ratio {resize.p99 / baseline.p99:.2f}")
     print_figure("hot at its new size", after.describe())
+    print_figure("busy clusters", describe_busy_clusters(verdict.latencies, options.baseline_duration))
     print_figure("failed writes in the fleet", str(failed_count))
     print(verdict.report.describe(), *verdict.problems, sep="\n")
     return verdict.is_ok
@@ -216,6 +250,7 @@ def main() -> int:
     parser.add_argument(
         "--share-cores", action="store_true", help="reserve no cores for the hot cluster and the load"
     )
+    parser.add_argument("--omit-faults", action="store_true", help="fail no controller or store member")
     parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
     options = parser.parse_args()
     with open_fleet_directory(options.dir) as directory:
