@@ -52,6 +52,14 @@ has confirmed that this is the cause.
 A test that failed once in three runs showed a real gap: a command did not take a cluster out of the rollout once that
 cluster was done. A canary that an operator had undone therefore still counted as passed.
 
+Three estimates did not hold:
+
+- A halted rollout was on time by 27 s, and late by 15 s after `resume`, which observes the canaries again. The estimate now calls
+  the transition of `resume` itself. It starts at the time of the next estimate, since a stopped rollout makes no progress until then.
+- A restarted controller estimated before its agents had reported. The dry run took the unobserved primary for lost, and advised a
+  failover. An owner now withholds a cluster's observations until they are complete, also from `plan`, and the last estimate stays.
+- Two rollouts with one deadline each assumed the whole clone budget. Rollouts whose periods overlap now share one dry run.
+
 ## 400 clusters at 935a402
 
 `python -m benchmarks.fleet.rollout` ran once on an idle 32-core AMD EPYC virtual machine. The checker found no violation in 435,584 successful writes.

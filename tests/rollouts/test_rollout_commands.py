@@ -126,15 +126,19 @@ def test_deadline_is_refused_or_reported_and_a_restore_halts_the_rollout(start_f
     name = start_rollout(fleet, "resize", "a", "b", "--replicas", "2", "--ready-by", "+1h", *QUICK)
     rollout = get_rollout(fleet, name)
     assert time.time() + 1800 < rollout.start_at < rollout.estimated_finish_at < rollout.ready_by
+    # The first estimate of the new controller precedes the agents' reports.
+    (controller,) = fleet.layout.get_nodes("controller")
+    fleet.kill_nodes([controller])
+    fleet.start_process(controller.name)
     slow_file = format_fleet_file(*NAMES, max_clone_rate="1kB/s", **settings)
     fleet.run_command("apply", write_fleet_file(fleet, slow_file))
     assert "estimated finish" in run_refused_command(
         fleet, "resize", "c", "--replicas", "2", "--ready-by", "+1h"
     )
     assert "estimated finish" in wait_for_state(fleet, name, "changing").deadline_problem
-    assert "rollout_slipping" in {event.kind for event in fleet.get_events()}
+    (event,) = (event for event in fleet.get_events() if event.kind == "rollout_slipping")
+    assert "estimated finish" in event.message
 
-    (controller,) = fleet.layout.get_nodes("controller")
     config_path = fleet.launcher.get_config_path(controller)
     back_up_store(config_path, tmp_path / "backup")
     fleet.run_command("rollout", "cancel", name)

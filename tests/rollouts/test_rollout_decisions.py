@@ -13,7 +13,13 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.rollouts.changes import apply_change, compare_specs
 from ackctl.controller.rollouts.creation import create_rollout, is_additive
 from ackctl.controller.rollouts.decisions import RolloutInputs, advance_rollout, pause_rollout, resume_rollout
-from ackctl.controller.rollouts.schedule import Durations, find_deadline_problem, update_schedule
+from ackctl.controller.rollouts.schedule import (
+    MIN_ESTIMATE_INTERVAL,
+    Durations,
+    are_concurrent,
+    find_deadline_problem,
+    update_schedule,
+)
 from ackctl.controller.rollouts.state import HostDrain, Rollout
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import Disposition
@@ -233,6 +239,34 @@ def test_start_leaves_a_margin_over_stages_and_budgets(options, budget_hours, ex
     )
     now = (49 - expected_hours) * HOUR
     assert "is 1h after" in find_deadline_problem(update_schedule(rollout, durations, now), now)
+
+
+@pytest.mark.parametrize("is_halted", [True, False], ids=["halted", "paused"])
+@pytest.mark.parametrize("resume_delay", [0, MIN_ESTIMATE_INTERVAL])
+def test_estimate_of_a_stopped_rollout_holds_after_its_resume(is_halted, resume_delay):
+    run = SimulatedRollout("ab", canary_duration=40)
+    run.advance_time()
+    run.complete_resizes("a")
+    run.advance_time(30)
+    run.rollout = run.rollout.halt_after_restore() if is_halted else pause_rollout(run.rollout)
+    durations = Durations(by_cluster={"b": 10}, budget_seconds=10)
+    estimate = update_schedule(run.rollout, durations, run.now).estimate
+    run.advance_time(resume_delay)
+    run.rollout = resume_rollout(run.rollout, (), 0)
+    run.advance_time()
+    while run.advance_time(1) != "ab":
+        pass
+    run.advance_time(10)
+    run.complete_resizes("b")
+    assert 0 <= estimate.finish_at - run.rollout.ready_at <= MIN_ESTIMATE_INTERVAL
+
+
+def test_rollouts_compete_for_budgets_only_if_their_periods_overlap():
+    durations = Durations(by_cluster={"a": 4 * HOUR}, budget_seconds=0)
+    stored = update_schedule(SimulatedRollout("a", ready_by=48 * HOUR).rollout, durations, 0)
+    for ready_hours, expected in ((41, False), (43, True), (48, True), (53, True), (55, False)):
+        other = update_schedule(SimulatedRollout("a", ready_by=ready_hours * HOUR).rollout, durations, 0)
+        assert are_concurrent(stored, other, 0) == are_concurrent(other, stored, 0) == expected
 
 
 def test_start_precedes_the_last_switchover_window_before_the_deadline():

@@ -66,7 +66,7 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
         float | None,
         Meta(
             description="Of the change, or of the revert once it has begun. It assumes that a stopped "
-            "rollout resumes now."
+            "rollout resumes before the next estimate, which follows within 5 minutes."
         ),
     ] = None
     ready_by: float | None = None

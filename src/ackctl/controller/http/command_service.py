@@ -82,8 +82,6 @@ class ChangeService:
             edit.name for edit in edits if edit.kind == "cluster" and edit.name in self._cache.clusters.values
         ]
         observations = await self._queries.collect_observations(existing_names)
-        if missing_names := sorted(set(existing_names) - observations.keys()):
-            raise RequestError("unavailable", f"the controller that owns {missing_names[0]} does not answer")
         records, results = [], []
         for edit in edits:
             value, _ = edit.compute_value()

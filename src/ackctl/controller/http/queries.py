@@ -15,6 +15,7 @@ from ackctl.api import types as api
 from ackctl.api.rollouts import RolloutsResponse
 from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, SLOT_POOL
 from ackctl.controller.capacity.status import create_host_disk_status
+from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.selection import create_not_found_error, select_clusters
 from ackctl.controller.http.status import (
     UNOBSERVED_CODE,
@@ -247,13 +248,21 @@ class QueryService:
         return api.StatusResponse(clusters=tuple(statuses))
 
     async def get_owned_observations(self, request: OwnerRequest) -> ObservationsResponse:
+        """Omit a cluster that awaits reports. A dry run would take its instances for lost."""
         reconcilers = self._supervisor.reconcilers
+
+        def is_observed(name: str) -> bool:
+            return name in reconcilers and reconcilers[name].has_complete_observations()
+
+        await self._supervisor.context.state_changes.wait_until(
+            lambda: all(map(is_observed, request.clusters)), request.timeout
+        )
         return ObservationsResponse(
-            {name: reconcilers[name].get_observations() for name in request.clusters if name in reconcilers}
+            {name: reconcilers[name].get_observations() for name in filter(is_observed, request.clusters)}
         )
 
     async def collect_observations(self, names: Sequence[str]) -> dict[str, dict[str, Observation]]:
-        """Return the observations of each cluster whose owner answers."""
+        """Raise `RequestError` unless the owners have the complete observations of all `names`."""
 
         async def ask_owner(owner: StoredController, request: OwnerRequest) -> ObservationsResponse | None:
             if owner.address == self._membership.address:
@@ -261,13 +270,21 @@ class QueryService:
             return await self._call_peer(owner, OWNED_OBSERVATIONS, request)
 
         responses = await asyncio.gather(
-            *(ask_owner(owner, OwnerRequest(clusters=owned)) for owner, owned in self._group_by_owner(names))
+            *(
+                ask_owner(owner, OwnerRequest(clusters=owned, timeout=MAX_OWNER_POLL_TIMEOUT))
+                for owner, owned in self._group_by_owner(names)
+            )
         )
-        return {
+        collected = {
             name: observations
             for response in filter(None, responses)
             for name, observations in response.observations.items()
         }
+        if name := min(set(names) - collected.keys(), default=None):
+            raise RequestError(
+                "unavailable", f"{name} is not observed, so it has no estimate; see `ackctl status {name}`"
+            )
+        return collected
 
     async def _try_catch_up(self) -> int | None:
         """Return None if the store is unavailable, in which case the cache holds its last known state."""

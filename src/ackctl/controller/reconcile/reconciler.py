@@ -118,6 +118,11 @@ class Reconciler:
     def get_observations(self) -> dict[str, Observation]:
         return self.link.get_observations(self._get_cluster().record)
 
+    def has_complete_observations(self) -> bool:
+        """Whether a missing observation means that its host is unreachable, and the others are current."""
+        link = self.link
+        return not (self._context.clock.is_stalled or link.get_pending_hosts() or link.get_outdated_hosts())
+
     def assess_cluster(self) -> Assessment:
         """Return the state for the cached record and the current observations."""
         record = self._get_cluster().record

@@ -20,7 +20,12 @@ from ackctl.controller.rollouts.changes import apply_change
 from ackctl.controller.rollouts.decisions import RolloutInputs, advance_rollout, list_next_clusters
 from ackctl.controller.rollouts.estimator import PASS_INTERVAL, estimate_durations
 from ackctl.controller.rollouts.health import OUTAGE_EVENT_KINDS
-from ackctl.controller.rollouts.schedule import update_schedule
+from ackctl.controller.rollouts.schedule import (
+    MAX_ESTIMATE_INTERVAL,
+    MIN_ESTIMATE_INTERVAL,
+    get_estimate_interval,
+    update_schedule,
+)
 from ackctl.controller.rollouts.state import HostDrain, Rollout
 from ackctl.controller.rollouts.writer import commit_rollout, get_event_cursor
 from ackctl.controller.state.retention import IDEMPOTENCY_KEY_RETENTION
@@ -34,7 +39,7 @@ from ackctl.store.interface import Delete, StoreError
 DONE_SAMPLE_SIZE = 32
 """The finished, healthy clusters whose status one pass reads again."""
 MAX_EVENT_COUNT = 10_000_000
-MIN_ESTIMATE_INTERVAL, MAX_ESTIMATE_INTERVAL = 5.0, 300.0
+INPUT_POLL_INTERVAL = 1.0
 ESTIMATE_IDLE_FACTOR = 9
 """Dry runs take at most a tenth of the time."""
 
@@ -202,14 +207,19 @@ class RolloutRunner:
                 break
             await asyncio.sleep(PASS_INTERVAL)
         assert estimated.estimate
-        due_at = started_at + min(MAX_ESTIMATE_INTERVAL, (estimated.estimate.finish_at - started_at) / 20)
-        idle_duration = max(MIN_ESTIMATE_INTERVAL, ESTIMATE_IDLE_FACTOR * (time.time() - started_at))
-        await asyncio.sleep(min(idle_duration, MAX_ESTIMATE_INTERVAL))
-        while time.time() < due_at and self._get_declared_inputs() == declared_inputs:
-            await asyncio.sleep(MIN_ESTIMATE_INTERVAL)
+        due_at = started_at + get_estimate_interval(estimated.estimate.finish_at - started_at)
+        idle_duration = ESTIMATE_IDLE_FACTOR * (time.time() - started_at)
+        idle_until = time.time() + min(idle_duration, MAX_ESTIMATE_INTERVAL)
+        # A stop or a resume changes the estimate at once, and only an operator repeats those.
+        while self._get_rollout().is_stopped == rollout.is_stopped and (
+            time.time() < idle_until
+            or (time.time() < due_at and self._get_declared_inputs() == declared_inputs)
+        ):
+            await asyncio.sleep(INPUT_POLL_INTERVAL)
 
     def _get_declared_inputs(self) -> object:
         """Return a value that changes when a command or a new phase outdates the estimate."""
         rollout, resources = self._get_rollout(), self._context.resources
         intents = [(record.generation, record.is_paused) for record in self._get_records(rollout).values()]
-        return rollout.phase, intents, resources.limits, dict(resources.hosts)
+        names = set(self._cache.rollouts.values)
+        return rollout.phase, names, intents, resources.limits, dict(resources.hosts)

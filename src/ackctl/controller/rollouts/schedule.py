@@ -9,12 +9,16 @@ from msgspec.structs import replace
 
 from ackctl.config.times import DailyWindow, format_time
 from ackctl.config.units import format_duration
+from ackctl.controller.rollouts.decisions import resume_rollout
 from ackctl.controller.rollouts.state import Estimate, Rollout
 
 MARGIN_FACTOR = 1.5
 """Estimates assume the present commit rate, and clones slow down when it rises."""
 MARGIN_SECONDS = 30.0
 """For takeovers by other controllers and for polling, which dominate a short rollout."""
+MIN_ESTIMATE_INTERVAL, MAX_ESTIMATE_INTERVAL = 5.0, 300.0
+ESTIMATE_INTERVAL_SHARE = 0.05
+"""Of the remaining duration."""
 
 
 class Durations(Struct, frozen=True, kw_only=True):
@@ -45,7 +49,8 @@ def compute_finish_time(rollout: Rollout, durations: Durations, start: float, fa
     budget_seconds = factor * durations.budget_seconds
     others_start = compute_stage_end(canaries, start)
     if rollout.canary_count and others:
-        others_start = max(others_start, (rollout.canaries_done_at or others_start) + rollout.canary_duration)
+        done_at = others_start if rollout.canaries_done_at is None else rollout.canaries_done_at
+        others_start = max(others_start, done_at + rollout.canary_duration)
     others_share = sum(durations.by_cluster.get(name, 0.0) for name in others) / (
         sum(durations.by_cluster.values()) or 1.0
     )
@@ -66,8 +71,29 @@ def update_schedule(rollout: Rollout, durations: Durations, now: float) -> Rollo
         )
         rollout = replace(rollout, start_at=min(rollout.start_at, now + max(0, feasible_count - 1)))
     start = max(now, rollout.start_at) if rollout.phase == "scheduled" else now
-    estimate = Estimate(compute_finish_time(rollout, durations, start), durations.obstacle)
-    return replace(rollout, estimate=estimate)
+    resumed = resume_rollout(rollout, (), rollout.event_cursor)
+    finish_at = compute_finish_time(resumed, durations, start)
+    if rollout.is_stopped:
+        # The estimate must hold for a resume at any time until the next estimate.
+        start = max(start, now + get_estimate_interval(finish_at - now))
+        finish_at = compute_finish_time(resumed, durations, start)
+    return replace(rollout, estimate=Estimate(finish_at, durations.obstacle))
+
+
+def get_estimate_interval(remaining_seconds: float) -> float:
+    return min(max(MIN_ESTIMATE_INTERVAL, ESTIMATE_INTERVAL_SHARE * remaining_seconds), MAX_ESTIMATE_INTERVAL)
+
+
+def are_concurrent(first: Rollout, second: Rollout, now: float) -> bool:
+    """Return whether the two can compete for clone budgets. A stopped rollout can resume at any time."""
+
+    def get_period(rollout: Rollout) -> tuple[float, float]:
+        start = max(now, rollout.start_at) if rollout.phase == "scheduled" else now
+        finish_at = rollout.estimate.finish_at if rollout.estimate else start
+        return start, max(start, finish_at, rollout.ready_by or start)
+
+    starts, ends = zip(get_period(first), get_period(second), strict=True)
+    return bool(max(starts) <= min(ends))
 
 
 def find_deadline_problem(rollout: Rollout, now: float) -> str | None:
