@@ -235,7 +235,11 @@ against tables with `CASCADE` and `SET NULL`, each on new data.
 
 A failover would have lost those rows without a report. Only the primary's value matters, and only a start changes it. ON is now the default, and a
 server that runs without it shows the option as pending. Rejecting OFF would have stopped the clusters whose stored spec has it. It is also what
-puts cascaded changes in the log for change data capture. Copies that already differ are not detected. 9.7 was not run.
+puts cascaded changes in the log for change data capture. 9.7 was not run.
+
+A copy that already differs shows no sign of it: the option is ON after a restart, and a clone inherits the difference. Comparing 2 TB is the
+operator's decision, so a server of 9.6 or later warns and names the child tables of `CASCADE` and `SET NULL`. A file on the host could not end that
+warning, because a clone omits it. The view `ackctl.foreign_keys_verified` replicates and is cloned. New clusters start with it.
 
 ## Other findings
 

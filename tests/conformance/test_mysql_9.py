@@ -7,6 +7,7 @@ import pytest
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import ApplierMode
 from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.server import foreign_keys
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster
 
@@ -21,6 +22,7 @@ async def cluster(tmp_path, template_directory):
 
 
 async def test_replace_of_a_parent_row_leaves_equal_copies(cluster, monkeypatch):
+    monkeypatch.setattr(foreign_keys, "CHECK_INTERVAL", 0.0)
     with monkeypatch.context() as patch:
         patch.delitem(files.DEFAULT_OPTIONS, f"loose_{files.NATIVE_FOREIGN_KEYS}")
         (replica,) = await cluster.start_copies(1)
@@ -39,6 +41,17 @@ async def test_replace_of_a_parent_row_leaves_equal_copies(cluster, monkeypatch)
         assert await instance.execute_as_root("SELECT GROUP_CONCAT(id) FROM app.children") == "2"
     assert (await primary.engine.read_status()).settings.pending_options == ()
     assert (await replica.engine.read_status()).settings.pending_options == (files.NATIVE_FOREIGN_KEYS,)
+
+    (warning,) = (await replica.wait_for_status(lambda status: status.warnings)).warnings
+    assert "the rows of app.children can differ" in warning.message and "restart" in warning.message
+    assert not (await primary.engine.read_status()).warnings
+
+    # The data of an earlier release has no view, and its server may have been restarted since.
+    await primary.execute_as_root(f"DROP VIEW {files.FOREIGN_KEY_VERIFICATION_VIEW}")
+    (warning,) = (await primary.wait_for_status(lambda status: status.warnings)).warnings
+    assert "the rows of app.children can differ" in warning.message and "restart" not in warning.message
+    await primary.execute_as_root(warning.message.split("`")[1])
+    await primary.wait_for_status(lambda status: not status.warnings)
 
 
 async def test_applier_changes_its_mode_although_the_options_have_no_workers(cluster):

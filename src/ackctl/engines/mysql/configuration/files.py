@@ -46,6 +46,8 @@ EARLIER_UUID_COUNT = 3
 
 NATIVE_FOREIGN_KEYS = "innodb_native_foreign_keys"
 """New in 9.6. With OFF, REPLACE on a parent row deletes its child rows only on the replicas."""
+FOREIGN_KEY_VERIFICATION_VIEW = "ackctl.foreign_keys_verified"
+"""Its existence states that the copies have no such difference."""
 
 DEFAULT_OPTIONS = {
     f"loose_{NATIVE_FOREIGN_KEYS}": "ON",
@@ -305,6 +307,7 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
     if is_first_copy:
         statements += [
             *MARKER_TABLE_STATEMENTS,
+            f"CREATE VIEW {FOREIGN_KEY_VERIFICATION_VIEW} AS SELECT 1",
             f"INSERT INTO mysql.gtid_executed VALUES ('{uuid.uuid4()}', 1, 1, '')",
         ]
     script = "".join(f"{statement};\n" for statement in statements)

@@ -22,6 +22,7 @@ from ackctl.engines.mysql.primary.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.server.events import EventScheduler
+from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.server.periodic import PeriodicTask
 from ackctl.protocol.node.engine_status import EngineWarning
 from ackctl.protocol.observation import SettingsReport
@@ -71,6 +72,7 @@ class Maintenance:
                 ("buffer_pool", self.buffer_pool.dump_page_list),
                 ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
+                ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
                 ("unmanaged_copy", self._find_copies),
                 ("commit_histogram", self.commit_reader.update_histogram),
             )
