@@ -178,6 +178,20 @@ async def test_host_shutdown_closes_the_gate_before_it_signals_the_process(agent
     assert gate_states == [False]
 
 
+async def test_host_shutdown_keeps_a_copy_that_omits_fsyncs(agent, tmp_path):
+    await agent.create_cluster(REPLICA)
+    await agent.change_role(REPLICA, acking=False, serving=False, skips_fsync=True)
+    incarnation = agent.observations[REPLICA].incarnation
+    await agent.stop_agent()
+
+    exit_code, error_output = await run_agent_command(agent, tmp_path, "--stop-instances")
+
+    assert exit_code == 0, error_output
+    await agent.start_agent()
+    assert agent.observations[REPLICA].state is not InstanceState.WIPED
+    await agent.wait_until(REPLICA, lambda seen: seen.incarnation not in (None, incarnation))
+
+
 async def test_host_shutdown_stops_a_process_that_does_not_answer(agent, tmp_path):
     await agent.create_cluster(REPLICA)
     write = await agent.start_waiting_write()

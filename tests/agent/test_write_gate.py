@@ -161,10 +161,25 @@ async def test_drift_is_restored(agent, name, method, arguments, field):
     assert agent.observations[name].exposure is None
 
 
+async def test_sigterm_while_the_agent_is_stopped_reports_no_success(agent):
+    await agent.create_cluster(REPLICA)
+    incarnation = agent.observations[PRIMARY].incarnation
+    write = await agent.start_waiting_write()
+    await agent.stop_agent()
+    agent.signal_process(PRIMARY, signal.SIGTERM)
+
+    await agent.start_agent()
+
+    after = await agent.wait_until(PRIMARY, lambda seen: seen.incarnation not in (None, incarnation))
+    assert await write != "OK"
+    assert (after.exposure, get_notice_kinds(after)) == (None, ["stop_requested"])
+
+
 async def test_unordered_shutdown_is_reported_with_the_exit_and_stored(agent):
     await agent.create_cluster(REPLICA)
     incarnation = agent.observations[PRIMARY].incarnation
     agent.history.clear()
+    agent.host.instances[PRIMARY].engine.permit_shutdown()
     agent.signal_process(PRIMARY, signal.SIGTERM)
 
     await agent.wait_until(PRIMARY, lambda seen: seen.incarnation not in (None, incarnation))
@@ -178,6 +193,7 @@ async def test_unordered_shutdown_is_reported_with_the_exit_and_stored(agent):
 async def test_shutdown_while_the_agent_is_stopped_is_an_exposure(agent):
     await agent.create_cluster(REPLICA)
     await agent.stop_agent()
+    agent.host.instances[PRIMARY].engine.permit_shutdown()
     agent.signal_process(PRIMARY, signal.SIGTERM)
     await agent.host.instances[PRIMARY].engine.wait_for_exit()
 

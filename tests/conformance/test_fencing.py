@@ -1,16 +1,24 @@
 """The gate, the allow list and restarts. Numbers are rows of docs/development/mysql-driver.md."""
 
+import asyncio
 import signal
 
 import pytest
 
 from ackctl.engines.interface import EngineError, ProcessState
-from tests.support.engine_cluster import get_result, is_blocked
+from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
 
-async def test_01_graceful_shutdown_reports_success_without_acks_and_is_detected(cluster):
+async def test_01_shutdown_needs_a_permit_and_then_reports_success_without_acks(cluster):
     (primary,) = await cluster.start_members(0, ack_count=1)
     write = await primary.start_waiting_write("key")
+    assert not primary.engine.has_stop_request()
+    primary.send_signal(signal.SIGTERM)
+    await wait_until(lambda: asyncio.to_thread(primary.engine_class(primary.context).has_stop_request))
+    assert await is_blocked(write)
+    assert primary.engine.get_process_state() is ProcessState.RUNNING
+
+    primary.engine.permit_shutdown()
     primary.send_signal(signal.SIGTERM)
     assert await get_result(write)
     assert primary.engine.get_process_state() in (ProcessState.SHUTTING_DOWN, ProcessState.SHUT_DOWN)
@@ -18,6 +26,7 @@ async def test_01_graceful_shutdown_reports_success_without_acks_and_is_detected
     assert primary.engine_class(primary.context).get_process_state() is ProcessState.SHUT_DOWN
     await primary.start_process()
     assert primary.engine.get_process_state() is ProcessState.RUNNING
+    assert not primary.engine.has_stop_request()
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

@@ -123,20 +123,19 @@ def test_18_killed_primary_resumes_without_a_clone(start_scenario):
         assert not scenario.get_events("start_clone")
 
 
-def test_sigterm_while_commits_wait_keeps_the_primary_log(start_scenario):
+def test_sigterm_to_an_isolated_primary_reports_no_success(start_scenario):
     with start_scenario(commit_timeout="60s") as scenario:
         with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
             write = scenario.start_write(scenario.primary)
             assert_throughout(0.5, lambda: not write.done())
-            scenario.inject(faults.Terminate(scenario.primary))
-            scenario.wait_for_events("mark_exposed")
-            [promotion] = scenario.wait_for_events("promote")
-            assert promotion.details["member"][0] == scenario.primary
+            with scenario.inject(faults.Partition(scenario.primary)):
+                scenario.inject(faults.Terminate(scenario.primary))
+                [promotion] = scenario.wait_for_events("promote")
+            assert write.result() != SUCCESS
+            assert promotion.details["member"][0] != scenario.primary
         scenario.wait_until_ready()
-        # The engine itself may report success for the waiting commits (promise 1); none of them may be lost.
-        verdict = scenario.experiment.finish()
-        assert not verdict.problems
-        assert not [violation for violation in verdict.report.violations if "lost" in violation.message]
+        scenario.wait_for_events("stop_requested")
+        assert not scenario.get_events("mark_exposed")
 
 
 def test_cluster_resumes_after_a_power_loss_of_every_host(start_scenario):

@@ -145,6 +145,7 @@ async def test_closed_gate_ends_waiting_writes_and_refuses_new_ones(cluster):
 async def test_graceful_shutdown_reports_success_for_waiting_commits(cluster):
     (primary,) = await cluster.start_members(0, 1)
     client = await start_waiting_write(primary)
+    primary.permit_shutdown()
     os.kill(primary.pid, signal.SIGTERM)
     assert (await client.read_reply()).endswith(":1 0")
     assert primary.get_process_state() in (ProcessState.SHUTTING_DOWN, ProcessState.SHUT_DOWN)

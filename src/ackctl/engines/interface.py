@@ -64,7 +64,10 @@ class InstanceContext:
 class ProcessState(StrEnum):
     RUNNING = "running"
     SHUTTING_DOWN = "shutting_down"
-    """A graceful shutdown has begun. It can report success for commits that still wait."""
+    """A graceful shutdown has begun. It can report success for commits that still wait.
+
+    A process from `Engine.start` cannot begin one before `begin_shutdown` or `permit_shutdown`.
+    """
     SHUT_DOWN = "shut_down"
     """No process exists, and the last one began a graceful shutdown."""
     EXITED = "exited"
@@ -248,6 +251,14 @@ class Engine(ABC):
             if status.is_gate_open and not status.is_read_only
             else ServiceState.UNAVAILABLE
         )
+
+    def has_stop_request(self) -> bool:
+        """Return whether a signal or a client has asked the running process to shut down, without effect."""
+        return False
+
+    def permit_shutdown(self) -> None:
+        """Let signals and clients shut the running process down."""
+        return
 
     def begin_shutdown(self) -> bool:
         """Return whether a shutdown has begun that spares the next start its recovery. No commit may wait."""

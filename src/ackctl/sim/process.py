@@ -16,7 +16,14 @@ import msgspec
 import uvloop
 
 from ackctl.sim.files import initialize_data_directory
-from ackctl.sim.options import ERROR_LOG_FILE, PID_FILE, SHUTDOWN_FILE, STARTING_FILE, read_options
+from ackctl.sim.options import (
+    ERROR_LOG_FILE,
+    PID_FILE,
+    SHUTDOWN_FILE,
+    STARTING_FILE,
+    STOP_REQUEST_FILE,
+    read_options,
+)
 from ackctl.sim.server import serve_instance
 
 LOCK_ATTEMPT_COUNT = 20
@@ -36,7 +43,8 @@ def lock_pid_file(runtime_directory: Path) -> int:
             time.sleep(LOCK_RETRY_DELAY)
         else:
             os.ftruncate(descriptor, 0)
-            (runtime_directory / SHUTDOWN_FILE).unlink(missing_ok=True)
+            for name in (SHUTDOWN_FILE, STOP_REQUEST_FILE):
+                (runtime_directory / name).unlink(missing_ok=True)
             (runtime_directory / STARTING_FILE).touch()
             return descriptor
     os.close(descriptor)

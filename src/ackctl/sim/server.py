@@ -12,7 +12,14 @@ from ackctl.sim.admin import Admin
 from ackctl.sim.client import ClientConnection
 from ackctl.sim.database import Database
 from ackctl.sim.link import Link
-from ackctl.sim.options import LINK_FILE, SHUTDOWN_FILE, STARTING_FILE, read_options
+from ackctl.sim.options import (
+    GUARD_FILE,
+    LINK_FILE,
+    SHUTDOWN_FILE,
+    STARTING_FILE,
+    STOP_REQUEST_FILE,
+    read_options,
+)
 
 LISTEN_BACKLOG = 1024
 START_STEP_DURATION = 0.05
@@ -29,8 +36,15 @@ async def serve_instance(runtime_directory: Path) -> None:
     admin = Admin(database)
     loop = asyncio.get_running_loop()
     shutdown_requested = asyncio.Event()
+
+    def handle_signal() -> None:
+        if (runtime_directory / GUARD_FILE).exists():
+            (runtime_directory / STOP_REQUEST_FILE).touch()
+        else:
+            shutdown_requested.set()
+
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        loop.add_signal_handler(signal_number, shutdown_requested.set)
+        loop.add_signal_handler(signal_number, handle_signal)
     server = await loop.create_server(
         lambda: ClientConnection(database, admin),
         sock=_bind_socket(options.bind_host, options.port),

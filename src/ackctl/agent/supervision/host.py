@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import os
 import re
 import secrets
 import time
@@ -32,7 +33,7 @@ from ackctl.protocol.messages import Watch
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.recovery.identity import find_identity_conflict, is_promotion_in_epoch
 from ackctl.transport.client import create_session
-from ackctl.transport.files import write_private_file
+from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 from ackctl.transport.tokens import ensure_token
 
@@ -236,6 +237,7 @@ async def _close_gate_and_stop(instance: Instance) -> None:
     """An engine that does not answer is stopped with its gate open, which `Engine.stop` makes safe too."""
     try:
         if instance.has_process():
+            instance.verify_unsynced_writes()
             async with asyncio.timeout(SHUTDOWN_GATE_TIMEOUT):
                 await instance.engine.connect()
                 await instance.engine.set_gate(is_open=False)
@@ -246,6 +248,12 @@ async def _close_gate_and_stop(instance: Instance) -> None:
         )
     finally:
         await instance.stop_process()
+    marker_path = instance.engine.context.unsynced_marker_path
+    if marker_path.exists() and not instance.may_have_lost_writes():
+        # The logs can be on other file systems than the data.
+        await asyncio.to_thread(os.sync)
+        marker_path.unlink()
+        await asyncio.to_thread(sync_directory, marker_path.parent)
     instance.log.info("instance_stopped")
 
 

@@ -107,7 +107,7 @@ class IncarnationMonitor:
         try:
             while (
                 instance.configuration.is_supervised
-                and not instance.is_restart_ordered()
+                and not (instance.is_restart_ordered() or instance.engine.has_stop_request())
                 and instance.engine.has_data_files()
             ):
                 try:

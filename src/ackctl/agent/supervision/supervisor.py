@@ -87,6 +87,9 @@ class Supervisor:
             await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
         elif instance.is_restart_ordered():
             await self._end_restarted_process()
+        elif instance.engine.has_stop_request():
+            instance.add_notice("stop_requested", "restarting the process, which got SIGTERM or SHUTDOWN")
+            await self._end_restarted_process()
         elif instance.has_process():
             await self._monitor_process()
         elif instance.may_have_lost_writes():
@@ -220,8 +223,9 @@ class Supervisor:
     async def _shut_down_process(self, is_needed: Callable[[], bool]) -> None:
         """Return when the process has exited, or its shutdown has stalled or lost its purpose."""
         instance = self._instance
-        # A shutdown reports success for waiting commits. Without a guarantee no client can have one.
-        if instance.state_file.current.guarantee or not instance.has_process():
+        # A shutdown commits the transactions that wait for acks, and reports success for them.
+        state = instance.state_file.current
+        if state.guarantee or state.semi_sync_period or not instance.has_process():
             return
         if not (instance.observation and instance.observation.state is InstanceState.UNRESPONSIVE):
             await self._prepare_shutdown()

@@ -42,6 +42,7 @@ async def _hand_over_server(instance: Instance) -> None:
             await engine.set_draining(is_draining=False)
         await engine.set_log_retention(retains_logs=False)
         await engine.restore_user_settings()
+        engine.permit_shutdown()
         incarnation = status.incarnation
     if incarnation and engine.has_data_files():
         command = await asyncio.to_thread(engine.write_standalone_files, configuration, incarnation)

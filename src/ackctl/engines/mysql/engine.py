@@ -115,7 +115,8 @@ class MysqlEngine(Engine):
         try:
             files.renew_server_uuid(self.context)
             files.write_option_files(self.context, is_empty_recipient=is_empty_recipient)
-            self._process.spawn()
+            # An empty recipient has no clients, and shuts itself down after its clone.
+            self._process.spawn(is_guarded=not is_empty_recipient)
         except OSError as error:
             raise EngineError(f"cannot start mysqld: {error}") from error
 
@@ -183,7 +184,7 @@ class MysqlEngine(Engine):
                     await open_serial_session(),
                     limiter,
                     CommitHistogramReader(await open_serial_session()),
-                    self._process.find_process,
+                    self._process,
                 ),
                 reader_drain=ReaderDrain(),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
@@ -250,9 +251,15 @@ class MysqlEngine(Engine):
     async def probe_service(self) -> ServiceState:
         return await standalone.probe_service(self.context)
 
+    def has_stop_request(self) -> bool:
+        return self._process.has_stop_request()
+
+    def permit_shutdown(self) -> None:
+        self._process.guard.permit_shutdown()
+
     def begin_shutdown(self) -> bool:
         self._process.send_signal(signal.SIGTERM)
-        return True
+        return self._process.guard.permit_shutdown()
 
     async def read_status(self) -> EngineStatus:
         connection = self._connection

@@ -41,6 +41,8 @@ EVIDENCE_DIRECTORY_VARIABLE = "ACKCTL_SIM_EVIDENCE_DIRECTORY"
 OPTIONS_FILE = "sim.json"
 ERROR_LOG_FILE = "sim.log"
 SHUTDOWN_FILE = "sim.shutdown"
+GUARD_FILE = "sim.guarded"
+STOP_REQUEST_FILE = "sim.stop-requested"
 STARTING_FILE = "sim.starting"
 LINK_FILE = "sim.link"
 SNAPSHOT_FILE = "snapshot"
@@ -120,7 +122,15 @@ class SimEngine(Engine):
     async def start(self) -> None:
         if not sim_process.is_process_running(self._runtime_directory):
             self._write_options()
+            (self._runtime_directory / GUARD_FILE).touch()
             await sim_process.fork_process("serve", self._runtime_directory)
+
+    def has_stop_request(self) -> bool:
+        is_requested = (self._runtime_directory / STOP_REQUEST_FILE).exists()
+        return is_requested and sim_process.is_process_running(self._runtime_directory)
+
+    def permit_shutdown(self) -> None:
+        (self._runtime_directory / GUARD_FILE).unlink(missing_ok=True)
 
     def get_process_state(self) -> ProcessState:
         is_running = sim_process.is_process_running(self._runtime_directory)

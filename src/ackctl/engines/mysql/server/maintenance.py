@@ -2,10 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable
 from dataclasses import replace
-
-import psutil
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import InstanceContext
@@ -24,6 +21,7 @@ from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.server.periodic import PeriodicTask
+from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.protocol.node.engine_status import EngineWarning
 from ackctl.protocol.observation import SettingsReport
 
@@ -41,16 +39,17 @@ class Maintenance:
         session: SerialSession,
         limiter: ConnectionLimiter,
         commit_reader: CommitHistogramReader,
-        find_process: Callable[[], psutil.Process | None],
+        process: ServerProcess,
     ) -> None:
         self._context = context
         self._session = session
         self._limiter = limiter
+        self._process = process
         self._settings_reader = SettingsReader(context)
         self._tasks: dict[str, PeriodicTask] = {}
         self.events = EventScheduler(connector, session, is_declared_on=is_scheduler_declared_on(context))
         self.buffer_pool = BufferPool(session)
-        self.backlog_tuner = BacklogTuner(context, session, find_process)
+        self.backlog_tuner = BacklogTuner(context, session, process.find_process)
         self.commit_reader = commit_reader
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
@@ -74,6 +73,7 @@ class Maintenance:
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
                 ("unmanaged_copy", self._find_copies),
+                ("shutdown_guard", self._check_shutdown_guard),
                 ("commit_histogram", self.commit_reader.update_histogram),
             )
         }
@@ -120,6 +120,17 @@ class Maintenance:
                 await session.execute("STOP REPLICA IO_THREAD")
                 await replication.start_receiver(session, self._context, stores_password=False)
         return []
+
+    async def _check_shutdown_guard(self) -> list[str]:
+        guard = self._process.guard
+        if guard.is_running():
+            return []
+        effect = (
+            "SIGTERM or SHUTDOWN can report success without acks"
+            if guard.read_guarded_pid() is None
+            else "max_execution_time and a clean shutdown do not work"
+        )
+        return [f"mysqld has no shutdown guard, so {effect}; run `ackctl restart`"]
 
     async def _find_copies(self) -> list[str]:
         async with self._session.acquire() as session:

@@ -18,6 +18,7 @@ from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
 from ackctl.engines.mysql.connection.sessions import StatementError
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
+from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
 from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.protocol.instance.activity import ActivitySample
 
@@ -30,6 +31,8 @@ _LINE_PREFIX = rb"(?m)^\S+ [0-9]+ "
 """The time and the thread ID. A message can quote a client's text, in which the server replaces newlines."""
 _SHUTDOWN_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-0(13172|11086|13105|10910)\]")
 """Received SHUTDOWN, received RESTART, normal shutdown, shutdown complete. No verbosity hides them."""
+_ABORT_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-010119\]")
+"""A failed start waits for the exit of the signal thread."""
 _STORAGE_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
 _READY_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010931\]")
 
@@ -53,7 +56,8 @@ class ServerProcess:
         self._error_log_offset = (
             imported_server.error_log_offset if imported_server and has_original_log else 0
         )
-        self._has_begun_shutdown = False
+        self.guard = ShutdownGuard(self._directory)
+        self._has_logged_shutdown = False
         self._is_ready = False
         self._storage_error: str | None = None
         self._login_refusal: str | None = None
@@ -68,12 +72,15 @@ class ServerProcess:
     def get_command(self) -> list[str]:
         return [self.find_program(), self._option_file_argument]
 
-    def spawn(self, *arguments: str) -> "subprocess.Popen[bytes]":
+    def spawn(self, *arguments: str, is_guarded: bool = False) -> "subprocess.Popen[bytes]":
         command = [*self.get_command(), *arguments]
+        if is_guarded:
+            command = self.guard.wrap_command(command)
         with contextlib.suppress(FileNotFoundError):
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0
-        self._has_begun_shutdown = self._is_ready = False
+        self.guard.remove_files()
+        self._has_logged_shutdown = self._is_ready = False
         self._storage_error = self._login_refusal = None
         # mysqld refuses to start if the PID in a stale lock file has been reused.
         Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
@@ -99,6 +106,14 @@ class ServerProcess:
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
+    def has_stop_request(self) -> bool:
+        # A failed start signals itself too, and the scan of the log permits that shutdown.
+        return (
+            self.guard.has_pending_signal()
+            and not self._read_shutdown_flag()
+            and self.guard.has_pending_signal()
+        )
+
     @contextlib.contextmanager
     def detect_login_refusal(self) -> Iterator[None]:
         """A start has failed if the server refuses the agent's password, as on another cluster's files."""
@@ -120,13 +135,15 @@ class ServerProcess:
 
     def ignore_earlier_runs(self) -> None:
         """Call when the server answers: a shutdown before its last start belongs to an earlier run."""
+        if (process := self.find_process()) and self.guard.read_guarded_pid() not in (None, process.pid):
+            self.guard.remove_files()
         if self._read_shutdown_flag():
             with contextlib.suppress(FileNotFoundError):
                 starts = [
                     match.start() for match in _READY_PATTERN.finditer(self._error_log_path.read_bytes())
                 ]
                 if starts:
-                    self._error_log_offset, self._has_begun_shutdown = starts[-1], False
+                    self._error_log_offset, self._has_logged_shutdown = starts[-1], False
 
     def read_storage_error(self) -> str | None:
         self._read_shutdown_flag()
@@ -151,7 +168,7 @@ class ServerProcess:
                     loop.remove_reader(pidfd)
 
     async def kill(self) -> None:
-        """SIGKILL is the only safe signal: a graceful shutdown reports success for waiting commits."""
+        """Unlike a graceful shutdown, SIGKILL reports no success for waiting commits."""
         # An adopted server can have a second process, which its former service started.
         while self.find_process():
             self.send_signal(signal.SIGKILL)
@@ -197,8 +214,11 @@ class ServerProcess:
             error_log.seek(self._error_log_offset)
             new_text = error_log.read()
             self._error_log_offset += new_text.rfind(b"\n") + 1
-            self._has_begun_shutdown |= _SHUTDOWN_PATTERN.search(new_text) is not None
+            self._has_logged_shutdown |= _SHUTDOWN_PATTERN.search(new_text) is not None
+            if _ABORT_PATTERN.search(new_text):
+                self.guard.permit_shutdown()
             self._is_ready |= _READY_PATTERN.search(new_text) is not None
             if self._storage_error is None and (match := _STORAGE_ERROR_PATTERN.search(new_text)):
                 self._storage_error = match[1].decode(errors="replace")
-        return self._has_begun_shutdown
+        # The statement SHUTDOWN is logged before its signal is sent.
+        return self._has_logged_shutdown and self.guard.read_guarded_pid() is None
