@@ -63,7 +63,7 @@ def _is_degraded(view: ClusterView) -> bool:
         or replica.replacement_cause is ReplacementCause.LOST
         or replica.ack_failure_count
         or view.get_live_observation(replica) is None
-        or (view.get_problem(replica) is not None and (view.is_acker(replica) or not is_resizing))
+        or (not view.is_healthy(replica) and (view.is_acker(replica) or not is_resizing))
         for replica in view.replicas
         if replica.has_data
         and not replica.is_leaving

@@ -1,10 +1,10 @@
-"""The evidence of a cluster together with the time. It defines what counts as healthy."""
+"""The evidence of a cluster together with the time."""
 
 import functools
 from collections.abc import Mapping
 
 from ackctl.protocol.configuration import Peer, ReplicaRole
-from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.health import Health, HealthState, assess_health, is_configuration_failing
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
@@ -13,14 +13,6 @@ from ackctl.protocol.record import (
 )
 from ackctl.protocol.safety.evidence import ClusterEvidence
 from ackctl.protocol.timeouts import TIMEOUTS
-
-ACK_RETRY_DELAYS = (0.0, 10.0, 60.0, 300.0)
-"""Seconds from each consecutive failure of an acker to its next attempt. After one more it is unhealthy."""
-
-
-def _is_configuration_failing(instance: InstanceRecord, observation: Observation) -> bool:
-    """The agent cannot store the recorded configuration, or cannot apply it."""
-    return observation.error is not None and observation.confirmed_version != instance.configuration.version
 
 
 def get_peer(instance: InstanceRecord) -> Peer:
@@ -31,15 +23,6 @@ class ClusterView(ClusterEvidence):
     def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation], now: float) -> None:
         super().__init__(record, observations)
         self.now = now
-
-    def get_activity(self, instance: InstanceRecord, kind: ActivityKind) -> Activity | None:
-        observation = self.observations.get(instance.name)
-        return observation.activities.get(kind) if observation else None
-
-    def is_starting(self, instance: InstanceRecord) -> bool:
-        """Return whether a start, a crash recovery or the shutdown before them makes progress."""
-        activity = self.get_activity(instance, ActivityKind.START)
-        return activity is not None and activity.state is ActivityState.PROGRESSING
 
     def is_recovery_deferred(self, instance: InstanceRecord) -> bool:
         observation = self.observations.get(instance.name)
@@ -54,46 +37,14 @@ class ClusterView(ClusterEvidence):
         """Before the first promotion, an instance that has never answered can be replaced without a loss."""
         return instance.has_data or (self.primary is not None and self.is_in_first_recovery(instance))
 
-    def get_problem(self, instance: InstanceRecord) -> str | None:
-        """Return why the instance is unhealthy, or None."""
-        observation = self.observations.get(instance.name)
-        if observation is None:
-            return "its agent is unreachable"
-        if observation.state is InstanceState.DOWN and (
-            start := self.get_activity(instance, ActivityKind.START)
-        ):
-            if start.state is ActivityState.FAILED:
-                return start.detail
-            return None if self.is_starting(instance) else "its start makes no progress"
-        if not instance.has_data and observation.state not in (
-            InstanceState.DOWN,
-            InstanceState.UNRESPONSIVE,
-        ):
-            return observation.error
-        detail = f" ({observation.error})" if observation.error else ""
-        if observation.state is not InstanceState.RUNNING:
-            return f"it is {observation.state}{detail}"
-        if observation.is_log_failed:
-            return "it cannot write its log"
-        if instance is self.primary or instance.is_leaving:
-            return None
-        if _is_configuration_failing(instance, observation):
-            return f"its agent cannot apply its configuration{detail}"
-        if instance.ack_failure_count > len(ACK_RETRY_DELAYS):
-            return f"it has failed as an acker {instance.ack_failure_count} times; restart it to retry"
-        if observation.is_applier_failed:
-            return f"its applier makes no progress{detail}"
-        if self.is_detached_for_restart(instance) or self._awaits_admission(instance):
-            return None
-        return None if observation.is_source_connected else f"it is not connected to the primary{detail}"
+    def get_health(self, instance: InstanceRecord) -> Health:
+        return assess_health(self, instance)
 
-    def _awaits_admission(self, replica: InstanceRecord) -> bool:
-        """A replacement would wait for the same backup."""
-        primary = self.primary_observation
-        return primary is not None and primary.is_allow_list_deferred and not self.is_acker(replica)
+    def is_healthy(self, instance: InstanceRecord) -> bool:
+        return self.get_health(instance).state is HealthState.HEALTHY
 
     def get_lag(self, replica: InstanceRecord) -> float:
-        """Return 0 if the lag is unknown, which `get_problem` reports."""
+        """Return 0 if the lag is unknown, which `get_health` reports."""
         observation = self.get_live_observation(replica)
         return (observation.lag_seconds or 0.0) if observation else 0.0
 
@@ -133,7 +84,7 @@ class ClusterView(ClusterEvidence):
             return True
         else:
             is_live = self.get_live_observation(instance) is not None
-            is_faulty = observation.is_log_failed or _is_configuration_failing(instance, observation)
+            is_faulty = observation.is_log_failed or is_configuration_failing(instance, observation)
             can_ack = is_live and observation.is_source_connected and not is_faulty
         return not can_ack and self.is_past_grace_period(instance)
 
@@ -180,7 +131,7 @@ class ClusterView(ClusterEvidence):
             and role.source is not None
             and (role.acking or not self.is_ack_eligible(replica))
             and self.get_evidence(replica) is not None
-            and self.get_problem(replica) is None
+            and self.is_healthy(replica)
         )
 
     def get_ready_ackers(self) -> list[InstanceRecord]:
@@ -197,7 +148,7 @@ class ClusterView(ClusterEvidence):
         return sum(
             self.is_ack_eligible(replica)
             and self.has_applied(replica, primary_evidence.held_set)
-            and self.get_problem(replica) is None
+            and self.is_healthy(replica)
             for replica in self.get_attachable_replicas()
         )
 

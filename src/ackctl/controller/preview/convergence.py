@@ -12,7 +12,7 @@ def find_divergence(view: ClusterView) -> str | None:
         observation
         for replica in view.get_attachable_replicas()
         if (observation := view.get_live_observation(replica))
-        and view.get_problem(replica) is None
+        and view.is_healthy(replica)
         and not observation.get_apply_detail()
     ]
     if not observations or view.primary_observation is None:

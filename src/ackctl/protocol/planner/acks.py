@@ -1,6 +1,7 @@
 """Rules 4 to 7 and 12: who acks, and how many acks a commit needs."""
 
 from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.instance.health import ACK_RETRY_DELAYS
 from ackctl.protocol.planner.decisions import Decisions, Timer, check_lag
 from ackctl.protocol.planner.lag import check_raise_lag
 from ackctl.protocol.reasons import (
@@ -25,7 +26,7 @@ from ackctl.protocol.steps import (
     StopAcking,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
-from ackctl.protocol.view import ACK_RETRY_DELAYS, ClusterView
+from ackctl.protocol.view import ClusterView
 
 
 def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
@@ -60,7 +61,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
     # Without a quorum no barrier commits, so a replica cannot catch up first; nor can it delay any write.
     is_urgent = is_rejoining or not view.has_ack_quorum()
     for replica in joining_replicas:
-        is_current = replica.is_caught_up and view.get_problem(replica) is None
+        is_current = replica.is_caught_up and view.is_healthy(replica)
         if replica.member is None or view.get_evidence(replica) is None or not replica.is_durable:
             continue
         # Clock skew can prolong the period for rejoining, so it exempts no failed acker from its delay.
@@ -82,7 +83,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
         # An acker that has yet to connect does not count, or two failed ones would displace each other.
         if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
             cause = "it does not ack in time" if replica.name in view.late_acker_names else "it has failed"
-            yield StopAcking(replica.name, view.get_problem(replica) or cause, has_failed=True)
+            yield StopAcking(replica.name, view.get_health(replica).describe() or cause, has_failed=True)
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
         elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):

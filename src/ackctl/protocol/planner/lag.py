@@ -41,7 +41,7 @@ def _observe_serving_replicas(view: ClusterView) -> list[Observation]:
         if isinstance(role := replica.configuration.role, ReplicaRole)
         and role.serving
         and not role.draining
-        and view.get_problem(replica) is None
+        and view.is_healthy(replica)
         and (observation := view.get_live_observation(replica))
     ]
 

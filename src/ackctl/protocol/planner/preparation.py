@@ -44,7 +44,7 @@ def plan_reader_drain(view: ClusterView, replica: InstanceRecord) -> SetPreparat
     """Return None once a stop of `replica` ends no client's work."""
     if wait := explain_hold(view, replica):
         return wait
-    if not replica.is_caught_up or view.get_problem(replica) is not None:
+    if not replica.is_caught_up or not view.is_healthy(replica):
         return None
     return plan_preparation(view, replica, PreparationKind.STOP)
 

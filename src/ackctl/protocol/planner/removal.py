@@ -108,7 +108,7 @@ def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             observation.clone.copied_bytes
             if observation and observation.clone and not replica.has_data
             else 0,
-            replica.is_caught_up and view.get_problem(replica) is None,
+            replica.is_caught_up and view.is_healthy(replica),
             not is_withheld_from_clients(view, replica),
             view.is_ack_eligible(replica) and eligible_count <= view.record.spec.ack_count,
             replica.name == switchover_target,

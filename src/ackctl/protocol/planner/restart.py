@@ -71,7 +71,7 @@ def _plan_rejoin(view: ClusterView, instance: InstanceRecord) -> Decisions:
     name, observation, problem = (
         instance.name,
         view.get_live_observation(instance),
-        view.get_problem(instance),
+        view.get_health(instance).describe(),
     )
     if (cause := instance.detected_cause) and cause not in VOLUNTARY_CAUSES:
         yield HaltRestart(name, f"it has not returned and is replaced ({cause})")

@@ -93,6 +93,6 @@ def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReusePro
                 f"transactions in {duration:.0f} s, so a clone is faster"
             )
             yield ScheduleReplacement(
-                replica.name, ReplacementCause.REUSE_FAILED, view.get_problem(replica) or detail
+                replica.name, ReplacementCause.REUSE_FAILED, view.get_health(replica).describe() or detail
             )
         yield SampleBacklog(replica.name, estimate.backlog_count)

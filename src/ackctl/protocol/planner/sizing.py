@@ -96,7 +96,7 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
         yield Timer(deadline)
     else:
         cause = ReplacementCause.LOST if instance.has_data else ReplacementCause.PROVISIONING_FAILED
-        yield ScheduleReplacement(instance.name, cause, view.get_problem(instance))
+        yield ScheduleReplacement(instance.name, cause, view.get_health(instance).describe())
 
 
 def _has_exhausted_attempts(view: ClusterView, recipient: InstanceRecord) -> bool:

@@ -30,7 +30,7 @@ def plan_tracking(view: ClusterView) -> Decisions:
     for instance in view.instances:
         if observation := view.get_current_observation(instance):
             yield from _plan_incarnation(instance, observation)
-        is_healthy = view.get_problem(instance) is None
+        is_healthy = view.is_healthy(instance)
         if is_healthy != (instance.unhealthy_since is None):
             yield UpdateHealth(instance.name, is_healthy)
         elif instance.unhealthy_since is not None and not view.is_past_grace_period(instance):

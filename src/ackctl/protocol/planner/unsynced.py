@@ -25,7 +25,7 @@ def plan_fsync_changes(view: ClusterView) -> Decisions:
             yield ConfigureReplica(replica.name, replace(role, skips_fsync=False))
         elif not role.skips_fsync and role.source and lag > max_lag and _may_skip_fsync(view, replica):
             # Each restart of a failed applier makes the lag unknown, which would restore the syncs again.
-            if view.get_problem(replica):
+            if not view.is_healthy(replica):
                 continue
             reuse = replica.reuse
             if (

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
@@ -69,6 +70,15 @@ class ClusterEvidence:
         return (
             self.get_evidence(instance) if instance and instance.configuration.role == FENCED_ROLE else None
         )
+
+    def get_activity(self, instance: InstanceRecord, kind: ActivityKind) -> Activity | None:
+        observation = self.observations.get(instance.name)
+        return observation.activities.get(kind) if observation else None
+
+    def is_starting(self, instance: InstanceRecord) -> bool:
+        """Return whether a start, a crash recovery or the shutdown before them makes progress."""
+        activity = self.get_activity(instance, ActivityKind.START)
+        return activity is not None and activity.state is ActivityState.PROGRESSING
 
     def may_primary_serve(self) -> bool:
         """Return whether the primary is known neither to be fenced nor to have exited."""
