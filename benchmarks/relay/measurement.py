@@ -135,7 +135,7 @@ class CopyTrace:
                     disturb = None
             started_at = time.monotonic()
             if relays and (status := await relays[0].exchange_update(RelayUpdate())):
-                self.source_offsets.append((started_at, time.monotonic(), status.offset))
+                self.source_offsets.append((started_at, time.monotonic(), status.link_bytes))
             await asyncio.sleep(SAMPLE_INTERVAL)
 
     def get_mean_rate(self) -> float:

@@ -5,19 +5,31 @@ Relay processes import these modules, so they must stay cheap to import.
 
 import asyncio
 import socket
-from collections.abc import Awaitable, Callable
-from typing import Protocol
+from collections.abc import Awaitable, Callable, Generator
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
 SendBytes = Callable[[bytes], Awaitable[None]]
 
 
+class StreamRange(NamedTuple):
+    """The next `size` bytes of the stream. With a `path`, they are that file's content from `offset` on."""
+
+    size: int
+    path: str | None = None
+    offset: int = 0
+
+
+StreamParser = Generator[int | StreamRange, bytes, None]
+"""Yields a size to receive that many bytes, or a `StreamRange` to skip it."""
+
+
 class CloneStreamError(Exception):
     """The clone cannot continue."""
 
 
-def write_bytes(writer: asyncio.StreamWriter, data: bytes) -> None:
+def write_bytes(writer: asyncio.StreamWriter, data: bytes | bytearray | memoryview) -> None:
     """uvloop would raise `RuntimeError` for a closed connection."""
     if writer.is_closing():
         raise ConnectionResetError("the connection is closed")
@@ -52,6 +64,14 @@ class CloneEndpoint(Struct, frozen=True, kw_only=True, tag=True):
 
     async def serve_recipient(self, listener: socket.socket, port: RecipientPort) -> None:
         """Act as the donor of one authenticated recipient. On return, the recipient reports the outcome."""
+        raise NotImplementedError
+
+    def parse_stream(self) -> StreamParser:
+        """Locate file content in the donor's stream. A wrong location only costs link bytes."""
+        raise NotImplementedError
+
+    def list_basis_paths(self, path: str) -> list[str]:
+        """Return where a partial or a complete data directory holds the donor's file `path`."""
         raise NotImplementedError
 
     def create_network_sender(self, writer: asyncio.StreamWriter) -> SendBytes:

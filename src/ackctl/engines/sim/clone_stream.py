@@ -5,11 +5,19 @@ import contextlib
 import hmac
 import mmap
 import socket
+import struct
 from collections import deque
 from collections.abc import Callable
 from time import monotonic
 
-from ackctl.engines.clone_stream import CloneEndpoint, DonorConnection, RecipientPort, SendBytes
+from ackctl.engines.clone_stream import (
+    CloneEndpoint,
+    DonorConnection,
+    RecipientPort,
+    SendBytes,
+    StreamParser,
+    StreamRange,
+)
 from ackctl.transport.addresses import parse_address
 
 RELAY_RATE = 2**63 - 1
@@ -19,6 +27,9 @@ TIMER_RESOLUTION = 0.001
 QUEUE_DURATION = 0.1
 _BANDWIDTH, _INSTANCE_IDLE_AT, _RELAY_IDLE_AT = range(3)
 """The floats in the link file of `ackctl.sim.link`."""
+_FRAME_HEADER = struct.Struct("<BI8x")
+_CLONE_FILE, _CLONE_DATA = 8, 9
+"""The frames of `ackctl.sim.peer`."""
 
 
 class SimDonorConnection:
@@ -105,16 +116,24 @@ class SimCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
                 pass
         copy_task.cancel()
 
+    def parse_stream(self) -> StreamParser:
+        path, offset = None, 0
+        while True:
+            kind, size = _FRAME_HEADER.unpack((yield _FRAME_HEADER.size))
+            if kind == _CLONE_FILE:
+                path, offset = (yield size).decode(), 0
+            elif kind == _CLONE_DATA:
+                yield StreamRange(size, path, offset)
+                offset += size
+            else:
+                yield StreamRange(size)
+
+    def list_basis_paths(self, path: str) -> list[str]:
+        return [f"clone.partial/{path}", f"clone.complete/{path}", path]
+
     def create_network_sender(self, writer: asyncio.StreamWriter) -> SendBytes:
-        try:
-            return LinkSender(self.link_path, writer).send_bytes
-        except FileNotFoundError:
-            # A process of release 0.2 does not share its link.
-            return CloneEndpoint.create_network_sender(self, writer)
+        return LinkSender(self.link_path, writer).send_bytes
 
     def create_link_delay_reader(self) -> Callable[[], float]:
-        try:
-            link = _map_link(self.link_path)
-        except FileNotFoundError:
-            return CloneEndpoint.create_link_delay_reader(self)
+        link = _map_link(self.link_path)
         return lambda: max(0.0, max(link[_INSTANCE_IDLE_AT], link[_RELAY_IDLE_AT]) - monotonic())

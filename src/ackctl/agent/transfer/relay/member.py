@@ -1,14 +1,17 @@
-"""The relay beside a recipient. It passes the stream to the recipient and to the next member."""
+"""The relay beside a recipient. It restores the stream for it, and forwards the frames to the next member."""
 
 import asyncio
 import contextlib
 import socket
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from time import monotonic
 
 import msgspec
 
+from ackctl.agent.transfer.relay.basis import BasisReader
+from ackctl.agent.transfer.relay.codec import FRAME_LENGTH_SIZE, Buffer
+from ackctl.agent.transfer.relay.decoder import FrameDecoder
 from ackctl.agent.transfer.relay.messages import (
     CONNECTION_ERRORS,
     CONNECTION_TIMEOUT,
@@ -18,6 +21,7 @@ from ackctl.agent.transfer.relay.messages import (
     RelayStatus,
     RelayUpdate,
     Route,
+    StreamFormat,
     Subscription,
     create_tls_context,
     read_message,
@@ -29,11 +33,18 @@ from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.engines.clone_stream import CloneStreamError, write_bytes
 from ackctl.transport.addresses import parse_address
 
-REPORT_INTERVAL = 0.025
+MIN_REPORT_INTERVAL = 0.005
+MAX_REPORT_INTERVAL = 0.1
+REPORT_SIZE = 2 * 1024**2
+"""A member reports early when it has a request or an answer, or has consumed this many bytes."""
+MAX_QUEUED_BLOCK_COUNT = 4
 RECONNECT_DELAY = 0.05
 FORWARDING_RATE_FACTOR = 1.25
 """A member that has fallen behind catches up at this multiple of the cap, for at most one buffer."""
 FORWARDING_BURST_DURATION = 0.05
+
+BlockQueue = asyncio.Queue[tuple[int, Awaitable[Buffer]]]
+"""Each block of the donor's stream, after the link offset at which its frame ends."""
 
 _ROUTE_DECODER = msgspec.msgpack.Decoder(Route)
 _SUBSCRIPTION_DECODER = msgspec.msgpack.Decoder(Subscription)
@@ -50,10 +61,14 @@ class MemberRelay:
         self._peer_listener, self._engine_listener = peer_listener, engine_listener
         self._client_tls = create_tls_context(ssl.PROTOCOL_TLS_CLIENT)
         self._buffer = StreamBuffer()
-        self._route = Route()
+        self._route = Route(stream_format=None)
+        basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths)
+        self._decoder = FrameDecoder(basis, self._queue_answer)
+        self._answers: dict[int, frozenset[int]] = {}
+        self._needs_report = asyncio.Event()
         self._has_new_route = asyncio.Event()
         self._requests: tuple[bytes, ...] = ()
-        self._consumed_offset = 0
+        self._consumed_offset = self._reported_offset = self._data_offset = 0
         self._share = 1.0
         self._is_leaving = False
         self._report_task = asyncio.create_task(self._report_until_removal())
@@ -62,7 +77,7 @@ class MemberRelay:
         self._share = update.share or self._share
         self._max_rate = update.limits.max_rate if update.limits else self._max_rate
         return RelayStatus(
-            offset=self._consumed_offset,
+            offset=self._data_offset,
             link_bytes=self._consumed_offset,
             max_rate=self._max_rate,
             rate_limit=self._route.rate_limit,
@@ -84,22 +99,55 @@ class MemberRelay:
     async def close(self) -> None:
         """The next member needs nothing more from this one: it resumes from the one before."""
         self._is_leaving = True
+        self._needs_report.set()
         await asyncio.wait([self._report_task])
 
     def submit_request(self, request: bytes) -> None:
         self._requests += (request,)
+        self._needs_report.set()
 
     async def copy_stream(self, writer: asyncio.StreamWriter) -> str:
-        while self._consumed_offset != self._route.end_offset:
-            if self._consumed_offset == self._buffer.end_offset:
-                await self._buffer.wait_for_change()
-                continue
-            chunk = await self._buffer.read_chunk(self._consumed_offset, MAX_CHUNK_SIZE)
-            write_bytes(writer, chunk)
-            await writer.drain()
-            self._consumed_offset += len(chunk)
-            await self._wait_for_batch(self._consumed_offset)
+        blocks: BlockQueue = asyncio.Queue(MAX_QUEUED_BLOCK_COUNT)
+        await run_until_first_exit(self._decode_stream(blocks), self._write_blocks(blocks, writer))
         return self._route.end_cause
+
+    async def _decode_stream(self, blocks: BlockQueue) -> None:
+        """Return when the last block has been written."""
+        buffer, offset = self._buffer, 0
+        while offset != self._route.end_offset:
+            if offset == buffer.end_offset:
+                await buffer.wait_for_change()
+            elif self._route.stream_format is None:
+                self._needs_report.set()
+                await self._wait_for_route()
+            elif self._route.stream_format is StreamFormat.RAW:
+                chunk = await buffer.read_chunk(offset, MAX_CHUNK_SIZE)
+                offset += len(chunk)
+                await blocks.put((offset, asyncio.create_task(asyncio.sleep(0, chunk))))
+            else:
+                size = int.from_bytes(await buffer.read_chunk(offset, FRAME_LENGTH_SIZE, FRAME_LENGTH_SIZE))
+                block = self._decoder.submit_frame(
+                    await buffer.read_chunk(offset + FRAME_LENGTH_SIZE, size, size)
+                )
+                offset += FRAME_LENGTH_SIZE + size
+                if block:
+                    await blocks.put((offset, block))
+        await blocks.join()
+
+    async def _write_blocks(self, blocks: BlockQueue, writer: asyncio.StreamWriter) -> None:
+        while True:
+            end_offset, future = await blocks.get()
+            write_bytes(writer, block := await future)
+            await writer.drain()
+            self._data_offset += len(block)
+            self._consumed_offset = end_offset
+            if end_offset >= self._reported_offset + REPORT_SIZE:
+                self._needs_report.set()
+            blocks.task_done()
+
+    def _queue_answer(self, block_offset: int, pages: frozenset[int]) -> None:
+        self._answers[block_offset] = pages
+        self._needs_report.set()
 
     @contextlib.asynccontextmanager
     async def _connect(
@@ -125,6 +173,9 @@ class MemberRelay:
             share=self._share,
             requests=self._requests,
             is_leaving=self._is_leaving,
+            max_stream_format=StreamFormat.FRAMES,
+            has_basis=bool(self._settings.basis_directories),
+            answers=dict(self._answers),
         )
 
     async def _report_until_removal(self) -> str:
@@ -132,16 +183,24 @@ class MemberRelay:
             with contextlib.suppress(*CONNECTION_ERRORS):
                 async with self._connect(self._settings.source_address) as (reader, writer):
                     while True:
-                        send_message(writer, self._create_report())
+                        self._needs_report.clear()
+                        send_message(writer, report := self._create_report())
                         async with asyncio.timeout(CONNECTION_TIMEOUT):
                             route = await read_message(reader, _ROUTE_DECODER)
                         if route.removal_cause:
                             return route.removal_cause
-                        self._route = route
-                        self._has_new_route.set()
-                        self._buffer.discard_before(route.retained_offset)
-                        await asyncio.sleep(REPORT_INTERVAL)
+                        self._apply_route(route, report)
+                        await asyncio.sleep(MIN_REPORT_INTERVAL)
+                        with contextlib.suppress(TimeoutError):
+                            await asyncio.wait_for(self._needs_report.wait(), MAX_REPORT_INTERVAL)
             await asyncio.sleep(RECONNECT_DELAY)
+
+    def _apply_route(self, route: Route, delivered_report: MemberReport) -> None:
+        self._route, self._reported_offset = route, delivered_report.consumed_offset
+        for block_offset in delivered_report.answers:
+            del self._answers[block_offset]
+        self._has_new_route.set()
+        self._buffer.discard_before(route.retained_offset)
 
     async def _wait_for_route(self) -> None:
         self._has_new_route.clear()

@@ -1,7 +1,8 @@
-"""What relays exchange with each other and with their agents. Offsets count bytes of the donor's stream."""
+"""What relays exchange with each other and with their agents. Offsets count bytes on the link."""
 
 import asyncio
 import ssl
+from enum import IntEnum
 from typing import TypeVar
 
 import msgspec
@@ -23,6 +24,12 @@ LENGTH_SIZE = 3
 OFFSET_SIZE = 8
 
 MessageT = TypeVar("MessageT")
+
+
+class StreamFormat(IntEnum):
+    RAW = 1
+    """The donor's bytes. A chain uses it if one of its relays is of release 0.3."""
+    FRAMES = 2
 
 
 class RelayLimits(Struct, frozen=True, kw_only=True):
@@ -66,7 +73,7 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     offset: int = 0
     """The bytes of the donor's data that have passed this relay."""
     link_bytes: int = 0
-    """Their size on the link. `max_rate` and `rate_limit` bound these. 0 from a relay of format 1."""
+    """Their size on the link. `max_rate` and `rate_limit` bound these. 0 from a relay of release 0.3."""
     max_rate: int = 1
     rate_limit: float = 0.0
     error: str | None = None
@@ -92,6 +99,10 @@ class MemberReport(Struct, frozen=True, kw_only=True, tag=True):
     requests: tuple[bytes, ...] = ()
     """All that the recipient has sent."""
     is_leaving: bool = False
+    max_stream_format: int = StreamFormat.RAW
+    has_basis: bool = False
+    answers: dict[int, frozenset[int]] = {}
+    """For the offers since the last report, by block offset: the indexes of the pages that it holds."""
 
 
 class Route(Struct, frozen=True, kw_only=True):
@@ -103,6 +114,8 @@ class Route(Struct, frozen=True, kw_only=True):
     end_cause: str = ""
     rate_limit: float = 0.0
     removal_cause: str | None = None
+    stream_format: StreamFormat | None = StreamFormat.RAW
+    """None until the chain's members are known."""
 
 
 def send_message(writer: asyncio.StreamWriter, message: Struct) -> None:

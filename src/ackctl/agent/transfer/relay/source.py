@@ -1,4 +1,4 @@
-"""The relay beside the donor. It reads the stream once, paces it, and directs the members."""
+"""The relay beside the donor. It reads the stream once, encodes and paces it, and directs the members."""
 
 import asyncio
 import contextlib
@@ -10,6 +10,7 @@ import msgspec
 
 from ackctl.agent.transfer.relay.bottleneck import PROBE_DURATION, Interval, StreamLimits
 from ackctl.agent.transfer.relay.chain import Chain
+from ackctl.agent.transfer.relay.encoder import MAX_DATA_RATE_FACTOR, StreamEncoder
 from ackctl.agent.transfer.relay.messages import (
     CONNECTION_ERRORS,
     MemberReport,
@@ -17,13 +18,15 @@ from ackctl.agent.transfer.relay.messages import (
     RelayStatus,
     RelayUpdate,
     Route,
+    StreamFormat,
     Subscription,
     create_tls_context,
     read_message,
     send_message,
 )
 from ackctl.agent.transfer.relay.network_path import NetworkPath
-from ackctl.agent.transfer.relay.pacing import Stopwatch
+from ackctl.agent.transfer.relay.offers import OfferTracker
+from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, Stopwatch
 from ackctl.agent.transfer.relay.sender import PacedSender
 from ackctl.agent.transfer.relay.stream_buffer import StreamBuffer
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
@@ -32,7 +35,9 @@ from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
 BUFFER_DURATION = 0.5
 MIN_BUFFER_SIZE = 8 * 1024**2
 MAX_BUFFER_SIZE = 64 * 1024**2
-"""The source reads this far ahead of the slowest member, or twice as far in a probe. No relay holds more."""
+"""The source is this many link bytes ahead of the slowest member, or twice as many in a probe."""
+UNSENT_DURATION = 0.005
+"""An offer waits behind this much unsent data, and one frame."""
 EVALUATION_INTERVAL = 0.25
 MIN_ORPHAN_TIMEOUT = 1800.0
 """Without any member, the source waits this long, or as long as the copied data took."""
@@ -53,7 +58,11 @@ class SourceRelay:
         self._has_chain_changed = asyncio.Event()
         self._buffer = StreamBuffer()
         self._share = self._member_share = 1.0
-        self._max_read_offset = 0
+        self._offers = OfferTracker()
+        self._encoder = StreamEncoder(self, self._offers, settings.endpoint.parse_stream())
+        self._stream_format: StreamFormat | None = None
+        self._max_end_offset = self._sent_offset = 0
+        self._has_capacity_changed, self._has_donor = asyncio.Event(), asyncio.Event()
         self._reported_at = monotonic()
         self._donor: DonorConnection | None = None
         self._end_cause: str | None = None
@@ -70,7 +79,10 @@ class SourceRelay:
                 self._chain.remove_member(name, "the controller has withdrawn its order")
             self._has_chain_changed.set()
         return RelayStatus(
-            offset=self._buffer.end_offset, max_rate=self._limits.max_rate, rate_limit=self._get_rate_limit()
+            offset=self._encoder.data_offset,
+            link_bytes=self._buffer.end_offset,
+            max_rate=self._limits.max_rate,
+            rate_limit=self._get_rate_limit(),
         )
 
     async def run(self) -> None:
@@ -78,7 +90,9 @@ class SourceRelay:
         tls = create_tls_context(ssl.PROTOCOL_TLS_SERVER)
         server = await asyncio.start_server(self._serve_connection, sock=self._peer_listener, ssl=tls)
         with contextlib.closing(server):
-            await run_until_first_exit(self._forward_requests(), self._evaluate_members())
+            await run_until_first_exit(
+                self._forward_requests(), self._evaluate_members(), self._encode_stream()
+            )
 
     async def close(self) -> None:
         self._chain.members.clear()
@@ -87,19 +101,48 @@ class SourceRelay:
             if self._donor:
                 await self._donor.close()
 
-    def _get_max_rate(self) -> float:
+    def get_max_rate(self) -> float:
         return self._limits.max_rate * min(self._share, self._member_share)
 
+    def append_frame(self, frame: bytes) -> None:
+        if not self._end_cause:
+            self._buffer.append_chunk(frame)
+
+    async def wait_for_capacity(self) -> None:
+        while self._end_cause or self._buffer.end_offset >= min(
+            self._max_end_offset,
+            self._sent_offset + max(MAX_CHUNK_SIZE, self.get_max_rate() * UNSENT_DURATION),
+        ):
+            self._has_capacity_changed.clear()
+            await self._has_capacity_changed.wait()
+
+    async def _encode_stream(self) -> None:
+        """Never return: the members still need the buffer after the donor's last byte."""
+        await self._has_donor.wait()
+        assert self._donor is not None
+        is_raw = self._stream_format is StreamFormat.RAW
+        self._end_stream(await self._encoder.encode_stream(self._donor.reader, is_raw=is_raw))
+        await asyncio.Future()
+
+    def _end_stream(self, error: Exception) -> None:
+        self._end_cause = self._end_cause or f"the connection to the donor failed: {error}"
+
     def _get_rate_limit(self) -> float:
-        return self._sender.get_rate_limit() if self._sender else self._get_max_rate()
+        return self._sender.get_rate_limit() if self._sender else self.get_max_rate()
 
     def _get_copy_seconds(self) -> float:
-        return self._buffer.end_offset / self._limits.max_rate
+        size = max(self._buffer.end_offset, self._encoder.data_offset / MAX_DATA_RATE_FACTOR)
+        return size / self._limits.max_rate
+
+    def _estimate_link_size(self) -> int:
+        """Extrapolate the cost of the data so far to the whole clone."""
+        data_offset, copied_size = self._encoder.data_offset, self._get_copy_seconds() * self._limits.max_rate
+        return int(self._settings.data_size * (copied_size / data_offset if data_offset else 1))
 
     def _get_stream_limits(self) -> StreamLimits:
         max_rate = self._limits.max_rate
         return StreamLimits(
-            data_size=self._settings.data_size,
+            data_size=self._estimate_link_size(),
             max_rate=max_rate,
             buffer_size=_compute_buffer_size(max_rate, BUFFER_DURATION),
             probe_size=_compute_buffer_size(max_rate, PROBE_DURATION),
@@ -115,13 +158,15 @@ class SourceRelay:
                 continue
             try:
                 if self._donor is None:
+                    formats = (member.report.max_stream_format for member in self._chain.members.values())
+                    self._stream_format = StreamFormat(min([StreamFormat.FRAMES, *formats]))
                     self._donor = await self._settings.endpoint.connect_to_donor(
                         self._settings.source_address
                     )
+                    self._has_donor.set()
                 await self._donor.send_request(request)
             except (*CONNECTION_ERRORS, CloneStreamError) as error:
-                self._end_cause = f"the connection to the donor failed: {error}"
-            self._buffer.notify_waiters()
+                self._end_stream(error)
 
     async def _evaluate_members(self) -> None:
         while monotonic() - self._reported_at < max(MIN_ORPHAN_TIMEOUT, self._get_copy_seconds()):
@@ -131,7 +176,7 @@ class SourceRelay:
             interval = Interval(
                 duration=monotonic() - started_at,
                 link_seconds=self._link_stopwatch.get_seconds() - link_seconds,
-                permitted_rate=self._get_max_rate(),
+                permitted_rate=self.get_max_rate(),
             )
             # A pause of this process is no member's fault.
             if interval.duration < 2 * EVALUATION_INTERVAL:
@@ -153,9 +198,13 @@ class SourceRelay:
         if report.is_leaving:
             chain.remove_member(report.member, "its relay has exited")
         retained_offset, self._member_share = chain.get_retained_offset(), chain.get_share(now)
-        self._max_read_offset = retained_offset + chain.get_read_ahead_size(self._get_stream_limits(), now)
+        self._max_end_offset = retained_offset + chain.get_read_ahead_size(self._get_stream_limits(), now)
         self._buffer.discard_before(retained_offset)
+        self._offers.add_answers(report, now)
+        reports = {name: member.report for name, member in chain.members.items()}
+        self._offers.resolve_offers(reports, self._buffer.end_offset, now)
         self._has_chain_changed.set()
+        self._has_capacity_changed.set()
         if report.member not in chain.members:
             return Route(removal_cause=chain.removal_causes.get(report.member, "its source has ended"))
         order = chain.get_order(now)
@@ -168,6 +217,7 @@ class SourceRelay:
             end_offset=self._buffer.end_offset if self._end_cause else None,
             end_cause=self._end_cause or "",
             rate_limit=self._get_rate_limit(),
+            stream_format=self._stream_format,
         )
 
     async def _serve_subscription(
@@ -179,7 +229,7 @@ class SourceRelay:
         self._is_superseded = is_superseded = asyncio.Event()
         async with self._sender_lock:
             path = NetworkPath(writer, self._settings.endpoint) if self._settings.is_paced else None
-            self._sender = PacedSender(self._get_max_rate, self._link_stopwatch, path)
+            self._sender = PacedSender(self.get_max_rate, self._link_stopwatch, path)
             send_bytes = self._settings.endpoint.create_network_sender(writer)
             await run_until_first_exit(
                 self._sender.send_stream(subscription.offset, self._read_chunk, send_bytes),
@@ -188,16 +238,6 @@ class SourceRelay:
             )
 
     async def _read_chunk(self, offset: int, max_size: int) -> bytes:
-        buffer = self._buffer
-        while offset >= buffer.end_offset:
-            if buffer.end_offset >= self._max_read_offset or self._donor is None or self._end_cause:
-                await buffer.wait_for_change()
-            else:
-                try:
-                    if not (chunk := await self._donor.reader.read(max_size)):
-                        raise ConnectionResetError("the donor closed it")
-                except OSError as error:
-                    self._end_cause = f"the connection to the donor failed: {error}"
-                else:
-                    buffer.append_chunk(chunk)
-        return await buffer.read_chunk(offset, max_size)
+        self._sent_offset = offset
+        self._has_capacity_changed.set()
+        return await self._buffer.read_chunk(offset, max_size)

@@ -29,13 +29,14 @@ class StreamBuffer:
     async def wait_for_change(self) -> None:
         await self._has_changed.wait()
 
-    async def read_chunk(self, offset: int, max_size: int) -> bytes:
-        """Wait for at least one byte."""
-        while offset >= self.end_offset:
+    async def read_chunk(self, offset: int, max_size: int, min_size: int = 1) -> bytes:
+        while offset + min_size > self.end_offset:
             await self.wait_for_change()
-        index = bisect.bisect_right(self._chunk_ends, offset)
-        chunk = self._chunks[index]
-        if (start := len(chunk) - (self._chunk_ends[index] - offset)) < 0:
+        end = min(offset + max_size, self.end_offset)
+        first, last = bisect.bisect_right(self._chunk_ends, offset), bisect.bisect_left(self._chunk_ends, end)
+        if (start := offset - self._chunk_ends[first] + len(self._chunks[first])) < 0:
             raise ConnectionAbortedError(f"offset={offset} has been discarded")
-        end_index = max(index + 1, bisect.bisect_right(self._chunk_ends, offset + max_size))
-        return b"".join([chunk[start : start + max_size], *self._chunks[index + 1 : end_index]])
+        parts: list[bytes | memoryview] = [*self._chunks[first : last + 1]]
+        parts[-1] = memoryview(parts[-1])[: len(parts[-1]) - (self._chunk_ends[last] - end)]
+        parts[0] = memoryview(parts[0])[start:]
+        return b"".join(parts)

@@ -7,11 +7,21 @@ else, so one stream is valid for all recipients that send the same INIT.
 
 import asyncio
 import contextlib
+import os
 import socket
 import ssl
+import struct
 
-from ackctl.engines.clone_stream import CloneEndpoint, CloneStreamError, DonorConnection, RecipientPort
+from ackctl.engines.clone_stream import (
+    CloneEndpoint,
+    CloneStreamError,
+    DonorConnection,
+    RecipientPort,
+    StreamParser,
+    StreamRange,
+)
 from ackctl.engines.mysql.connection.wire import (
+    HEADER_SIZE,
     OK_PACKET,
     PacketConnection,
     accept_login,
@@ -26,6 +36,17 @@ EXIT_TIMEOUT = 0.5
 _COM_QUERY, _COM_CLONE = b"\x03", b"\x20"
 _INIT, _EXECUTE, _ACK, _EXIT = b"\1", b"\4", b"\5", b"\6"
 _COMPLETE = b"\x63"
+_DESCRIPTOR, _DATA = b"\2", b"\3"
+_MAX_PAYLOAD_SIZE = 2**24 - 1
+"""A payload of this size continues in the next packet."""
+
+_FILE_DESCRIPTOR = struct.Struct(">10xII30xI8xI")
+"""InnoDB's descriptor type, stage, file index, and the size of the zero-terminated name that follows."""
+_DATA_DESCRIPTOR = struct.Struct(">10xII12xI4xQ")
+"""InnoDB's descriptor type, stage, file index, and the offset of the next data packet."""
+_FILE_TYPE, _DATA_TYPE = 4, 5
+_FILE_COPY_STAGE = 2
+"""The later stages send pages and redo that were written during the clone, which no basis holds."""
 
 
 class MysqlDonorConnection:
@@ -81,6 +102,25 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
 
         return MysqlDonorConnection(await open_connection(), await open_connection())
 
+    def parse_stream(self) -> StreamParser:
+        paths: dict[int, str] = {}
+        path, offset, size = None, 0, 0
+        while True:
+            is_continuation = size == _MAX_PAYLOAD_SIZE
+            size = int.from_bytes((yield HEADER_SIZE)[:3], "little")
+            kind = b"" if is_continuation or not size else (yield 1)
+            if kind == _DESCRIPTOR:
+                path, offset = _parse_descriptor((yield size - 1), paths)
+            elif kind == _DATA or is_continuation:
+                yield StreamRange(size - len(kind), path, offset)
+                offset += size - len(kind)
+            else:
+                yield StreamRange(size - len(kind))
+
+    def list_basis_paths(self, path: str) -> list[str]:
+        """A recipient adds the suffix to the files that it already has, until it restarts."""
+        return [f"{path}.#clone", path]
+
     async def serve_recipient(self, listener: socket.socket, port: RecipientPort) -> None:
         connections: asyncio.Queue[PacketConnection] = asyncio.Queue()
         end_cause = "the recipient lost its connection to its relay"
@@ -124,6 +164,19 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
             while True:
                 raw_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
                 task_group.create_task(authenticate_client(raw_socket))
+
+
+def _parse_descriptor(descriptor: bytes, paths: dict[int, str]) -> tuple[str | None, int]:
+    """Add a file's name to `paths`, or return the path and the offset of the next data packet."""
+    with contextlib.suppress(struct.error):
+        kind, stage, file_index, offset = _DATA_DESCRIPTOR.unpack_from(descriptor)
+        if (kind, stage) == (_DATA_TYPE, _FILE_COPY_STAGE):
+            return paths.get(file_index), offset
+        if (kind, stage) == (_FILE_TYPE, _FILE_COPY_STAGE):
+            *_, file_index, name_size = _FILE_DESCRIPTOR.unpack_from(descriptor)
+            if name := descriptor[_FILE_DESCRIPTOR.size :][:name_size].rstrip(b"\0"):
+                paths[file_index] = os.path.normpath(name.decode(errors="replace"))
+    return None, 0
 
 
 async def _serve_commands(connection: PacketConnection, port: RecipientPort) -> bool:

@@ -1,0 +1,225 @@
+"""The encoder and the decoders of a clone stream, joined in one process. The bases are real files."""
+
+import asyncio
+import os
+import random
+import shutil
+import time
+from functools import partial
+
+import pytest
+
+from ackctl.agent.transfer.relay import codec, encoder
+from ackctl.agent.transfer.relay.basis import BasisReader
+from ackctl.agent.transfer.relay.codec import FRAME_LENGTH_SIZE, PAGE_SIZE, BasisBlock, Extent, ExtentFinder
+from ackctl.agent.transfer.relay.decoder import FrameDecoder
+from ackctl.agent.transfer.relay.messages import MemberReport
+from ackctl.agent.transfer.relay.offers import ANSWER_TIMEOUT, OfferTracker
+from ackctl.engines.clone_stream import CloneStreamError
+from ackctl.engines.sim.clone_stream import SimCloneEndpoint
+from ackctl.sim.peer import FrameKind, encode_frame
+
+ENDPOINT = SimCloneEndpoint(password="", link_path="")
+MIB = 1024**2
+
+
+class Link:
+    """Delivers each frame to every member, and calls `disturb` after each frame and each answer."""
+
+    def __init__(self, bases, max_rate=10**8, disturb=lambda: None):
+        self.size = 0
+        self.offers = OfferTracker()
+        self._max_rate, self._disturb = max_rate, disturb
+        self._reports = {name: MemberReport(has_basis=bool(paths)) for name, paths in bases.items()}
+        self._blocks = {name: [] for name in bases}
+        self._decoders = {
+            name: FrameDecoder(BasisReader(paths, ENDPOINT.list_basis_paths), partial(self._add_answer, name))
+            for name, paths in bases.items()
+        }
+        self.offers.resolve_offers(self._reports, 0, 0)
+
+    def _add_answer(self, name, block_offset, pages):
+        self.offers.add_answers(MemberReport(member=name, answers={block_offset: pages}), 0)
+        self.offers.resolve_offers(self._reports, self.size, 0)
+        self._disturb()
+
+    def get_max_rate(self):
+        return self._max_rate
+
+    async def wait_for_capacity(self):
+        pass
+
+    def append_frame(self, frame):
+        self.size += len(frame)
+        for name, decoder in self._decoders.items():
+            if block := decoder.submit_frame(frame[FRAME_LENGTH_SIZE:]):
+                self._blocks[name].append(block)
+        self._disturb()
+
+    async def assert_restores(self, stream):
+        reader = asyncio.StreamReader()
+        reader.feed_data(stream)
+        reader.feed_eof()
+        await encoder.StreamEncoder(self, self.offers, ENDPOINT.parse_stream()).encode_stream(
+            reader, is_raw=False
+        )
+        for blocks in self._blocks.values():
+            assert b"".join(await asyncio.gather(*blocks)) == stream
+
+
+def create_stream(files, chunk_size=4 * PAGE_SIZE):
+    frames = []
+    for name, content in files.items():
+        frames.append(encode_frame(FrameKind.CLONE_FILE, 0, name.encode()))
+        for offset in range(0, len(content), chunk_size):
+            frames.append(encode_frame(FrameKind.CLONE_DATA, 0, content[offset : offset + chunk_size]))
+    return b"".join([*frames, encode_frame(FrameKind.CLONE_END)])
+
+
+def write_basis(directory, files):
+    directory.mkdir(parents=True)
+    for name, content in files.items():
+        (directory / name).write_bytes(content)
+    return str(directory)
+
+
+def change_pages(content, indexes):
+    changed = bytearray(content)
+    for index in indexes:
+        changed[index * PAGE_SIZE + 100] ^= 1
+    return bytes(changed)
+
+
+def damage_file(path, generator):
+    size, kind = path.stat().st_size if path.is_file() else 0, generator.randrange(12)
+    if size and kind < 8:
+        with path.open("r+b") as file:
+            file.seek(generator.randrange(size))
+            file.write(generator.choice([generator.randbytes(1), bytes(2 * PAGE_SIZE)]))
+    elif size and kind == 8:
+        os.truncate(path, generator.randrange(size))
+    elif size:
+        path.unlink()
+        [path.mkdir, partial(os.mkfifo, path), partial(shutil.rmtree, path.parent)][kind - 9]()
+
+
+@pytest.mark.parametrize("seed", range(40))
+async def test_stream_is_restored_whatever_happens_to_the_bases(tmp_path, seed):
+    generator = random.Random(seed)
+    files = {
+        f"file-{index}": b"".join(
+            generator.choice([generator.randbytes(5000), bytes(5000)]) for _ in range(generator.randrange(80))
+        )
+        for index in range(3)
+    }
+    bases = {
+        member: [
+            write_basis(
+                tmp_path / member / str(index),
+                {name: generator.choice([files[name]] * 5 + list(files.values())) for name in files},
+            )
+            for index in range(generator.randint(1, 2))
+        ]
+        for member in "abc"[: generator.randint(1, 3)]
+    }
+    paths = sorted(tmp_path.glob("*/*/*"))
+    probability = generator.choice([0.02, 0.2, 1])
+
+    def disturb():
+        if generator.random() < probability:
+            damage_file(generator.choice(paths), generator)
+
+    link = Link(bases, generator.randrange(10**6, 10**7), disturb)
+    await link.assert_restores(create_stream(files, generator.randrange(1000, 100_000)))
+
+
+async def test_page_is_sent_if_any_member_lacks_it_in_all_its_bases(tmp_path):
+    content = random.Random(0).randbytes(200 * PAGE_SIZE)
+    changes = {"a1": range(0, 50), "a2": range(40, 90), "b": range(45, 60)}
+    paths = {
+        name: write_basis(tmp_path / name, {"data": change_pages(content, indexes)})
+        for name, indexes in changes.items()
+    }
+    link = Link({"a": [paths["a1"], paths["a2"]], "b": [paths["b"]]})
+
+    await link.assert_restores(create_stream({"data": content}))
+
+    assert link.size // PAGE_SIZE == len(range(40, 60))
+
+
+async def test_basis_that_vanishes_after_the_answer_is_still_used(tmp_path):
+    files = {"data": random.Random(0).randbytes(8 * PAGE_SIZE)}
+    basis, calls = write_basis(tmp_path / "basis", files), iter(range(3))
+    link = Link({"a": [basis]}, disturb=lambda: next(calls) == 1 and shutil.rmtree(basis))
+
+    await link.assert_restores(create_stream(files))
+
+    assert link.size < PAGE_SIZE and not os.path.exists(basis)
+
+
+@pytest.mark.parametrize("name", ["../data", "{directory}/data"])
+async def test_file_outside_the_basis_is_not_read(tmp_path, name):
+    content = random.Random(0).randbytes(8 * PAGE_SIZE)
+    (tmp_path / "data").write_bytes(content)
+    link = Link({"a": [write_basis(tmp_path / "basis", {})]})
+
+    await link.assert_restores(create_stream({name.format(directory=tmp_path): content}))
+
+    assert link.size > len(content)
+
+
+async def test_compression_pauses_on_random_data_and_resumes_after_it(monkeypatch):
+    levels, create_delta = [], codec.create_delta
+    monkeypatch.setattr(codec, "create_delta", lambda *args: levels.append(args[-1]) or create_delta(*args))
+    link = Link({"a": []}, max_rate=4 * 10**6)
+
+    await link.assert_restores(
+        create_stream({"a": random.Random(0).randbytes(16 * MIB), "b": bytes(8 * MIB)})
+    )
+
+    assert levels[100:200].count(None) > 70 and None not in levels[-50:]
+    assert link.size < 17 * MIB
+
+
+async def test_donor_is_read_no_faster_than_a_multiple_of_the_link_limit():
+    link, started_at = Link({"a": []}, max_rate=MIB), time.monotonic()
+
+    await link.assert_restores(create_stream({"data": bytes(2 * MIB)}))
+
+    assert time.monotonic() - started_at > 0.9 * 2 / encoder.MAX_DATA_RATE_FACTOR
+
+
+@pytest.mark.parametrize("basis_block", [None, BasisBlock(bytearray(30), {0: (0, 10), 2: (20, 30)})])
+def test_delta_that_omits_an_unverified_page_is_refused(basis_block):
+    with pytest.raises(CloneStreamError, match="omits data that no basis has"):
+        codec.restore_block(codec.create_delta(bytes(30), 0, [(0, 20)], None), basis_block)
+
+
+def test_digests_depend_on_the_key():
+    extents = [Extent(0, PAGE_SIZE, "data", 0)]
+    first, second = (codec.create_offer(bytes(PAGE_SIZE), 0, extents, bytes([key] * 32)) for key in (1, 2))
+    assert first.digests != second.digests
+
+
+def test_extents_are_found_in_blocks_of_one_byte():
+    finder, stream = ExtentFinder(ENDPOINT.parse_stream()), create_stream({"a": b"123", "b": b"45"}, 2)
+    locations = [
+        (chr(value), extent.path, extent.offset)
+        for value in stream
+        for extent in finder.find_extents(bytes([value]))
+    ]
+    assert locations == [("1", "a", 0), ("2", "a", 1), ("3", "a", 2), ("4", "b", 0), ("5", "b", 1)]
+
+
+async def test_late_member_suspends_offers_until_it_has_caught_up():
+    offers, reports = OfferTracker(), dict.fromkeys("ab", MemberReport(has_basis=True))
+    first, second = offers.add_offer(0), offers.add_offer(1)
+    offers.add_answers(MemberReport(member="a", answers={0: frozenset({1})}), now=0)
+    offers.resolve_offers(reports, 100, ANSWER_TIMEOUT / 2)
+    assert offers.is_delta_possible and not first.done()
+
+    offers.resolve_offers(reports, 100, ANSWER_TIMEOUT)
+    assert not offers.is_delta_possible and first.result() == second.result() == frozenset()
+
+    offers.resolve_offers(dict.fromkeys("ab", MemberReport(has_basis=True, consumed_offset=100)), 200, 9)
+    assert offers.is_delta_possible
