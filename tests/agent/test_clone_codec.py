@@ -135,7 +135,7 @@ async def test_stream_is_restored_whatever_happens_to_the_bases(tmp_path, seed):
 
 async def test_page_is_sent_if_any_member_lacks_it_in_all_its_bases(tmp_path):
     content = random.Random(0).randbytes(200 * PAGE_SIZE)
-    changes = {"a1": range(0, 50), "a2": range(40, 90), "b": range(45, 60)}
+    changes = {"a1": range(50), "a2": range(40, 90), "b": range(45, 60)}
     paths = {
         name: write_basis(tmp_path / name, {"data": change_pages(content, indexes)})
         for name, indexes in changes.items()
@@ -169,15 +169,15 @@ async def test_file_outside_the_basis_is_not_read(tmp_path, name):
 
 
 async def test_compression_pauses_on_random_data_and_resumes_after_it(monkeypatch):
-    levels, create_delta = [], codec.create_delta
-    monkeypatch.setattr(codec, "create_delta", lambda *args: levels.append(args[-1]) or create_delta(*args))
+    attempts, create_delta = [], codec.create_delta
+    monkeypatch.setattr(codec, "create_delta", lambda *args: attempts.append(args[-1]) or create_delta(*args))
     link = Link({"a": []}, max_rate=4 * 10**6)
 
     await link.assert_restores(
         create_stream({"a": random.Random(0).randbytes(16 * MIB), "b": bytes(8 * MIB)})
     )
 
-    assert levels[100:200].count(None) > 70 and None not in levels[-50:]
+    assert attempts[100:200].count(False) > 70 and all(attempts[-50:])
     assert link.size < 17 * MIB
 
 
@@ -192,7 +192,7 @@ async def test_donor_is_read_no_faster_than_a_multiple_of_the_link_limit():
 @pytest.mark.parametrize("basis_block", [None, BasisBlock(bytearray(30), {0: (0, 10), 2: (20, 30)})])
 def test_delta_that_omits_an_unverified_page_is_refused(basis_block):
     with pytest.raises(CloneStreamError, match="omits data that no basis has"):
-        codec.restore_block(codec.create_delta(bytes(30), 0, [(0, 20)], None), basis_block)
+        codec.restore_block(codec.create_delta(bytes(30), 0, [(0, 20)], False), basis_block)
 
 
 def test_digests_depend_on_the_key():

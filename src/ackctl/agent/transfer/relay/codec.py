@@ -20,6 +20,8 @@ DIGEST_SIZE = 16
 """The digests are 0.1% of the data: 2 GB of 2 TB."""
 KEY_SIZE = 32
 FRAME_LENGTH_SIZE = 4
+COMPRESSION_LEVEL = 1
+"""Levels up to 9 shrink InnoDB pages no further, at up to 8 times the CPU time."""
 MIN_COMPRESSION_RATIO = 1.05
 
 Buffer = bytes | bytearray | memoryview
@@ -71,7 +73,7 @@ class BasisBlock(Struct, frozen=True):
 
 class _ZstdContexts(threading.local):
     def __init__(self) -> None:
-        self.compressors: dict[int, zstandard.ZstdCompressor] = {}
+        self.compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
         self.decompressor = zstandard.ZstdDecompressor()
 
 
@@ -137,15 +139,12 @@ def create_offer(block: bytes, block_offset: int, extents: list[Extent], key: by
     return Offer(block_offset, len(block), key, extents, digests)
 
 
-def create_delta(block: bytes, block_offset: int, omitted_spans: list[Span], level: int | None) -> Delta:
-    """`level` is zstd's, or None for no attempt to compress."""
+def create_delta(block: bytes, block_offset: int, omitted_spans: list[Span], may_compress: bool) -> Delta:
     view = memoryview(block)
     gaps = _iterate_gaps(omitted_spans, len(block))
     payload = b"".join([view[start:end] for start, end in gaps]) if omitted_spans else block
-    if level is not None:
-        if level not in _CONTEXTS.compressors:
-            _CONTEXTS.compressors = {level: zstandard.ZstdCompressor(level)}
-        compressed = _CONTEXTS.compressors[level].compress(payload)
+    if may_compress:
+        compressed = _CONTEXTS.compressor.compress(payload)
         if len(compressed) * MIN_COMPRESSION_RATIO <= len(payload):
             return Delta(block_offset, len(block), omitted_spans, True, memoryview(compressed))
     return Delta(block_offset, len(block), omitted_spans, False, memoryview(payload))

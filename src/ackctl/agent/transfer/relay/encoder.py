@@ -14,7 +14,6 @@ from ackctl.agent.transfer.relay.pacing import TokenBucket
 from ackctl.engines.clone_stream import StreamParser
 
 THREAD_COUNT = 4
-COMPRESSION_LEVEL = 1
 MAX_BLOCK_SIZE = 1024**2
 BLOCK_DURATION = 0.02
 """A block is at most this many seconds of the cap, so that a slow clone progresses evenly."""
@@ -131,11 +130,11 @@ class StreamEncoder:
         if extents and self._offers.is_delta_possible and self._offer_backoff.begin_attempt():
             omitted_spans = await self._offer_block(block, offset, extents)
             self._offer_backoff.add_result(bool(omitted_spans))
-        level = COMPRESSION_LEVEL if self._compression_backoff.begin_attempt() else None
+        may_compress = self._compression_backoff.begin_attempt()
         delta = await asyncio.get_running_loop().run_in_executor(
-            self._executor, codec.create_delta, block, offset, omitted_spans, level
+            self._executor, codec.create_delta, block, offset, omitted_spans, may_compress
         )
-        if level is not None and (delta.is_compressed or len(delta.payload) >= PAGE_SIZE):
+        if may_compress and (delta.is_compressed or len(delta.payload) >= PAGE_SIZE):
             self._compression_backoff.add_result(delta.is_compressed)
         return codec.encode_frame(delta)
 
