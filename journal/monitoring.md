@@ -63,3 +63,10 @@ kills processes, was not repeated.
 `tests/monitoring/test_controller_memory.py` allows 480 new blocks in 160 resizes. It measured -77, and 1,746 when the
 controller kept each resize's measurement. It does not notice a deleted instance's observation that is never dropped,
 probably because the cluster then unsubscribes from that host.
+
+## p99 for autocommit clients
+
+Only `COMMIT` digests were read, so autocommit clients had no p99. A digest does not say whether its statements committed. The statement
+and transaction histories do, but they end with a connection, which excludes clients that connect for each write. Adding every digest that changes rows
+would dilute the percentile with the fast statements inside transactions. The rank therefore counts from the slowest sample, as 1% of the
+transactions: further samples can only raise the result.

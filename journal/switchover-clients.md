@@ -161,3 +161,30 @@ The series before these also had one stall of 60 above the target, so the margin
 |---|---|---|---|
 | 32e0300, several threads | 68.5, 64.5, 66.5 | **112**, 81, 98 | 113, 119, 138 |
 | 4bb1b36, one thread | 67, 68.5, 58.5 | 91, 85, 90 | 93, 88, 90 |
+
+## Sessions on a suspended primary
+
+A primary whose host was suspended answered 24 of 24 reads on open connections with stale rows when it resumed, because `mysqld` checks
+no lease. Only the proxy can prevent that. The options, of which only the last was built:
+
+| Option | Why it lost |
+|---|---|
+| `on-marked-down shutdown-sessions` | It also fires in a switchover and when an agent restarts, and gives running writes an unknown outcome. `disable-on-404` spares the switchover, but not the restart. |
+| End sessions when the check times out | The timeout would have to be under the 2 s grant, so an agent that is starved for 1 s would fail writes on a healthy primary. |
+| `ackctl haproxy` ends them | It polls once a second, and is not ordered with the successor's check. |
+| A Lua task that polls the servers' states | HAProxy 2.6 has no server events, and `get_stats` builds about 100 fields for each of 18 slots for each cluster. |
+| A second step in the successor's health check | Chosen. The agent names the deposed primaries in a header, a Lua service ends their sessions, and only then does the check pass. |
+
+An HAProxy process that a reload has replaced runs no checks, so its sessions are not covered.
+
+## Errors 2013 and 1184 in planned work
+
+Both came at random in `test_clients_through_haproxy.py`.
+
+- **2013 in a refresh** recurred in 1 of 1 full runs under load. The event log showed the former primary stopped 0.2 s after the promotion.
+  The drain waits 1 s for load balancers only if a check has passed lately, and only `/replica` counted. A former primary that is removed at
+  once never passes that check, so it closed the connections that HAProxy had just routed to it. Both checks now count.
+- **1184 in switchovers** did not recur. The first guess was a stale lease expiry on an instance that is promoted again, but the demotion
+  removes it. A trace of every drain showed one in each of 5 runs: at a cluster's creation the primary has no lease, so a replica drains itself
+  for 0.21 to 0.25 s after it serves, while the cluster was reported `ready`. The test's only login without a retry follows that. The
+  observation now carries the drain, and the cluster is not ready during it. That this caused the reported failure is inferred, not observed.

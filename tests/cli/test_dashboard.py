@@ -1,6 +1,7 @@
 """The dashboard in Chromium: 400 scripted clusters behind the real authentication."""
 
 import re
+import time
 from types import SimpleNamespace
 
 import aiohttp
@@ -11,11 +12,12 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from ackctl.api import types as api
+from ackctl.api.rollouts import RolloutsResponse
 from ackctl.controller.http import dashboard
 from ackctl.controller.http.selection import select_clusters
 from ackctl.transport.server import create_application, start_server
 from ackctl.transport.settings import SecuritySettings
-from tests.support.api_statuses import CLONE, FLEET, create_status
+from tests.support.api_statuses import CLONE, FLEET, ROLLOUT, create_status
 from tests.support.browser import expect_texts, open_page
 
 MARKUP = "<b>bold</b>"
@@ -41,7 +43,7 @@ async def fleet(tmp_path):
         create_status("search", "blocked"),
         create_status("wallet", "degraded", writes="refused", reason=MARKUP, next_action="add a host"),
     ]
-    fleet = SimpleNamespace(clusters=clusters, token_path=tmp_path / "read")
+    fleet = SimpleNamespace(clusters=clusters, history=HISTORY, summary=FLEET, token_path=tmp_path / "read")
 
     async def handle_request(request):
         cluster = request.query.get("cluster")
@@ -55,9 +57,10 @@ async def fleet(tmp_path):
         )
         responses = {
             api.STATUS.path: api.StatusResponse(clusters=fleet.clusters),
-            api.FLEET.path: FLEET,
+            api.FLEET.path: fleet.summary,
+            api.ROLLOUTS.path: RolloutsResponse(rollouts=()),
             api.EVENTS.path: api.EventsResponse(events=(event,), cursor=1),
-            api.HISTORY.path: HISTORY,
+            api.HISTORY.path: fleet.history,
         }
         return web.Response(body=msgspec.json.encode(responses[request.path]))
 
@@ -101,23 +104,25 @@ async def test_outages_come_first_and_the_selection_stays(page, fleet):
     await expect(page.locator("h2")).to_contain_text("wallet")
 
 
-async def test_filter_selects_what_the_cli_selects(page, fleet):
+async def test_filter_matches_every_term_and_patterns_as_the_cli_does(page, fleet):
     stored = {
         cluster.name: SimpleNamespace(record=SimpleNamespace(spec=cluster.spec, is_tombstone=False))
         for cluster in fleet.clusters
     }
     selections = [
         ([], ["shard=1"]),
-        (["orders-1"], []),
         (["orders-*"], []),
-        (["orders-?", "wallet"], []),
-        (["orders-[1-3]", "orders-1[!0-7]"], []),
+        (["orders-?"], []),
+        (["orders-[1-3]"], []),
+        (["orders-1[!0-7]"], []),
         (["orders-1*"], ["shard=1"]),
     ]
     expected = {
         " ".join(names + labels): select_clusters(stored, names, labels) for names, labels in selections
     }
-    expected |= {"db-4": ["payments"], "db": [], "blocked": ["search"], "orders.1 ( [9-0] \\": []}
+    expected |= {"db-4": ["payments"], "blocked": ["search"], "orders.1": [], "(": [], "[9-0]": [], "\\": []}
+    expected |= {"ALL": ["wallet"], "refused": ["wallet"], "orders-* blocked": [], "Sea* blocked": ["search"]}
+    expected |= {"Orders-39": ["orders-39", *(f"orders-{index}" for index in range(390, 397))]}
     for text, expected_names in expected.items():
         await page.get_by_label("Filter").fill(text)
         assert sorted(await page.locator(".row strong").all_text_contents()) == expected_names, text
@@ -157,6 +162,44 @@ async def test_details_are_complete_and_readable_on_a_phone(page, fleet):
 
     await page.get_by_text("1 of 1 host reachable").click()
     await expect_texts(page.locator(".hosts tbody"), "db-1", "5 TB", "8 TB")
+
+
+async def test_plot_keeps_milliseconds_readable_beside_a_stall_and_has_a_readout(page, fleet):
+    stall = replace(HISTORY.points[-10], commit_p99=9.0)
+    fleet.history = replace(HISTORY, points=(*HISTORY.points[:-10], stall, *HISTORY.points[-9:]))
+    await expect(page.locator(".y-axis span")).to_have_text(["10 s", "1 s", "100 ms", "10 ms", "1 ms"])
+    await expect(page.locator("output")).to_have_text("00:14:50: commit p99 4 ms, mean ack wait 1.5 ms")
+    bounds = await page.locator("svg").bounding_box()
+    for seconds, text in [(805, "00:13:20: commit p99 9 s"), (105, "outage"), (450, "unobserved")]:
+        await page.locator("svg").hover(position={"x": bounds["width"] * seconds / 900, "y": 10})
+        await expect(page.locator("output")).to_contain_text(text)
+
+
+async def test_phone_shows_a_halted_rollout_and_the_stale_banner_without_scrolling(page, fleet):
+    halted = replace(ROLLOUT, ready_by=1.9e9, next_action="resume it", description="resize " + "x, " * 60)
+    running = [replace(ROLLOUT, name=f"resize-{index}", state="changing") for index in range(3)]
+    fleet.summary = replace(FLEET, rollouts=(*running, halted))
+    await page.set_viewport_size({"width": 360, "height": 640})
+    for text in ("halted", "deadline 2030-03-17", "Next action: resume it"):
+        await expect(page.locator("#rollouts").get_by_text(text)).to_be_in_viewport(ratio=0.9)
+    await page.get_by_role("button", name="Older").scroll_into_view_if_needed()
+    await fleet.server.close()
+    await expect(page.get_by_role("alert")).to_be_in_viewport(ratio=0.9)
+    await fleet.start_controller(fleet.server.address)
+
+
+async def test_refresh_keeps_the_selected_text_and_the_focus_and_shows_a_failover(page, fleet):
+    await page.locator('.row[href="#orders-7"]').focus()
+    title = await page.locator(".instance strong").nth(1).element_handle()
+    await title.evaluate("element => getSelection().selectAllChildren(element)")
+    wallet = fleet.clusters[-1]
+    instances = tuple(replace(instance, lag_seconds=7.0) for instance in reversed(wallet.instances))
+    fleet.clusters[-1] = replace(wallet, instances=instances)
+    fleet.clusters[7] = create_status("orders-7", "blocked", failed_over_at=time.time() - 60)
+    await expect(page.locator(".replicas")).to_contain_text("lag 7 s")
+    await expect(page.locator(".row").nth(1)).to_be_focused()
+    await expect(page.locator(".row", has_text="failed over at")).to_have_attribute("href", "#orders-7")
+    assert await page.evaluate("getSelection().toString()") == "wallet-2"
 
 
 async def test_page_distinguishes_a_stopped_controller_from_a_revoked_token(page, fleet):

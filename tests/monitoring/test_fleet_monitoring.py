@@ -15,16 +15,21 @@ from ackctl.agent.settings import AgentSettings
 from ackctl.agent.supervision.host import open_host
 from ackctl.api import types as api
 from ackctl.api.client import Client, ClientSettings
+from ackctl.api.rollouts import RolloutOptions
 from ackctl.config.spec import HostSpec
 from ackctl.controller.main import serve_controller
 from ackctl.controller.settings import ControllerSettings
 from ackctl.lab.fleet import FleetOptions, LocalFleet
+from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.local.nodes import ACKCTL_COMMAND
 from ackctl.lab.waiting import wait_until
 from ackctl.store import StoreSettings
+from ackctl.transport.addresses import parse_address
 from ackctl.transport.certificates import create_authority, issue_certificate
 from ackctl.transport.client import create_session
 from ackctl.transport.settings import SecuritySettings
+from benchmarks.clients.applications import run_threads
+from benchmarks.clients.deployment import Frontend
 from benchmarks.fleet.in_memory.fleet import InMemoryFleet
 from tests.support.browser import expect_texts, open_fleet_page, open_page
 from tests.support.fleet_files import format_fleet_file
@@ -67,10 +72,59 @@ async def test_dashboard_of_400_clusters_on_two_controllers(tmp_path):
         fleet.client.call(api.RESIZE, api.ResizeRequest(clusters=(name,), replicas=3))
         async with open_fleet_page(fleet) as page:
             await expect(page.locator("#counts > *")).to_have_text(["400 clusters", "400 ready"])
-            await page.get_by_label("Filter").fill(name)
+            await page.get_by_label("Filter").fill(f"[c]{name[1:]}")
             await page.locator(".row").click()
             await expect_texts(page.locator("#detail"), "Working ackers32 spare", "Generation 2, complete")
             await expect(page.locator("path.observed")).to_have_attribute("d", re.compile("^M"))
+
+
+async def test_finished_rollout_is_shown_with_its_deadline_events_and_clusters(start_fleet):
+    fleet = start_fleet(format_fleet_file("a", "b", replicas=2, sim={"data_size": "1MiB"}), host_count=3)
+    options = RolloutOptions(canary_duration=0, max_latency=60, ready_by=time.time() + 25)
+    request = api.ResizeRequest(clusters=("*",), ack_count=2, rollout=options)
+    name = fleet.client.call(api.RESIZE, request).rollout.name
+    outcome = re.compile("^completed.*(on time, .* before the deadline|it was ready .* after ready_by)")
+    async with open_fleet_page(fleet) as page:
+        await expect(page.locator(".membership")).to_contain_text(f"Rollout {name} is ")
+        await page.locator(".membership a").click()
+        await expect(page.locator("#detail .rollout")).to_contain_text(outcome)
+        await expect_texts(page.locator(".events"), f"rollout {name}: completed", f"b resize: rollout={name}")
+        await page.locator(".entries").get_by_role("link", name="b").click()
+        await expect_texts(page.locator("#detail"), "is completed; this cluster is done", "ack_count 1 → 2")
+        await expect(page.locator("#rollouts")).to_contain_text(outcome)
+
+
+@pytest.mark.mysql
+async def test_mysql_fleet_with_autocommit_clients_shows_p99_and_the_size_of_a_suspended_replica(start_fleet):
+    fleet = start_fleet(format_fleet_file(engine="mysql", ack_floor=1), host_count=3)
+    primary, replica, _ = fleet.get_status("payments").instances
+    host, port = parse_address(primary.address)
+    frontend = Frontend(port, ensure_application_account(fleet.directory), host)
+    frontend.run_query("CREATE TABLE item (id SERIAL)")
+
+    def insert_rows(is_stopped):
+        with frontend.open_connection() as connection:
+            while not is_stopped.wait(0.005):
+                connection.query("INSERT INTO item VALUES ()")
+
+    async with open_fleet_page(fleet) as page:
+        with run_threads(insert_rows):
+            await expect(page.locator(".figures")).to_contain_text(re.compile(r"\d\d+ commits/s, p99 \d"))
+            fleet.run_command("resize", "payments", "--ack-count", "2", "--wait")
+            await expect(page.locator(".report")).to_contain_text(re.compile(r"Commit p99[\d.]+\sm?s before"))
+        fleet.find_process(replica.name).suspend()
+        card = page.locator(".instance", has_text=replica.name)
+        await expect(card).to_contain_text(re.compile(r"unresponsive.*\sMB data"))
+
+
+def test_hold_returns_once_it_is_in_effect_while_the_cluster_is_blocked(start_fleet):
+    fleet = start_fleet(format_fleet_file(sim={"data_size": "1MiB"}), host_count=3)
+    replica = fleet.get_status("payments").instances[1].name
+    fleet.run_command("resize", "payments", "--replicas", "3")
+    for command, expected in [("hold", True), ("unhold", False)]:
+        fleet.run_command(command, "payments", replica, "--wait")
+        status = fleet.get_status("payments")
+        assert status.instances[1].is_held is expected and status.state != "ready"
 
 
 def test_history_survives_the_move_of_a_cluster_to_another_controller(start_fleet):

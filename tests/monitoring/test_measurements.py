@@ -125,10 +125,16 @@ def test_meter_reports_the_tail_and_survives_a_reset_of_the_counters():
     assert add_status(1, 8000, counts).baseline_p99 == pytest.approx(0.0525, rel=0.01)
     totals = add_status(2, 8001, {0.001: 1}, is_gate_open=False).totals
     assert (sum(totals.histogram), totals.compute_mean_ack_wait()) == (1000, 0.001)
-    # Transactions in autocommit mode are in no histogram.
+    # Most of these transactions are in no histogram.
     statistics = add_status(3, 9000, {0.001: 2})
     assert (statistics.recent_p99, statistics.totals.closed_seconds) == (None, 1)
     assert add_status(60, 9000, {0.001: 2}).totals.observed_seconds == 3
+
+
+@pytest.mark.parametrize("statement_count", [0, 100_000])
+def test_statements_inside_transactions_do_not_lower_p99(statement_count):
+    histogram = create_histogram([(0.0001, statement_count), (0.001, 980), (0.1, 20)])
+    assert CommitTotals(histogram=histogram, histogram_transaction_count=1000).compute_p99() == 0.1
 
 
 def test_growth_from_1_to_8_replicas_has_one_estimate():
@@ -159,7 +165,7 @@ def run_resize(cluster, passes):
         view = create_view(cluster, {1: {"commit_statistics": meter_id and statistics}}, now)
         measurement = reporter.update_measurement(stored, view, SimpleNamespace(steps=()))
         stored = replace(stored, resize_measurement=measurement)
-    return describe_report(reporter.create_report(measurement, now))
+    return describe_report(reporter.create_report(measurement, cluster.record, now))
 
 
 def test_report_is_complete_after_a_controller_restart_and_names_every_gap(cluster):
@@ -177,6 +183,24 @@ def test_report_is_complete_after_a_controller_restart_and_names_every_gap(clust
     assert "p99 unknown before, unknown during" in text and "refused writes: unknown" in text
 
 
+@pytest.mark.parametrize(
+    ("is_cancelled", "expected_start"), [(False, "replicas 2->3, added db-4; took"), (True, "took")]
+)
+def test_report_names_the_change_and_its_cancellation(is_cancelled, expected_start):
+    cluster = PlannedCluster()
+    stored = StoredCluster(record=cluster.record)
+    cluster.declare(replicas=3)
+    stored = stored.declare_record(cluster.record, is_resize=True)
+    if is_cancelled:
+        cluster.run_for(0.1)
+        cluster.record = commands.cancel_resize(cluster.record)
+        stored = stored.declare_record(cluster.record, is_resize=False)
+    cluster.run_for(10)
+    report = ResizeReporter().create_report(stored.resize_measurement, cluster.record, cluster.now)
+    assert report.is_cancelled == is_cancelled
+    assert describe_report(report).startswith(expected_start)
+
+
 def test_report_separates_the_time_of_a_pause(cluster):
     reporter, measurement = ResizeReporter(), ResizeMeasurement(started_at=0)
     for now, is_paused in ((10, True), (20, True), (50, False)):
@@ -186,7 +210,7 @@ def test_report_separates_the_time_of_a_pause(cluster):
         measurement = reporter.update_measurement(
             stored, create_view(cluster, {}, now), SimpleNamespace(steps=())
         )
-    assert reporter.create_report(measurement, 60).held_seconds == 40
+    assert reporter.create_report(measurement, cluster.record, 60).held_seconds == 40
 
 
 @pytest.mark.parametrize(

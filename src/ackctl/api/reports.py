@@ -14,6 +14,12 @@ class RemovalReport(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 class ResizeReport(Struct, frozen=True, kw_only=True):
     """A value that is None is unknown."""
 
+    changed_counts: dict[str, tuple[int, int]] = {}
+    """For `replicas`, `ack_count` and `ack_floor`, where they have changed: the old and the new value."""
+    added_instances: tuple[str, ...] = ()
+    removed_instances: tuple[str, ...] = ()
+    """Both omit the instances that the resize has added and removed again."""
+    is_cancelled: bool = False
     started_at: float
     seconds: float
     held_seconds: float

@@ -2,6 +2,7 @@
 
 import re
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +53,7 @@ def submit_change(
     verbose: bool = False,
     wait: bool = False,
     timeout: float | None = None,
+    is_done: Callable[[types.ClusterStatus], bool] | None = None,
     **fields: Any,
 ) -> list[types.ClusterStatus]:
     """Send a request with `fields` and print the result. Return the clusters that `wait` found ready."""
@@ -71,7 +73,7 @@ def submit_change(
     timeout = follow_rollout(client, response.rollout, timeout, uses_stderr=as_json)
     if not generations:
         return []
-    ready = wait_until_ready(client, WaitTarget(generations=generations), timeout)
+    ready = wait_until_ready(client, WaitTarget(generations=generations, is_done=is_done), timeout)
     click.echo(format_completion(ready, generations), err=as_json)
     return ready
 

@@ -14,6 +14,22 @@ _request_options = options.combine_decorators(
 )
 
 
+def _submit_hold(cluster: str, instance: str, duration: float, **arguments: Any) -> None:
+    """A hold delays removals and switchovers, so the cluster need not become ready while it lasts."""
+
+    def is_confirmed(status: types.ClusterStatus) -> bool:
+        return all(item.is_held is (duration > 0) for item in status.instances if item.name == instance)
+
+    submit_change(
+        types.HOLD,
+        clusters=(cluster,),
+        instance=instance,
+        duration=duration,
+        is_done=is_confirmed,
+        **arguments,
+    )
+
+
 @click.command("hold")
 @options.cluster_argument
 @click.argument("instance")
@@ -22,9 +38,9 @@ _request_options = options.combine_decorators(
 )
 @options.wait_options
 @_request_options
-def hold_instance(cluster: str, **arguments: Any) -> None:
+def hold_instance(**arguments: Any) -> None:
     """Let a backup tool stop a replica's applier. The replica keeps acking, and is not replaced."""
-    submit_change(types.HOLD, clusters=(cluster,), **arguments)
+    _submit_hold(**arguments)
 
 
 @click.command("unhold")
@@ -32,9 +48,9 @@ def hold_instance(cluster: str, **arguments: Any) -> None:
 @click.argument("instance")
 @options.wait_options
 @_request_options
-def end_hold(cluster: str, **arguments: Any) -> None:
+def end_hold(**arguments: Any) -> None:
     """End the hold of a replica, and start its applier."""
-    submit_change(types.HOLD, clusters=(cluster,), duration=0.0, **arguments)
+    _submit_hold(duration=0.0, **arguments)
 
 
 @click.command("skip-wait")

@@ -28,6 +28,8 @@ class WaitTarget:
     selection: types.Selection = field(default_factory=types.Selection)
     generations: Mapping[str, int] = field(default_factory=dict)
     """If not empty, only these clusters count, and only at these generations or later ones."""
+    is_done: Callable[[ClusterStatus], bool] | None = None
+    """Replaces readiness, for a command whose effect does not depend on the cluster's other work."""
     is_complete: Callable[[], bool] = lambda: True
     """A further condition, checked once the clusters are ready."""
 
@@ -74,7 +76,9 @@ def _poll_clusters(
     selection = target.selection
     names = tuple(target.generations) if len(target.generations) <= MAX_QUERY_NAMES else ()
     request = types.WaitRequest(
-        clusters=names or selection.clusters, labels=selection.labels, timeout=round(timeout, 3)
+        clusters=names or selection.clusters,
+        labels=selection.labels,
+        timeout=0.0 if target.is_done else round(timeout, 3),
     )
     clusters = client.call(types.WAIT, request, deadline=deadline).clusters
     return [cluster for cluster in clusters if not target.generations or cluster.name in target.generations]
@@ -82,6 +86,8 @@ def _poll_clusters(
 
 def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
     """Lag does not prolong the wait for a change: the planner reports it only when nothing else is left."""
+    if target.is_done:
+        return target.is_done(cluster)
     is_done = cluster.state in types.CONVERGED_STATES or (
         bool(target.generations) and cluster.reason_code == "replica_lagging"
     )

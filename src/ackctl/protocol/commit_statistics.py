@@ -11,8 +11,8 @@ from msgspec import Struct
 MIN_LATENCY = 1e-5
 BUCKETS_PER_DECADE = 25
 MAX_BUCKET_INDEX = 175
-MAX_SAMPLE_FACTOR = 2
-"""A histogram with this factor more or fewer samples than there were transactions does not describe them."""
+MIN_SAMPLE_SHARE = 0.5
+"""A histogram with fewer samples for each transaction does not describe the transactions."""
 
 Histogram = tuple[int, ...]
 """Counts by bucket index. Each bucket's upper bound is 9.6% above the previous one."""
@@ -53,11 +53,16 @@ class CommitTotals(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.add_totals(other, sign=-1)
 
     def compute_p99(self) -> float | None:
-        """Return the upper bound of the bucket that holds the percentile."""
+        """Return the upper bound of the bucket that holds the percentile.
+
+        The histogram can include statements that commit nothing. The rank therefore counts from the slowest
+        sample, by the number of transactions, so that such statements cannot lower the result.
+        """
         count, transaction_count = sum(self.histogram), self.histogram_transaction_count
-        if not (count and count / MAX_SAMPLE_FACTOR <= transaction_count <= count * MAX_SAMPLE_FACTOR):
+        if not 0 < transaction_count * MIN_SAMPLE_SHARE <= count:
             return None
-        return get_bucket_bound(bisect.bisect_left(list(itertools.accumulate(self.histogram)), 0.99 * count))
+        rank = count - 0.01 * min(count, transaction_count)
+        return get_bucket_bound(bisect.bisect_left(list(itertools.accumulate(self.histogram)), rank))
 
     def compute_mean_ack_wait(self) -> float | None:
         return self.ack_wait_seconds / self.ack_wait_count if self.ack_wait_count else None

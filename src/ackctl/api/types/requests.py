@@ -41,6 +41,7 @@ class WaitRequest(Selection, frozen=True, kw_only=True):
 
 class EventsRequest(Request, frozen=True, kw_only=True):
     cluster: Name | None = None
+    rollout: Annotated[Name | None, Meta(description="Selects the events that name this rollout.")] = None
     after: Annotated[
         Annotated[int, Meta(ge=0, le=2**62)] | None,
         Meta(
@@ -65,6 +66,9 @@ class HistoryRequest(Request, frozen=True, kw_only=True):
 
 
 class RolloutsRequest(Request, frozen=True, kw_only=True):
+    cluster: Annotated[
+        Name | None, Meta(description="Selects the rollouts that include this cluster, and lists only it.")
+    ] = None
     rollout: Annotated[
         Name | None,
         Meta(

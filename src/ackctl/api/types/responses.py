@@ -97,6 +97,9 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     is_draining: Annotated[
         bool, Meta(description="The replica refuses readers, because it lags or has lost its source.")
     ] = False
+    is_held: Annotated[
+        bool | None, Meta(description="None until the agent has confirmed the instance's configuration.")
+    ] = False
     busy_with: Annotated[
         str | None, Meta(description="The long statement or the lock that holds the applier.")
     ] = None
@@ -176,6 +179,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
             "restore."
         ),
     ] = 0
+    failed_over_at: Annotated[float | None, Meta(description="When a failover last ended.")] = None
     queue_position: Annotated[
         int | None,
         Meta(description="The position of the cluster's first clone that waits for a budget, from 1."),
@@ -255,6 +259,7 @@ class FleetResponse(Struct, frozen=True, kw_only=True):
     clone_count: int
     queued_clone_count: int
     rollouts: Annotated[tuple[RolloutStatus, ...], Meta(description="The unfinished ones.")] = ()
+    last_finished_rollout: Annotated[RolloutStatus | None, Meta(description="Of the last 24 hours.")] = None
     is_store_available: Annotated[bool, Meta(description="The store answers reads and accepts writes.")]
     is_store_full: Annotated[
         bool, Meta(description="If False, the other fields are the last known state.")

@@ -84,7 +84,7 @@ class QueryService:
         return api.StatusResponse(
             clusters=tuple(add_rollouts(status, rollouts, is_wait=False) for status in statuses),
             rollouts=tuple(
-                create_rollout_status(rollout, time.time(), lists_clusters=False)
+                create_rollout_status(rollout, time.time(), ())
                 for rollout in rollouts
                 if any(status.name in rollout.entries for status in statuses)
             ),
@@ -96,9 +96,10 @@ class QueryService:
         if request.rollout is not None and request.rollout not in stored:
             raise create_not_found_error("rollout", request.rollout, stored)
         statuses = (
-            create_rollout_status(value.rollout, time.time())
+            create_rollout_status(value.rollout, time.time(), (request.cluster,) if request.cluster else None)
             for name, value in stored.items()
             if request.rollout in (None, name)
+            and (request.cluster is None or request.cluster in value.rollout.entries)
         )
         return RolloutsResponse(rollouts=tuple(sorted(statuses, key=lambda status: status.created_at)))
 
@@ -135,6 +136,7 @@ class QueryService:
             request.after,
             before=request.before,
             kinds=request.kinds,
+            rollout=request.rollout,
         )
         if request.timeout:
             await cache.updates.wait_until(
@@ -187,7 +189,15 @@ class QueryService:
         cluster_counts = Counter(
             membership.get_owner(name).address for name in clusters if membership.has_joined
         )
+        last_rollout = max(
+            (stored.rollout for stored in self._cache.rollouts.values.values() if stored.rollout.is_finished),
+            key=lambda rollout: rollout.finished_at or 0.0,
+            default=None,
+        )
         return api.FleetResponse(
+            last_finished_rollout=create_rollout_status(last_rollout, time.time(), ())
+            if last_rollout
+            else None,
             hosts=tuple(
                 api.HostStatus(
                     name=name,
@@ -215,7 +225,7 @@ class QueryService:
             clone_count=resources.ledger.count_claims(FLEET_CLONE_POOL),
             queued_clone_count=len(resources.queue),
             rollouts=tuple(
-                create_rollout_status(rollout, time.time(), lists_clusters=False)
+                create_rollout_status(rollout, time.time(), ())
                 for rollout in self._cache.list_unfinished_rollouts()
             ),
             is_store_available=revision is not None and write_error is None,

@@ -108,6 +108,7 @@ def create_cluster_status(
         commit_rate=(primary.apply_rate if primary else 0.0) if is_rate_known else UNSET,
         remaining_seconds=estimate_remaining_seconds(view, queued_clones) if is_progressing else None,
         discard_count=cluster.discard_count,
+        failed_over_at=cluster.failed_over_at,
         queue_position=min(map(resources.get_position, cluster.queued_clones), default=None),
         controller=controller,
         retained_copies=create_retained_statuses(ClusterView(record, observations, time.time()), resources),
@@ -158,9 +159,12 @@ def _create_instance_status(
         warnings=observation.warnings,
         lag_seconds=observation.lag_seconds,
         is_draining=(isinstance(role, ReplicaRole) and role.draining) or observation.refuses_readers,
+        is_held=instance.configuration.is_held
+        if observation.confirmed_version == instance.configuration.version
+        else None,
         busy_with=observation.get_apply_detail(),
         apply_rate=observation.apply_rate,
-        data_size=observation.data_size,
+        data_size=observation.data_size or (_estimate_data_size(disk) if disk and instance.has_data else 0),
         clone=_create_clone_status(instance, observation, queued_clone, stalled_seconds),
         disk=disk,
         replacement_cause=instance.replacement_cause,
@@ -168,6 +172,11 @@ def _create_instance_status(
         or (observation.clone.error if observation.clone else None)
         or instance.clone_error,
     )
+
+
+def _estimate_data_size(disk: InstanceDiskStatus) -> int:
+    """The agent measures the files also while the engine does not answer."""
+    return max(0, disk.total_size - disk.log_size - disk.relay_log_size)
 
 
 def _create_clone_status(

@@ -18,6 +18,10 @@ class StoredTotals(CommitTotals, frozen=True, forbid_unknown_fields=True):
 class ResizeMeasurement(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     started_at: float
     """The time of the command. One that supersedes an unfinished resize continues its measurement."""
+    initial_counts: dict[str, int] = {}
+    """The declared counts before that command."""
+    initial_instances: tuple[str, ...] = ()
+    is_cancelled: bool = False
     estimated_seconds: float | None = None
     held_seconds: float = 0.0
     held_since: float | None = None

@@ -53,14 +53,26 @@ class ResizeReporter:
             return replace(measurement, held_since=None, held_seconds=held_seconds)
         return measurement
 
-    def create_report(self, measurement: ResizeMeasurement, now: float) -> ResizeReport:
+    def create_report(
+        self, measurement: ResizeMeasurement, record: ClusterRecord, now: float
+    ) -> ResizeReport:
         totals, seconds = self._get_totals(measurement), max(0.0, now - measurement.started_at)
         shortfall = seconds - totals.observed_seconds
         is_partial = measurement.has_meter_changed or not measurement.meter_id or shortfall > MAX_REPORT_DELAY
         refused_count = totals.refused_write_count if measurement.meter_id else None
         if refused_count is None and not (is_partial or totals.closed_seconds):
             refused_count = 0
+        names = [name for name, instance in record.instances.items() if not instance.is_removed]
+        initial_names = measurement.initial_instances or names
         return ResizeReport(
+            changed_counts={
+                field: (count, getattr(record.spec, field))
+                for field, count in measurement.initial_counts.items()
+                if count != getattr(record.spec, field)
+            },
+            added_instances=tuple(name for name in names if name not in initial_names),
+            removed_instances=tuple(name for name in initial_names if name not in names),
+            is_cancelled=measurement.is_cancelled,
             started_at=measurement.started_at,
             seconds=seconds,
             held_seconds=measurement.held_seconds,
@@ -141,7 +153,11 @@ def describe_report(report: ResizeReport) -> str:
     if report.estimated_seconds is not None:
         duration += f" (estimate {_format_seconds(report.estimated_seconds)})"
     count, qualifier = report.refused_write_count, "at least " if report.is_partial else ""
+    changes = [f"{field} {old}->{new}" for field, (old, new) in report.changed_counts.items()]
+    changes += [f"added {name}" for name in report.added_instances]
+    changes += [f"removed {name}" for name in report.removed_instances]
     terms = [
+        *([", ".join(changes)] if changes else []),
         duration,
         f"commit p99 {_format_seconds(report.p99_before)} before, "
         f"{_format_seconds(report.p99_during)} during",

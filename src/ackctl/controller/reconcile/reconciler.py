@@ -234,11 +234,13 @@ class Reconciler:
         )
         measurement, report = self._reporter.update_measurement(updated_cluster, view, progress), None
         if measurement and progress.record.completed_generation == progress.record.generation:
-            report, measurement = self._reporter.create_report(measurement, now), None
+            report, measurement = self._reporter.create_report(measurement, progress.record, now), None
         discard_count = cluster.discard_count + count_discards(record, progress)
         updated_cluster = replace(
             updated_cluster, resize_measurement=measurement, discard_count=discard_count
         )
+        if record.failover and progress.record.term != record.term:
+            updated_cluster = replace(updated_cluster, failed_over_at=now)
         if updated_cluster == cluster:
             self._assessment = assess_progress(record, observations, progress)
             self.ready_primary = record.primary if self._assessment.state == "ready" else None
@@ -270,6 +272,8 @@ class Reconciler:
 def _create_step_event(step: Step, report: ResizeReport | None) -> NewEvent:
     message, details = step.describe(), msgspec.to_builtins(step)
     if isinstance(step, CompleteResize) and step.generation > 1:
+        if report and report.is_cancelled:
+            message = f"the resize is cancelled, and {message}"
         message += f": {describe_report(report) if report else 'no report, as its start was not recorded'}"
         details["report"] = msgspec.to_builtins(report)
     return NewEvent(step.kind, message, details)

@@ -1,7 +1,7 @@
 """Conversion of rollouts to the API's status types and to events. No I/O."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import get_args
 
 from msgspec.structs import replace
@@ -63,7 +63,10 @@ def _get_next_action(rollout: Rollout) -> str | None:
     return f"run {resume}" if rollout.is_paused else None
 
 
-def create_rollout_status(rollout: Rollout, now: float, *, lists_clusters: bool = True) -> RolloutStatus:
+def create_rollout_status(
+    rollout: Rollout, now: float, names: Collection[str] | None = None
+) -> RolloutStatus:
+    """List only the clusters in `names`, if it is given."""
     counts = Counter(entry.state for entry in rollout.entries.values())
     return RolloutStatus(
         name=rollout.name,
@@ -88,7 +91,8 @@ def create_rollout_status(rollout: Rollout, now: float, *, lists_clusters: bool 
         deadline_problem=find_deadline_problem(rollout, now),
         clusters=tuple(
             RolloutClusterStatus(name=name, state=entry.state, skip_cause=entry.skip_cause)
-            for name, entry in (rollout.entries.items() if lists_clusters else ())
+            for name, entry in rollout.entries.items()
+            if names is None or name in names
         ),
     )
 

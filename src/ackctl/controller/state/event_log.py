@@ -111,6 +111,7 @@ class EventLog:
         *,
         before: int | None = None,
         kinds: Collection[str] = (),
+        rollout: str | None = None,
     ) -> list[Event]:
         """Return the first `limit` events after the sequence `after`, or the last ones if it is None."""
         end = math.inf if before is None else before
@@ -121,10 +122,15 @@ class EventLog:
             for entry in self._iterate_backward(cluster, (after or 0) // MAX_EVENTS_PER_REVISION)
             if entry.revision * MAX_EVENTS_PER_REVISION < end
             and (not kinds or kind_pattern.search(entry.value))
+            and (rollout is None or rollout.encode() in entry.value)
         )
 
         def is_selected(event: Event) -> bool:
-            return (after or -1) < event.sequence < end and (not kinds or event.kind in kinds)
+            return (
+                (after or -1) < event.sequence < end
+                and (not kinds or event.kind in kinds)
+                and rollout in (None, event.details.get("rollout"))
+            )
 
         if after is None:
             newest_first = (event for entry in entries for event in reversed(_decode_events(entry)))

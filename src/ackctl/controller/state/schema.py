@@ -76,6 +76,7 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     resize_measurement: ResizeMeasurement | None = None
     discard_count: int = 0
     """Failed clones, and copies that became unusable."""
+    failed_over_at: float | None = None
 
     def declare_record(self, record: ClusterRecord, *, is_resize: bool) -> "StoredCluster":
         """Replace the record by the result of a command."""
@@ -88,7 +89,16 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
                     counts[field] = original_value, new_value
         measurement = self.resize_measurement
         if self.record.completed_generation == self.record.generation < record.generation:
-            measurement = ResizeMeasurement(started_at=time.time())
+            measurement = ResizeMeasurement(
+                started_at=time.time(),
+                initial_counts={field: getattr(self.record.spec, field) for field in RESIZED_FIELDS},
+                initial_instances=tuple(
+                    name for name, instance in self.record.instances.items() if not instance.is_removed
+                ),
+            )
+        elif measurement and self.record.generation < record.generation:
+            # A cancellation leaves no spec to return to.
+            measurement = replace(measurement, is_cancelled=not (record.previous_spec or record.decommission))
         return replace(self, record=record, resized_counts=counts, resize_measurement=measurement)
 
     @staticmethod

@@ -17,7 +17,9 @@ _FILES = {
             "cluster_view",
             "events_view",
             "hosts_view",
+            "rollout_view",
             "plot",
+            "update",
             "selection",
         )
     },

@@ -10,19 +10,20 @@ import {
   formatDuration,
   formatLabels,
   formatSize,
-  updateChildren,
 } from "./elements.js";
 import { createEventPage, createReports } from "./events_view.js";
 import { createPlot } from "./plot.js";
+import { createMembership } from "./rollout_view.js";
+import { updateChildren } from "./update.js";
 
 // `details` is null until the cluster's history and events have arrived.
-export function renderCluster(cluster, details) {
+export function renderCluster(cluster, details, plotPosition) {
   const reports = createReports(details?.milestones ?? []);
   const parts = [
-    createHeading(cluster),
+    createHeading(cluster, details?.rollouts ?? []),
     createFigures(cluster),
     createSection("Topology", [createTopology(cluster), ...createChains(cluster)]),
-    details && createSection("Commit latency (UTC)", createPlot(details.latencies, details.milestones)),
+    details && createSection("Commit latency (UTC)", createPlot(details.latencies, details.milestones, plotPosition)),
     cluster.retained_copies.length + cluster.orphans.length && createSection("Stopped copies", createCopyTable(cluster)),
     reports.length && createSection("Finished resizes (UTC)", createElement("div", { class: "reports" }, reports)),
     details && createSection("Steps and events, newest first (UTC)", createEventPage(details.page)),
@@ -34,7 +35,7 @@ export function renderMessage(text) {
   updateChildren(document.getElementById("detail"), [createElement("p", { class: "muted" }, text)]);
 }
 
-function createHeading(cluster) {
+function createHeading(cluster, rollouts) {
   const facts = [cluster.spec.engine, `generation ${cluster.generation}`, ...formatLabels(cluster)].join(" · ");
   return createElement(
     "div",
@@ -42,6 +43,7 @@ function createHeading(cluster) {
     createElement("h2", {}, cluster.name, createBadge(cluster.state), createElement("small", { class: "muted" }, facts)),
     createElement("p", {}, cluster.reason),
     cluster.next_action && createElement("p", { class: "action" }, `Next action: ${cluster.next_action}`),
+    rollouts.toReversed().map(createMembership),
   );
 }
 
@@ -112,7 +114,7 @@ function createInstanceCard(instance) {
   if (instance.pending_options.length) notes.push(`pending until a restart: ${instance.pending_options.join(", ")}`);
   return createElement(
     "div",
-    { class: `instance${instance.acking ? " acking" : ""}` },
+    { class: `instance${instance.acking ? " acking" : ""}`, "data-key": instance.name },
     createElement("div", { class: "title" }, createElement("strong", {}, instance.name), createBadge(state, instance.state)),
     createElement("div", { class: "muted" }, `${instance.host} · zone ${instance.zone}`),
     instance.clone ? createCloneProgress(instance) : createElement("div", {}, facts.join(" · ")),

@@ -11,25 +11,19 @@ export function createElement(tag, attributes = {}, ...children) {
   return element;
 }
 
-// Replaces only the children that differ, so that text selection and focus survive a refresh.
-export function updateChildren(parent, children) {
-  children.forEach((child, index) => {
-    const current = parent.children[index];
-    if (!current) parent.append(child);
-    else if (current.tagName === "SECTION" && child.tagName === "SECTION") updateChildren(current, [...child.children]);
-    else if (!current.isEqualNode(child)) current.replaceWith(child);
-  });
-  while (parent.children.length > children.length) parent.lastElementChild.remove();
-}
-
 export function createSection(title, content) {
-  return createElement("section", {}, createElement("h3", {}, title), content);
+  return createElement("section", { "data-key": title }, createElement("h3", {}, title), content);
 }
 
-export function createTable(name, titles, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+export function createLink(href, text) {
+  return createElement("a", { href }, text);
+}
+
+// `keys` identifies the rows from one refresh to the next. The default is the text of the first cell.
+export function createTable(name, titles, rows, keys = rows.map(([cell]) => cell.textContent ?? cell)) {
+  const createRow = (tag, cells, key = "") => createElement("tr", { "data-key": key }, cells.map((cell) => createElement(tag, {}, cell)));
   const head = titles.length > 0 && createElement("thead", {}, createRow("th", titles));
-  const body = createElement("tbody", {}, rows.map((cells) => createRow("td", cells)));
+  const body = createElement("tbody", {}, rows.map((cells, index) => createRow("td", cells, keys[index])));
   return createElement("div", { class: `table ${name}` }, createElement("table", {}, head, body));
 }
 

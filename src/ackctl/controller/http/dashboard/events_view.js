@@ -1,6 +1,6 @@
 // The reports of a cluster's resizes, and one page of its events.
 
-import { createButton, createElement, createTable, formatDateTime, formatDuration } from "./elements.js";
+import { createButton, createElement, createLink, createTable, formatDateTime, formatDuration } from "./elements.js";
 
 const MAX_REPORT_COUNT = 3;
 
@@ -16,6 +16,9 @@ function createReport({ time, details: { generation, report } }) {
     count === null ? "unknown" : `${report.is_partial ? "at least " : ""}${count.toLocaleString("en")}`;
   const estimate = report.estimated_seconds === null ? "" : ` (estimate ${formatDuration(report.estimated_seconds)})`;
   const facts = [
+    ["Changed", Object.entries(report.changed_counts ?? {}).map(([name, counts]) => `${name} ${counts.join(" → ")}`).join(", ")],
+    ["Added", report.added_instances?.join(", ")],
+    ["Removed", report.removed_instances?.join(", ")],
     ["Duration", formatDuration(report.seconds) + estimate],
     ["Queued or held", report.held_seconds && formatDuration(report.held_seconds)],
     ["Commit p99", formatChange(report.p99_before, report.p99_during)],
@@ -32,20 +35,20 @@ function createReport({ time, details: { generation, report } }) {
   const createFact = ([term, value]) => (value ? [createElement("dt", {}, term), createElement("dd", {}, value)] : []);
   return createElement(
     "div",
-    { class: "report" },
-    createElement("strong", {}, `Generation ${generation}, complete at ${formatDateTime(time)}`),
+    { class: "report", "data-key": generation },
+    createElement("strong", {}, `Generation ${generation}, ${report.is_cancelled ? "cancelled" : "complete"} at ${formatDateTime(time)}`),
     createElement("dl", {}, facts.flatMap(createFact)),
   );
 }
 
-export function createEventPage({ events, hasOlder, hasNewer }) {
-  const rows = events.toReversed().map(({ time, kind, message, actor }) => [
+export function createEventPage({ events, hasOlder, hasNewer, namesClusters }) {
+  const rows = events.toReversed().map(({ time, cluster, kind, message, actor }) => [
     formatDateTime(time),
-    createElement(/failover|promote|switchover|resize|blocked/.test(kind) ? "strong" : "span", {}, message),
+    createElement(/failover|promote|switchover|resize|blocked/.test(kind) ? "strong" : "span", {}, namesClusters && cluster && [createLink(`#${cluster}`, cluster), " "], message),
     actor,
   ]);
   return [
-    createTable("events", [], rows),
+    createTable("events", [], rows, events.map(({ sequence }) => sequence).reverse()),
     createElement(
       "div",
       { class: "buttons" },

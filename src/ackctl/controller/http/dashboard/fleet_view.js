@@ -1,18 +1,12 @@
-// The fleet at a glance: counts, rollouts, one cell for each cluster, and the list with problems first.
+// The fleet at a glance: counts, one cell for each cluster, and the list with problems first.
 
-import {
-  countServingReplicas,
-  createBadge,
-  createElement,
-  formatCount,
-  formatDateTime,
-  getSeverity,
-  updateChildren,
-} from "./elements.js";
+import { countServingReplicas, createBadge, createElement, formatCount, formatDateTime, getSeverity } from "./elements.js";
 import { selectClusters } from "./selection.js";
+import { updateChildren } from "./update.js";
 
 const STATES_BY_URGENCY = ["blocked", "degraded", "paused", "resizing", "ready", "deleted", "released"];
 const MAX_ROW_COUNT = 500;
+const RECENT_FAILOVER_SECONDS = 24 * 3600;
 const collator = new Intl.Collator("en", { numeric: true });
 
 export function sortByUrgency(clusters) {
@@ -46,44 +40,13 @@ export function renderSummary(clusters, fleet) {
   updateChildren(document.getElementById("grid"), cells);
 }
 
-export function renderRollouts(rollouts) {
-  updateChildren(document.getElementById("rollouts"), rollouts.map(createRollout));
-}
-
-function createRollout(rollout) {
-  const counts = Object.entries(rollout.cluster_counts).filter(([, count]) => count);
-  const totalCount = counts.reduce((sum, [, count]) => sum + count, 0);
-  const { pending = 0, changing = 0 } = rollout.cluster_counts;
-  const times = Object.entries({
-    starts: rollout.phase === "scheduled" && rollout.start_at,
-    "estimated end": rollout.estimated_finish_at,
-    deadline: rollout.ready_by,
-    reverts: rollout.revert_at,
-  });
-  const facts = [
-    counts.map(([state, count]) => `${count} ${state}`).join(", "),
-    rollout.reason,
-    ...times.filter(([, time]) => time).map(([label, time]) => `${label} ${formatDateTime(time)} UTC`),
-  ];
-  const problems = [rollout.deadline_problem, rollout.next_action && `Next action: ${rollout.next_action}`];
-  return createElement(
-    "div",
-    { class: "rollout" },
-    createElement("strong", {}, `Rollout ${rollout.name}: ${rollout.description}`),
-    createBadge({ halted: "blocked", paused: "paused" }[rollout.state] ?? "resizing", rollout.state),
-    createElement("progress", { value: totalCount - pending - changing, max: totalCount }),
-    createElement("span", { class: "muted" }, facts.join(" · ")),
-    problems.map((problem) => problem && createElement("span", { class: "error" }, problem)),
-  );
-}
-
 export function renderClusterList(clusters, selectedName, filter) {
   const matches = selectClusters(clusters, filter);
   const rows = matches.slice(0, MAX_ROW_COUNT).map((cluster) => createRow(cluster, cluster.name === selectedName));
   if (matches.length > MAX_ROW_COUNT) {
     rows.push(createElement("p", { class: "muted" }, `${matches.length - MAX_ROW_COUNT} more; use the filter.`));
   } else if (clusters.length && !matches.length) {
-    rows.push(createElement("p", { class: "muted" }, "No cluster matches. Use * for a part of a name."));
+    rows.push(createElement("p", { class: "muted" }, "No cluster matches every term."));
   }
   updateChildren(document.getElementById("clusters"), rows);
 }
@@ -92,10 +55,12 @@ function createRow(cluster, isSelected) {
   const counts = `${countServingReplicas(cluster)}/${cluster.spec.replicas} replicas · K=${cluster.ack_count}`;
   return createElement(
     "a",
-    { class: "row", href: `#${cluster.name}`, "aria-current": isSelected },
+    { class: "row", href: `#${cluster.name}`, "aria-current": isSelected, "data-key": cluster.name },
     createElement("strong", {}, cluster.name),
     createElement("span", { class: "muted" }, counts),
     getSeverity(cluster) === "outage" ? createBadge("outage", `writes ${cluster.writes}`) : createBadge(cluster.state),
     cluster.state !== "ready" && createElement("span", { class: "reason muted" }, cluster.reason),
+    Date.now() / 1000 - cluster.failed_over_at < RECENT_FAILOVER_SECONDS &&
+      createElement("span", { class: "reason warning" }, `failed over at ${formatDateTime(cluster.failed_over_at)} UTC`),
   );
 }

@@ -1,6 +1,7 @@
 // Every host with its disk space and retained copies, the fullest first.
 
-import { createBadge, createElement, createSection, createTable, formatSize, updateChildren } from "./elements.js";
+import { createBadge, createElement, createSection, createTable, formatSize } from "./elements.js";
+import { updateChildren } from "./update.js";
 
 // No cluster name contains a slash.
 export const HOSTS_FRAGMENT = "#/hosts";

@@ -1,10 +1,11 @@
-// Polls the API and keeps the state of the page. The URL fragment names the selected cluster.
+// Polls the API and keeps the state of the page. The URL fragment names the selected cluster or rollout.
 
 import { renderCluster, renderMessage } from "./cluster_view.js";
 import { formatTime } from "./elements.js";
-import { renderClusterList, renderRollouts, renderSummary, sortByUrgency } from "./fleet_view.js";
+import { renderClusterList, renderSummary, sortByUrgency } from "./fleet_view.js";
 import { HOSTS_FRAGMENT, renderHosts } from "./hosts_view.js";
 import { MARK_LABELS } from "./plot.js";
+import { ROLLOUTS_FRAGMENT, renderRollouts, renderRolloutSummaries } from "./rollout_view.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
@@ -16,9 +17,10 @@ let clusters = [];
 let fleet = null;
 let updatedAt = null;
 let plotDuration = 900;
+let plotPosition = null;
 // The `before` parameter of each event page after the newest one.
 let pageCursors = [];
-// The history and the events of the selected cluster.
+// What the selected cluster or rollout needs beyond the fleet's status.
 let details = null;
 let detailsRequestCount = 0;
 
@@ -42,35 +44,56 @@ function renderSelection() {
   if (!fleet) return;
   const cluster = getSelectedCluster();
   renderClusterList(clusters, cluster?.name, filterInput.value);
-  if (cluster) renderCluster(cluster, details?.name === cluster.name ? details : null);
+  const currentDetails = details?.fragment === location.hash ? details : null;
+  if (cluster) renderCluster(cluster, currentDetails, plotPosition);
+  else if (location.hash.startsWith(ROLLOUTS_FRAGMENT)) renderRollouts(currentDetails);
   else if (location.hash === HOSTS_FRAGMENT) renderHosts(fleet.hosts);
   else if (clusters.length) renderMessage(`No cluster is named ${location.hash.slice(1)}.`);
   else renderMessage("No clusters. Declare them with ackctl apply.");
 }
 
-async function refreshDetails() {
-  const name = getSelectedCluster()?.name;
-  if (!name) return;
-  const requestNumber = ++detailsRequestCount;
-  const fetchForCluster = (path, ...parameters) => fetchJson(path, [["cluster", name], ...parameters]);
-  const kinds = Object.keys(MARK_LABELS).map((kind) => ["kinds", kind]);
+async function fetchEventPage(selector) {
   const cursor = pageCursors.slice(-1).map((sequence) => ["before", sequence]);
-  const [latencies, milestones, page] = await Promise.all([
-    fetchForCluster("v1/history", ["duration", plotDuration]),
-    fetchForCluster("v1/events", ["limit", MAX_MILESTONE_COUNT], ...kinds),
-    fetchForCluster("v1/events", ["limit", EVENT_PAGE_SIZE + 1], ...cursor),
+  const { events } = await fetchJson("v1/events", [selector, ["limit", EVENT_PAGE_SIZE + 1], ...cursor]);
+  return { events: events.slice(-EVENT_PAGE_SIZE), hasOlder: events.length > EVENT_PAGE_SIZE, hasNewer: cursor.length > 0 };
+}
+
+async function fetchClusterDetails(name) {
+  const selector = ["cluster", name];
+  const duration = plotDuration;
+  const kinds = Object.keys(MARK_LABELS).map((kind) => ["kinds", kind]);
+  const [latencies, milestones, page, { rollouts }] = await Promise.all([
+    fetchJson("v1/history", [selector, ["duration", duration]]),
+    fetchJson("v1/events", [selector, ["limit", MAX_MILESTONE_COUNT], ...kinds]),
+    fetchEventPage(selector),
+    // This route needs the store, and the rest of the page must not.
+    fleet.is_store_available ? fetchJson("v1/rollouts", [selector]) : { rollouts: [] },
   ]);
+  return { latencies: { ...latencies, duration }, milestones: milestones.events, page, rollouts };
+}
+
+async function fetchRolloutDetails(name) {
+  if (!name) return fetchJson("v1/rollouts");
+  const selector = ["rollout", name];
+  const [{ rollouts }, page] = await Promise.all([fetchJson("v1/rollouts", [selector]), fetchEventPage(selector)]);
+  return { rollouts, page: { ...page, namesClusters: true } };
+}
+
+async function refreshDetails() {
+  const fragment = location.hash;
+  const cluster = getSelectedCluster();
+  if (!cluster && !fragment.startsWith(ROLLOUTS_FRAGMENT)) return;
+  const requestNumber = ++detailsRequestCount;
+  const result = await (cluster ? fetchClusterDetails(cluster.name) : fetchRolloutDetails(fragment.split("/")[2]));
   if (requestNumber !== detailsRequestCount) return;
-  details = {
-    name,
-    latencies: { ...latencies, duration: plotDuration },
-    milestones: milestones.events,
-    page: {
-      events: page.events.slice(-EVENT_PAGE_SIZE),
-      hasOlder: page.events.length > EVENT_PAGE_SIZE,
-      hasNewer: cursor.length > 0,
-    },
-  };
+  details = { ...result, fragment };
+  renderSelection();
+}
+
+function movePlotPointer({ target, clientX }) {
+  const bounds = target.closest("svg")?.getBoundingClientRect();
+  if (!bounds && plotPosition === null) return;
+  plotPosition = bounds ? (clientX - bounds.left) / bounds.width : null;
   renderSelection();
 }
 
@@ -90,7 +113,7 @@ async function pollFleet() {
     updatedAt = Date.now() / 1000;
     if (!location.hash && clusters.length) location.replace(`#${clusters[0].name}`);
     renderSummary(clusters, fleet);
-    renderRollouts(fleet.rollouts);
+    renderRolloutSummaries(fleet);
     renderSelection();
     await refreshDetails();
     showError(null);
@@ -107,6 +130,8 @@ document.getElementById("detail").addEventListener("click", ({ target: { name, v
   else return;
   refreshDetails().catch(showError);
 });
+addEventListener("pointermove", movePlotPointer);
+addEventListener("pointerdown", movePlotPointer);
 filterInput.addEventListener("input", renderSelection);
 addEventListener("hashchange", () => {
   pageCursors = [];

@@ -1,27 +1,32 @@
-// The CLI's selection: any of the names or shell patterns, and all of the key=value labels.
-// A pattern also selects the clusters on a matching host, and those in a matching state.
+// The filter. A cluster must match every term, in any case.
 
 import { formatLabels, getSeverity } from "./elements.js";
 
 export function selectClusters(clusters, filter) {
-  const terms = filter.split(/\s+/).filter(Boolean);
-  const labels = terms.filter((term) => term.includes("="));
-  const patterns = terms.filter((term) => !term.includes("=")).map(compilePattern);
+  const patterns = filter.split(/\s+/).filter(Boolean).map(compilePattern);
   return clusters.filter((cluster) => {
-    const names = [cluster.name, cluster.state, getSeverity(cluster), ...cluster.instances.map(({ host }) => host)];
-    const isNamed = !patterns.length || patterns.some((pattern) => names.some((name) => pattern?.test(name)));
-    return isNamed && labels.every((label) => formatLabels(cluster).includes(label));
+    const texts = [
+      cluster.name,
+      cluster.state,
+      cluster.writes,
+      getSeverity(cluster),
+      ...formatLabels(cluster),
+      ...cluster.rollouts,
+      ...cluster.instances.map(({ host }) => host),
+    ];
+    return patterns.every((pattern) => texts.some((text) => pattern?.test(text)));
   });
 }
 
+// A shell pattern or a key=value label matches a whole text, as in the CLI. Any other term matches a part.
 // Returns null for a reversed range such as [9-0], which matches nothing.
-function compilePattern(pattern) {
-  const source = pattern.replace(/\[(!?)([\w.-]+)\]|\*+|\W/g, (token, negation, characters) => {
+function compilePattern(term) {
+  const source = term.replace(/\[(!?)([\w.-]+)\]|\*+|\W/g, (token, negation, characters) => {
     if (characters) return `[${negation && "^"}${characters}]`;
     return token.startsWith("*") ? ".*" : token === "?" ? "." : `\\${token}`;
   });
   try {
-    return new RegExp(`^${source}$`);
+    return new RegExp(/[*?[=]/.test(term) ? `^${source}$` : source, "i");
   } catch {
     return null;
   }

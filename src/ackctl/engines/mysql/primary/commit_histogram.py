@@ -1,6 +1,6 @@
-"""The latencies of COMMIT statements, from the histograms that the Performance Schema keeps by default.
+"""The latencies of statements that can commit, from the Performance Schema's default histograms.
 
-The global histogram would mix in every read. Transactions in autocommit mode have no COMMIT statement.
+The global histogram would mix in every read. In autocommit mode the write itself commits.
 """
 
 import time
@@ -13,13 +13,14 @@ MAX_TIME_SHARE = 0.005
 """Of each query. Their cost grows with the number of digests and of schemas."""
 MAX_READ_INTERVAL = 5.0
 MAX_DISCOVERY_INTERVAL = 60.0
-MAX_DIGEST_COUNT = 32
+MAX_DIGEST_COUNT = 64
 PICOSECOND = 1e-12
 
 _DIGESTS_QUERY = f"""
     SELECT schema_name AS schema_name, digest AS digest
     FROM performance_schema.events_statements_summary_by_digest
-    WHERE digest_text LIKE 'COMMIT%' ORDER BY count_star DESC LIMIT {MAX_DIGEST_COUNT}
+    WHERE digest_text LIKE 'COMMIT%' OR digest_text LIKE 'XA COMMIT%' OR sum_rows_affected > 0
+    ORDER BY count_star DESC LIMIT {MAX_DIGEST_COUNT}
 """
 _BUCKETS_QUERY = """
     SELECT bucket_timer_high AS bound, count_bucket AS count
