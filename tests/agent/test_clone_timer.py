@@ -84,23 +84,32 @@ async def test_timing_survives_an_agent_restart_and_an_older_state_file_opens_wi
 
 
 def test_rate_of_a_running_copy_is_steady_although_its_counter_moves_in_steps():
-    meter, rates = CopyMeter(), []
+    meter, rates = CopyMeter(now=0), []
     for index in range(1200):
         # The counter moves every 1.3 s, and the copy pauses once for as long.
         step_count = index // 13 - (index >= 650)
-        meter.add_sample(step_count * 1300, max_rate=4000, now=index / 10)
+        meter.add_sample(step_count * 1300, link_bytes=0, max_rate=4000, now=index / 10)
         rates.append(meter.rate)
 
     assert rates[100:] == pytest.approx([1000] * 1100, rel=0.07)
 
 
 def test_rate_follows_a_new_cap_and_a_stall_does_not_count_as_copying():
-    meter = CopyMeter()
+    meter = CopyMeter(now=0)
     for second in range(1, 21):
-        meter.add_sample(second * 100, max_rate=100, now=second)
+        meter.add_sample(second * 100, link_bytes=0, max_rate=100, now=second)
     for second in range(1, 3):
-        meter.add_sample(2000 + second * 900, max_rate=900, now=20 + second)
+        meter.add_sample(2000 + second * 900, link_bytes=0, max_rate=900, now=20 + second)
     assert (meter.rate, meter.copy_seconds) == (900, 21)
 
-    meter.add_sample(3800, max_rate=900, now=60)
+    meter.add_sample(3800, link_bytes=0, max_rate=900, now=60)
     assert (meter.rate, meter.copy_seconds) == (0, 21)
+
+
+def test_meter_separates_link_bytes_from_data_and_reports_an_idle_stream():
+    meter = CopyMeter(now=0)
+    for second in range(1, 11):
+        meter.add_sample(second * 300, link_bytes=second * 100, max_rate=100, now=second)
+    assert (meter.rate, meter.link_rate, meter.is_idle) == (300, 100, False)
+    meter.add_sample(3000, link_bytes=1000, max_rate=100, now=13)
+    assert meter.is_idle

@@ -248,3 +248,25 @@ async def test_agent_reads_the_version_that_a_server_reports(mysql_cluster, mysq
     (server,), version = await mysql_cluster.start_copies(1), MysqldVersion(str(mysqld_path))
     await version.refresh_value()
     assert version.value == (await server.engine.read_status()).engine_version
+
+
+async def test_option_that_names_data_applies_only_after_the_clone(mysql_cluster):
+    (donor,) = await mysql_cluster.start_members(0, ack_count=None)
+    await donor.execute_as_root(
+        "INSERT INTO mysql.time_zone VALUES (1, 'N');"
+        "INSERT INTO mysql.time_zone_name VALUES ('Asia/Tokyo', 1);"
+        "INSERT INTO mysql.time_zone_transition_type VALUES (1, 0, 32400, 0, 'JST');"
+        "INSTALL PLUGIN connection_control SONAME 'connection_control.so'"
+    )
+    options = {"default_time_zone": "Asia/Tokyo", "connection_control_min_connection_delay": "1234"}
+    recipient = await mysql_cluster.start_recipient(
+        settings=MysqlSettings(donor.context.settings.options | options)
+    )
+    await recipient.engine.stop()
+    recipient.engine = recipient.engine_class(recipient.context)
+    await recipient.start_process()
+
+    await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
+    assert (await recipient.finish_clone()).is_complete
+    query = "SELECT CONCAT(@@global.time_zone, ' ', @@connection_control_min_connection_delay)"
+    assert await recipient.execute_as_root(query) == "Asia/Tokyo 1234"

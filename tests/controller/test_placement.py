@@ -13,6 +13,7 @@ from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.state.schema import CLAIM_PREFIX
 from ackctl.protocol.disk import FileSystem, HostDisk, InstanceDisk
+from ackctl.protocol.durations import DEFAULT_CHANGED_SHARE
 from ackctl.protocol.reasons import Blocked
 from ackctl.protocol.record_updates import update_instance
 from tests.support.controller_records import (
@@ -109,22 +110,49 @@ def test_pressure_evicts_only_the_stopped_copies_that_it_requires(free_size, del
     assert sum(map(resources.should_evict, record.instances.values())) == expected_count
 
 
-def test_growth_that_lacks_the_space_of_an_unusable_copy_finishes_after_the_deletion():
-    cluster = PlannedCluster("a1 b1 c1")
-    cluster.declare(replicas=1, removal_retention=20)
+def shrink_to_unusable_copy(cluster, replicas=1):
+    cluster.declare(replicas=replicas, removal_retention=3600)
     cluster.run_for(5)
     (stopped,) = (instance for instance in cluster.record.instances.values() if instance.is_removed)
-    set_disk(
-        cluster.resources, cluster.record.primary_instance.placement.host, 6000, "db-1", log_write_rate=0
-    )
-    set_disk(cluster.resources, stopped.placement.host, 2000, stopped.name, is_stopped=True)
     cluster.record = update_instance(cluster.record, stopped.name, retained_set=None)
+    primary_host = cluster.record.primary_instance.placement.host
+    set_disk(cluster.resources, primary_host, 6000, "db-1", log_write_rate=0)
+    return stopped
+
+
+def test_growth_that_lacks_the_space_of_another_clusters_copy_finishes_after_the_deletion():
+    cluster = PlannedCluster("a1 b1 c1")
+    host = shrink_to_unusable_copy(cluster).placement.host
+    set_disk(cluster.resources, host, 2000, "other-1", is_stopped=True)
     cluster.declare(replicas=2)
     assert "add_instance" not in get_kinds(cluster.run_for(5))
     assert cluster.outcome.reason.code == "no_disk_space" and not isinstance(cluster.outcome, Blocked)
-    assert "delete_instance" in get_kinds(cluster.run_for(15))
-    set_disk(cluster.resources, stopped.placement.host, 4000)
+    set_disk(cluster.resources, host, 4000)
     assert "complete_resize" in get_kinds(cluster.run_for(10))
+
+
+@pytest.mark.parametrize(("free_size", "is_deleted"), [(2000, True), (4000, False)])
+def test_basis_is_deleted_early_only_if_its_host_cannot_hold_two_copies(free_size, is_deleted):
+    cluster = PlannedCluster("a1 b1 c1")
+    basis = shrink_to_unusable_copy(cluster)
+    set_disk(cluster.resources, basis.placement.host, free_size, basis.name, is_stopped=True)
+    assert not cluster.run_for(5)
+    cluster.declare(replicas=2)
+    kinds = get_kinds(cluster.run_for(10))
+    assert "complete_resize" in kinds and ("delete_instance" in kinds) == is_deleted
+
+
+@pytest.mark.parametrize("donor", ["db-2", "db-3"])
+def test_regrowth_takes_the_host_of_a_basis_and_the_donor_of_its_lineage(donor):
+    cluster = PlannedCluster(replicas=3)
+    basis = shrink_to_unusable_copy(cluster, replicas=2)
+    cluster.record = update_instance(cluster.record, basis.name, cloned_from=donor)
+    cluster.resources.put_record(create_placed_record("other", basis.placement.host))
+    cluster.declare(replicas=3)
+
+    (plan,) = preview_clusters(cluster).clusters
+    assert (plan.hosts, plan.donors) == ((basis.placement.host,), (donor,))
+    assert plan.link_size == cluster.record.spec.sim.data_size * DEFAULT_CHANGED_SHARE
 
 
 def test_plan_adds_up_the_space_of_all_its_clusters():

@@ -84,17 +84,21 @@ def test_one_host_cannot_be_requested_for_two_instances(cluster):
         replace_instance(cluster, "db-3", get_free_host(cluster))
 
 
-def test_failure_on_the_requested_host_blocks_the_request_but_no_repair(cluster):
+def test_failure_on_the_requested_host_blocks_the_request_until_it_clears_but_no_repair(cluster):
     original_hosts, host = get_hosts(cluster), get_free_host(cluster)
     replace_instance(cluster, "db-2", host)
     cluster.run_for(0.1)
     apply_step(cluster, ScheduleReplacement("db-5", ReplacementCause.PROVISIONING_FAILED))
+    cluster.unreachable.add("db-6")
     cluster.run_for(10)
     assert cluster.outcome.reason.code == "requested_host_failed"
-    assert get_hosts(cluster) == original_hosts
+    assert get_hosts(cluster) == original_hosts | {"db-6": host}
     apply_step(cluster, ScheduleReplacement("db-3", ReplacementCause.WIPED))
     cluster.run_for(10)
-    assert list(get_hosts(cluster)) == ["db-1", "db-2", "db-4", "db-6"]
-    replace_instance(cluster, "db-2", get_free_host(cluster))
+    assert cluster.record.instances["db-7"].is_caught_up
+    assert get_hosts(cluster)["db-2"] == original_hosts["db-2"]
+
+    cluster.unreachable.clear()
     cluster.run_for(10)
     assert cluster.outcome.reason.code == "converged"
+    assert list(get_hosts(cluster)) == ["db-1", "db-4", "db-6", "db-7"]

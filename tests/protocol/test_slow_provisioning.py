@@ -147,6 +147,47 @@ def test_stalled_clone_of_an_exited_donor_restarts_at_once():
     assert "fail_clone" in cluster.list_kinds(1)
 
 
+@pytest.mark.parametrize(("copy_seconds", "timeout"), [(10, 5), (HOUR, 36)])
+def test_clone_restarts_within_seconds_once_its_stream_and_the_donors_host_are_silent(copy_seconds, timeout):
+    cluster, donor = start_clone()
+    cluster.unreachable.add(donor)
+    assert "fail_clone" not in cluster.list_kinds(60)
+    cluster.unreachable.clear()
+    cluster.list_kinds(1)
+
+    progress = CloneProgress(attempt=1, copied_bytes=1000, copy_seconds=copy_seconds, is_idle=True)
+    cluster.overrides[RECIPIENT]["clone"] = progress
+    assert "fail_clone" not in cluster.list_kinds(60)
+    cluster.unreachable.add(donor)
+    assert "fail_clone" not in cluster.list_kinds(0.9 * timeout)
+    assert "fail_clone start_clone" in cluster.list_kinds(0.2 * timeout)
+    assert cluster.record.instances[RECIPIENT].clone_order.donor.instance != donor
+
+
+def fail_attempt(cluster, copy_seconds):
+    """Return the steps until the next attempt runs."""
+    attempt = cluster.record.instances[RECIPIENT].clone_order.attempt
+    fields = create_clone_fields(ActivityState.FAILED, copy_seconds, attempt, error="power loss")
+    cluster.overrides[RECIPIENT] = fields | {"error": "power loss"}
+    kinds = cluster.list_kinds(0.1)
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.PROGRESSING, attempt=attempt + 1)
+    return f"{kinds} {cluster.list_kinds(30)}"
+
+
+def test_recipient_keeps_its_partial_copy_and_its_donor_for_as_long_as_the_attempts_advance():
+    cluster, donor = start_clone()
+    for index in range(1, 9):
+        cluster.unreachable.add(RECIPIENT)
+        cluster.list_kinds(60)
+        cluster.unreachable.clear()
+        assert fail_attempt(cluster, index * 1000).split() == ["fail_clone", "start_clone"]
+        assert cluster.record.instances[RECIPIENT].clone_order.donor.instance == donor
+
+    for index in range(4):
+        assert "discard_instance" not in fail_attempt(cluster, 8000 + index)
+    assert "discard_instance" in fail_attempt(cluster, 8010)
+
+
 def test_clone_outlasts_an_unreachable_agent_for_as_long_as_it_has_run():
     cluster, _ = start_clone()
     cluster.unreachable.add(RECIPIENT)

@@ -1,4 +1,4 @@
-"""`plan` names what MySQL cannot clone, and no such clone is tried."""
+"""`plan` names what MySQL cannot clone, and no clone is tried until the cause is gone."""
 
 import json
 import os
@@ -51,7 +51,12 @@ def assert_growth_is_blocked(scenario, cause):
     scenario.resize(replicas=2)
     scenario.wait_for_status(lambda status: status.state == "blocked" and cause in status.reason)
     assert not scenario.get_events("add_instance")
-    scenario.resize(replicas=1)
+
+
+def assert_growth_needs_one_clone(scenario):
+    scenario.wait_for_events("complete_resize")
+    assert len(scenario.get_events("start_clone")) == 1
+    assert not scenario.finish()
 
 
 def test_plan_names_the_setting_or_tablespace_that_prevents_a_clone(
@@ -78,6 +83,7 @@ def test_plan_names_the_setting_or_tablespace_that_prevents_a_clone(
         wait_for_refusal(scenario, "app/encrypted is encrypted")
         assert_growth_is_blocked(scenario, "app/encrypted is encrypted")
         scenario.run_as_root(scenario.primary, "SET sql_log_bin = OFF; DROP TABLE app.encrypted")
+        assert_growth_needs_one_clone(scenario)
     shutil.rmtree(directory)
 
 
@@ -86,10 +92,17 @@ def test_plan_names_the_host_whose_version_cannot_clone(start_scenario, monkeypa
     with start_scenario(replicas=1, host_count=3, rate=50) as scenario:
         layout = scenario.fleet.layout
         (host,) = layout.get_host_specs().keys() - {item.host for item in scenario.get_status().instances}
-        with scenario.inject(faults.Kill(host)):
-            layout.mysqld_path = str(install_package("mysql-9") / "bin" / "mysqld")
+
+        def install_version(package):
+            with scenario.inject(faults.Kill(host)):
+                layout.mysqld_path = str(install_package(package) / "bin" / "mysqld")
+
+        install_version("mysql-9")
         wait_for_refusal(scenario, f"{host} has MySQL 9.")
         assert_growth_is_blocked(scenario, "no free host can clone MySQL 8.4.")
+
+        install_version("mysql-8.4")
+        assert_growth_needs_one_clone(scenario)
 
 
 def find_ipv6_address():
@@ -100,10 +113,14 @@ def find_ipv6_address():
 def test_hosts_with_ipv6_literals_can_be_cloned(engine, tmp_path):
     """MySQL rejects such a donor address, but a recipient connects only to the relay on its own host."""
     hosts = {f"host-{zone}": {"address": find_ipv6_address(), "zone": zone} for zone in "abc"}
-    fleet_file = format_fleet_file(engine=engine) + tomli_w.dumps({"hosts": hosts})
+    fleet_file = format_fleet_file(engine=engine, replicas=1) + tomli_w.dumps({"hosts": hosts})
     with run_experiment(tmp_path, fleet_file, FleetOptions(has_own_subnet=False)) as experiment:
+        fleet = experiment.fleet
         experiment.wait_for_writes(CLUSTER)
-        assert all(
-            item.address.startswith("[::1]:") for item in experiment.fleet.get_status(CLUSTER).instances
+        fleet.run_command("resize", CLUSTER, "--replicas", "2", "--dry-run")
+        experiment.resize(CLUSTER, replicas=2)
+        status = fleet.wait_for_status(
+            CLUSTER, lambda item: item.state == "ready" and len(item.instances) == 3
         )
-        assert [event.kind for event in experiment.fleet.get_events(CLUSTER)].count("start_clone") == 2
+        assert all(item.address.startswith("[::1]:") for item in status.instances)
+        assert [event.kind for event in fleet.get_events(CLUSTER)].count("start_clone") == 2

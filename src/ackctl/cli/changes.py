@@ -73,7 +73,10 @@ def submit_change(
     timeout = follow_rollout(client, response.rollout, timeout, uses_stderr=as_json)
     if not generations:
         return []
-    ready = wait_until_ready(client, WaitTarget(generations=generations, is_done=is_done), timeout)
+    is_resize = route.request_type in (types.ApplyRequest, types.ResizeRequest)
+    changed_names = (item.name for item in response.results if is_resize and item.outcome == "changed")
+    target = WaitTarget(generations=generations, is_done=is_done, resized_names=frozenset(changed_names))
+    ready = wait_until_ready(client, target, timeout)
     click.echo(format_completion(ready, generations), err=as_json)
     return ready
 

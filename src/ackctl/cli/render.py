@@ -120,6 +120,9 @@ def format_clone(instance: str, clone: CloneStatus) -> str:
     if clone.total_bytes:
         percentage = min(100, 100 * clone.copied_bytes // clone.total_bytes)
         terms.append(f"{percentage}% of {format_size(clone.total_bytes)} at {format_rate(clone.rate)}")
+    if clone.link_bytes:
+        kind = " as a delta" if clone.has_basis else ""
+        terms.append(f"{format_size(clone.link_bytes)} sent{kind} at {format_rate(clone.link_rate)}")
     if clone.remaining_seconds is not None:
         terms.append(f"{format_duration(round(clone.remaining_seconds))} left")
     if clone.stalled_seconds is not None:

@@ -120,7 +120,8 @@ def _format_cluster_plan(plan: ClusterPlan) -> str:
         lines.append(f"  disk space: {format_size(plan.disk_size)} for each new instance")
     lines += map(format_retained_copy, plan.retained_copies)
     if plan.donors:
-        lines.append(f"  donors: {', '.join(plan.donors)}")
+        volume = f", sending about {format_size(plan.link_size)}" if plan.link_size else ""
+        lines.append(f"  donors: {', '.join(plan.donors)}{volume}")
     lines.append(f"  estimate: {_format_estimate(plan.estimated_seconds)}")
     lines.append(
         f"  at the weakest step, acknowledged writes survive the failure of any "

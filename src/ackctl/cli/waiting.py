@@ -30,6 +30,8 @@ class WaitTarget:
     """If not empty, only these clusters count, and only at these generations or later ones."""
     is_done: Callable[[ClusterStatus], bool] | None = None
     """Replaces readiness, for a command whose effect does not depend on the cluster's other work."""
+    resized_names: frozenset[str] = frozenset()
+    """Their wait ends with their resize, also if an older instance awaits its repair."""
     is_complete: Callable[[], bool] = lambda: True
     """A further condition, checked once the clusters are ready."""
 
@@ -91,6 +93,8 @@ def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
     is_done = cluster.state in types.CONVERGED_STATES or (
         bool(target.generations) and cluster.reason_code == "replica_lagging"
     )
+    if cluster.name in target.resized_names and cluster.state == "degraded":
+        is_done |= cluster.completed_generation == cluster.generation
     return is_done and cluster.generation >= target.generations.get(cluster.name, 0)
 
 

@@ -187,6 +187,13 @@ class Engine(ABC):
         """Return whether the files hold a whole clone. It holds at least until that clone first answers."""
         return False
 
+    def list_page_files(self, *, is_receiving: bool) -> dict[str, Path]:
+        """Return the files whose pages a clone copies, by their path within a donor's data directory.
+
+        With `is_receiving`, return those that the running clone writes. This blocks on the disk.
+        """
+        return {}
+
     def get_clone_endpoint(self) -> CloneEndpoint | None:
         """Return None only if a clone transfers no bytes, and so needs no relay."""
         return None

@@ -19,6 +19,10 @@ MIN_MEASURED_RECOVERY_SIZE = 64 * 1024**2
 """The start of the process dominates a restart that replays less."""
 BOTTLENECK_SHARE = 0.9
 """A clone below this part of its cap was limited by the hosts or the throttle, which a higher cap leaves."""
+MAX_ENCODED_RATE = 500 * 1000**2
+"""Bytes of data per second that one clone thread and its relays handle (journal/send-fewer-bytes.md)."""
+DEFAULT_CHANGED_SHARE = 0.5
+"""The part of the compressed bytes that a delta sends, until the cluster has measured one."""
 MIN_APPLY_RATE = 1000.0
 MIN_SIM_APPLY_RATE = 20_000.0
 MIN_APPLY_REDO_RATE = 20 * 1000**2
@@ -49,6 +53,17 @@ def _estimate_changes(
     return changed_size, redo_size
 
 
+def _estimate_link_share(
+    observations: Collection[Observation], timings: Collection[CloneTiming], *, has_basis: bool
+) -> float:
+    """Return the bytes on the link for each byte of data."""
+    share = statistics.median([item.compressed_share for item in observations if item.data_size] or [1.0])
+    if not has_basis:
+        return share
+    delta_shares = [timing.link_share for timing in timings if timing.has_basis and timing.link_share]
+    return min(share, statistics.median(delta_shares or [share * DEFAULT_CHANGED_SHARE]))
+
+
 def _estimate_restart(timings: Collection[CloneTiming], recovery_size: float) -> float:
     """Prefer the replay rate of an earlier clone to `RECOVERY_RATE`."""
     if measured := [timing for timing in timings if timing.recovery_size >= MIN_MEASURED_RECOVERY_SIZE]:
@@ -72,8 +87,13 @@ class CloneDurations:
         commit_rate: float,
         last_timing: CloneTiming | None = None,
         fleet_timings: Collection[CloneTiming] = (),
+        *,
+        has_basis: bool = False,
     ) -> None:
-        """`fleet_timings` are of other clusters, and supply the copy rate if this one has measured none."""
+        """`fleet_timings` are of other clusters, and supply the copy rate if this one has measured none.
+
+        `has_basis` means that the recipient's host has old data of the cluster.
+        """
         timings = list(filter(None, (last_timing, *(item.clone_timing for item in observations))))
         # The clones that created the cluster copied almost nothing, so they must not outvote a later one.
         rate_timings = [timing for timing in timings if timing.copy_rate]
@@ -84,14 +104,15 @@ class CloneDurations:
         if isinstance(settings := spec.engine_settings, SimSettings):
             self._data_size = self._data_size or settings.data_size
             self._max_rate = min(self._max_rate, settings.link_bandwidth)
+        self._link_share = _estimate_link_share(observations, rate_timings, has_basis=has_basis)
         rate_timings = rate_timings or list(fleet_timings)
         self.is_copy_rate_assumed = not rate_timings and spec.engine != "sim"
         self._copy_rate = statistics.median(
-            [self._predict_copy_rate(timing.copy_rate, timing.max_rate) for timing in rate_timings]
-            or [self._max_rate]
+            [self._predict_copy_rate(timing) for timing in rate_timings] or [self._predict_copy_rate(None)]
         )
         changed_size, self._recovery_size = _estimate_changes(observations, self._data_size, self._copy_rate)
         self._clone_size = self._data_size + changed_size + self._recovery_size
+        self.link_size = round(self._clone_size * self._link_share)
         self.restart_seconds = _estimate_restart(timings, self._recovery_size)
         recovery_sizes = [item.recovery_size for item in observations if item.data_size] or [0]
         self.crash_recovery_seconds = _estimate_restart(timings, statistics.median(recovery_sizes))
@@ -121,14 +142,19 @@ class CloneDurations:
         """Return the time until the recipient replicates. `progress` is that of a running clone."""
         if progress is None or not progress.total_bytes:
             return self.setup_seconds + self._clone_size / self._copy_rate + self.restart_seconds
-        rate = min(self._max_rate, progress.rate) or self._copy_rate
+        link_rate = progress.link_rate or progress.rate
+        rate = progress.rate * min(1.0, self._max_rate / link_rate) if link_rate else self._copy_rate
         # `total_bytes` covers only the stages that have begun, of which the redo copy is the last.
         total_size = (
             progress.total_bytes if progress.recovery_size else max(progress.total_bytes, self._clone_size)
         )
         return max(0, total_size - progress.copied_bytes) / rate + self.restart_seconds
 
-    def _predict_copy_rate(self, measured_rate: float, cap: int) -> float:
-        return (
-            min(measured_rate, self._max_rate) if measured_rate < cap * BOTTLENECK_SHARE else self._max_rate
-        )
+    def _predict_copy_rate(self, timing: CloneTiming | None) -> float:
+        """Return bytes of data per second. The cap bounds the bytes on the link."""
+        rate = min(self._max_rate / self._link_share, max(self._max_rate, MAX_ENCODED_RATE))
+        if timing and timing.copy_rate * timing.link_share < timing.max_rate * BOTTLENECK_SHARE:
+            # A clone of release 0.3 that missed its cap does not tell whether the link or a host limited it.
+            is_encoded = timing.link_share != 1.0
+            return min(rate, timing.copy_rate / (1.0 if is_encoded else self._link_share))
+        return rate

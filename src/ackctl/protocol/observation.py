@@ -30,10 +30,18 @@ class InstanceState(StrEnum):
 class CloneProgress(Struct, frozen=True, kw_only=True):
     attempt: int
     copied_bytes: int = 0
+    """After a failure, the bytes that the recipient keeps for its next attempt."""
+    link_bytes: int = 0
+    """The size of `copied_bytes` on the link, after the delta and the compression."""
     total_bytes: int = 0
     recovery_size: int = 0
     rate: float = 0.0
     """The mean bytes per second of the last 30 s."""
+    link_rate: float = 0.0
+    has_basis: bool = False
+    """The host has old data of the cluster, whose unchanged pages are not sent."""
+    is_idle: bool = False
+    """No byte has arrived for a few seconds."""
     copy_seconds: float = 0.0
     """From the first to the latest byte that this agent has seen."""
     rate_limit: float = 0.0
@@ -53,6 +61,9 @@ class CloneTiming(Struct, frozen=True, kw_only=True):
     max_rate: int = 0
     copy_rate: float = 0.0
     """Bytes per second under the cap `max_rate`, or 0 if the copy was too short to tell."""
+    link_share: float = 1.0
+    """Bytes on the link for each byte of data."""
+    has_basis: bool = False
     apply_rate: float = 0.0
     """Transactions per second during the catch-up, or 0 if that was too short to tell."""
     warm_up_seconds: float = 0.0
@@ -115,6 +126,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     no_op_set: GtidSet = EMPTY_GTID_SET
     """The transactions of this instance whose log entries show that they change no data."""
     data_size: int = 0
+    compressed_share: float = 1.0
+    """The compressed size of a sample of the data, over its size."""
     recovery_size: int = 0
     """Bytes of log since the last checkpoint, which a clone of this instance copies and replays too."""
     redo_rate: int = 0
@@ -188,6 +201,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 STATISTIC_FIELDS = (
     "data_size",
+    "compressed_share",
     "recovery_size",
     "redo_rate",
     "page_write_rate",

@@ -65,7 +65,7 @@ DEFECTS = frozenset(
 class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
     to_host: str | None = None
     has_host_failed: bool = False
-    """The successor could not be provisioned on `to_host`. No other host is tried."""
+    """The successor could not be provisioned on `to_host`. The attempts continue, on no other host."""
 
 
 class RequestedRemoval(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -78,6 +78,13 @@ class ReuseProgress(Struct, frozen=True, forbid_unknown_fields=True):
     """None until the copy has started, and during a delay that its donors share."""
 
 
+class PartialCopy(Struct, frozen=True, forbid_unknown_fields=True):
+    """The failed clone attempt that came farthest. The recipient keeps its pages for the next attempt."""
+
+    attempt: int
+    copied_bytes: int
+
+
 class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     placement: Placement
     configuration: Configuration
@@ -88,6 +95,9 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     peer_address: str = ""
     failed_donors: tuple[str, ...] = ()
     """The donor of each failed clone attempt."""
+    partial_copy: PartialCopy | None = None
+    cloned_from: str | None = None
+    """The donor of the last clone attempt. Both share the pages that neither has written since."""
     clone_failed_at: float = 0.0
     clone_error: str | None = None
     """The cause of the last failed clone attempt."""

@@ -23,6 +23,7 @@ from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile, StoredSt
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.supervision.ports import find_free_port
 from ackctl.agent.supervision.program_version import MysqldVersion
+from ackctl.agent.supervision.provisioning import maintain_bases
 from ackctl.agent.supervision.supervisor import Supervisor
 from ackctl.agent.transfer.donor import CloneSources
 from ackctl.agent.transfer.start_pacer import pace_first_start
@@ -185,6 +186,7 @@ class Host:
         self._instance_tasks[instance.name] = [
             self._start_task(sources.throttle_forever()),
             self._start_task(pace_first_start(instance)),
+            self._start_task(maintain_bases(instance, lambda: self.disk.report)),
             self._start_task(Supervisor(instance).run()),
             self._start_task(self.disk.monitor_instance(instance)),
         ]

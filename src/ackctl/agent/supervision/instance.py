@@ -21,7 +21,9 @@ from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision.start_tracker import StartTracker
 from ackctl.agent.timing import TICK_DURATION, wait_for_event
+from ackctl.agent.transfer.bases import BasisStore
 from ackctl.agent.transfer.clone_timer import CloneTimer
+from ackctl.agent.transfer.compression_sampler import CompressionSampler
 from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.transfer.relay_process import stop_relays
 from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
@@ -82,6 +84,8 @@ class Instance:
         self.admissions = AdmissionList()
         self.ack_waits = AckWaitHistory()
         self.clone_timer: CloneTimer | None = None
+        self.bases = BasisStore(state_file.directory / "bases", host.deletion_pacer)
+        self._compression_sampler = CompressionSampler()
         self.start_tracker = StartTracker()
         self.observation: Observation | None = None
         """None until the agent has examined the instance."""
@@ -182,7 +186,29 @@ class Instance:
         await self.engine.disconnect()
         await self.state_file.save(incarnation=None, guarantee=None)
 
+    def list_colocated_instances(self) -> list["Instance"]:
+        """Return the other instances of the same cluster on this host that are not deleted."""
+        cluster_id = self.state_file.current.configuration.cluster_id
+        return [
+            other
+            for other in self.host.list_instances()
+            if other is not self
+            and other.cluster == self.cluster
+            and other.state_file.current.configuration.cluster_id == cluster_id
+            and not other.state_file.current.configuration.is_final
+        ]
+
     async def delete_files(self) -> None:
+        """A recipient on this host keeps the pages as a basis, and frees them as its clone advances."""
+        if self.state_file.current.provisioning.has_had_data:
+            paths = await asyncio.to_thread(self.engine.list_page_files, is_receiving=False)
+            for other in self.list_colocated_instances():
+                if not other.state_file.current.provisioning.has_had_data:
+                    await other.bases.take_over_files(self.name, paths)
+        await self.bases.delete_bases()
+        await self.delete_engine_files()
+
+    async def delete_engine_files(self) -> None:
         for directory in (self.engine.context.data_directory, self.engine.context.runtime_directory):
             if directory.exists():
                 await self.host.deletion_pacer.delete_directory(directory)
@@ -236,6 +262,7 @@ class Instance:
             storage_error=self.engine.read_storage_error() if is_catching_up else None,
             provisioning_phase=stored.provisioning.phase,
             clone_timing=stored.clone_timing,
+            compressed_share=self._compression_sampler.get_share(self.engine, fields.get("data_size", 0)),
             **fields,
         )
         self.observation = self.start_tracker.annotate_observation(

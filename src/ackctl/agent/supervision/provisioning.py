@@ -1,8 +1,8 @@
 """Gives an instance its data, by bootstrap or by clone. Each call resumes from the stored phase."""
 
 import asyncio
-import math
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -15,6 +15,7 @@ from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_re
 from ackctl.agent.transfer.throttle import CLONE_START_SHARE, Throttle
 from ackctl.engines.interface import CloneStatus, EngineError, ProcessState
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
+from ackctl.protocol.disk import DiskPressure, HostDisk
 from ackctl.protocol.instance.activity import (
     Activity,
     ActivityKind,
@@ -33,6 +34,9 @@ from ackctl.protocol.instance.provisioning import (
 from ackctl.protocol.observation import CloneProgress, InstanceState
 
 CLONE_POLL_INTERVAL = 0.1
+MIN_BASIS_SYNC_INTERVAL = 0.5
+MAX_FILE_SCAN_SHARE = 0.02
+"""The part of the time that listing the received files may take. A cluster can have 100,000 of them."""
 MAX_RECIPIENT_START_COUNT = 3
 UNLIMITED_RATE = 2**40
 """The engine's own limit. The source relay paces the stream."""
@@ -47,7 +51,7 @@ async def provision_instance(instance: Instance) -> None:
         if instance.engine.get_process_state() is ProcessState.SHUTTING_DOWN:
             await instance.stop_process()
         await stop_relays(instance.engine.context.runtime_directory)
-        await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
+        await _complete_copy(instance)
     elif isinstance(order, Bootstrap):
         instance.publish_observation(InstanceState.PROVISIONING, error=_get_last_error(instance))
         await _initialize_data(instance, 0, is_first_copy=True)
@@ -61,7 +65,8 @@ async def provision_instance(instance: Instance) -> None:
         await instance.wait_for_wakeup(None)
     elif state.phase is ProvisioningPhase.FAILED and state.attempt == order.attempt:
         await instance.stop_process()
-        progress = CloneProgress(attempt=order.attempt, error=state.error)
+        kept_size = await asyncio.to_thread(instance.bases.measure_attempt, order.attempt)
+        progress = CloneProgress(attempt=order.attempt, copied_bytes=kept_size, error=state.error)
         instance.publish_observation(InstanceState.PROVISIONING, clone=progress, error=state.error)
         await instance.wait_for_wakeup(None)
     else:
@@ -70,6 +75,26 @@ async def provision_instance(instance: Instance) -> None:
         except OPERATION_ERRORS as error:
             instance.log.warning("clone_failed", attempt=order.attempt, error=describe_error(error))
             instance.advance_provisioning(AttemptFailed(describe_error(error)))
+
+
+async def maintain_bases(instance: Instance, get_disk: Callable[[], HostDisk | None]) -> None:
+    """Keep the received pages through any failure, until the copy is complete. A full disk goes first."""
+    while not instance.state_file.current.configuration.is_final:
+        state, interval = instance.state_file.current.provisioning, MIN_BASIS_SYNC_INTERVAL
+        try:
+            if state.has_had_data:
+                await instance.bases.delete_bases()
+                return
+            if (disk := get_disk()) and disk.file_system.get_pressure() >= DiskPressure.HIGH:
+                await instance.bases.delete_bases()
+            elif state.phase is ProvisioningPhase.COPYING and state.attempt:
+                started_at = time.monotonic()
+                paths = await asyncio.to_thread(instance.engine.list_page_files, is_receiving=True)
+                interval = max(interval, (time.monotonic() - started_at) / MAX_FILE_SCAN_SHARE)
+                await instance.bases.keep_received_pages(state.attempt, paths)
+        except OSError as error:
+            instance.log.warning("basis_not_kept", error=str(error))
+        await asyncio.sleep(interval)
 
 
 async def abort_abandoned_clones(donor: Instance, configuration: Configuration) -> None:
@@ -97,11 +122,17 @@ async def _store_event(instance: Instance, event: Event) -> None:
     await instance.state_file.flush()
 
 
+async def _complete_copy(instance: Instance) -> None:
+    await instance.bases.delete_bases()
+    await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
+
+
 async def _discard_partial_copy(instance: Instance, cause: Event) -> None:
+    """The received pages stay, under the links of `instance.bases`."""
     assert not instance.state_file.current.provisioning.has_had_data
     await _store_event(instance, cause)
     await instance.stop_process()
-    await instance.delete_files()
+    await instance.delete_engine_files()
 
 
 async def _initialize_data(instance: Instance, attempt: int, *, is_first_copy: bool) -> None:
@@ -116,8 +147,7 @@ class CloneAttempt:
         self._order = order
         self._throttle = Throttle(instance, CLONE_START_SHARE)
         self._chain = ChainMembership(instance, order)
-        self._rate_limit = 0.0
-        self._copy_meter = CopyMeter()
+        self._copy_meter = CopyMeter(time.monotonic())
         self._status = CloneStatus(copied_bytes=0, total_bytes=0)
         self._progress: ActivityProgress | None = None
         self._start_count = 0
@@ -149,6 +179,8 @@ class CloneAttempt:
             if not instance.has_process():
                 if _is_copy_complete(instance):
                     return
+                if self._chain.is_stream_consumed():
+                    self._raise_for_failure(self._chain.get_error(), "the recipient's process exited")
                 await self._start_process()
             try:
                 async with asyncio.timeout(OPERATION_TIMEOUT):
@@ -213,13 +245,7 @@ class CloneAttempt:
         if (status := await engine.read_clone_status()) is None:
             return await self._start_clone()
         if self._chain.has_relay():
-            self._rate_limit = self._chain.status.rate_limit
-            self._throttle.used_share = self._rate_limit / self._order.max_rate
-        elif not (status.is_complete or status.error):
-            # An agent of release 0.2 started this clone directly from the donor.
-            self._throttle.primary = self._order.primary
-            self._rate_limit = self._order.max_rate * self._throttle.get_share()
-            await engine.set_clone_rate(math.ceil(self._rate_limit))
+            self._throttle.used_share = self._chain.status.rate_limit / self._order.max_rate
         return status
 
     async def _start_clone(self) -> CloneStatus:
@@ -243,15 +269,21 @@ class CloneAttempt:
         )
         if activity.state is ActivityState.STALLED and sample.blocker:
             activity = Activity(ActivityState.BLOCKED, sample.blocker)
-        self._copy_meter.add_sample(status.copied_bytes, self._order.max_rate, now)
+        # A relay of release 0.3 sends the data as it is.
+        link_bytes = self._chain.status.link_bytes or status.copied_bytes
+        self._copy_meter.add_sample(status.copied_bytes, link_bytes, self._order.max_rate, now)
         progress = CloneProgress(
             attempt=self._order.attempt,
             copied_bytes=status.copied_bytes,
+            link_bytes=link_bytes,
             total_bytes=status.total_bytes,
             recovery_size=status.recovery_size,
             rate=self._copy_meter.rate,
+            link_rate=self._copy_meter.link_rate,
+            has_basis=self._chain.has_basis,
+            is_idle=self._copy_meter.is_idle,
             copy_seconds=self._copy_meter.copy_seconds,
-            rate_limit=self._rate_limit,
+            rate_limit=self._chain.status.rate_limit,
         )
         self._instance.publish_observation(
             InstanceState.PROVISIONING, clone=progress, activities={ActivityKind.CLONE: activity}
@@ -261,4 +293,4 @@ class CloneAttempt:
         if self._has_run_clone:
             # The process that received the data still serves what it had before.
             await self._instance.stop_process()
-        await _store_event(self._instance, ProvisioningEvent.COPY_COMPLETED)
+        await _complete_copy(self._instance)

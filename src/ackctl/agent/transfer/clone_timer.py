@@ -1,6 +1,7 @@
 """Times an instance's clone, for time estimates and timeouts."""
 
 from collections import deque
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -11,32 +12,45 @@ MIN_RATE_DURATION = 3.0
 """Seconds. A shorter copy or catch-up measures its start and the poll interval, not a rate."""
 MEAN_RATE_DURATION = 30.0
 """Seconds. MySQL counts the copied bytes only once a second, and the pacing varies from second to second."""
+IDLE_DURATION = 3.0
+
+
+class CopySample(NamedTuple):
+    taken_at: float
+    copied_bytes: int
+    link_bytes: int
 
 
 class CopyMeter:
-    """Measures a running copy, whose rate can be far below its cap."""
+    """Measures a running copy, whose rate can be far from its cap in either direction."""
 
-    def __init__(self) -> None:
-        self.rate = 0.0
-        self.copy_seconds = 0.0
+    def __init__(self, now: float) -> None:
+        self.rate = self.link_rate = self.copy_seconds = 0.0
+        self.is_idle = False
+        self._started_at = now
         self._first_byte_at: float | None = None
         self._max_rate = 0
-        self._samples: deque[tuple[float, int]] = deque()
+        self._samples: deque[CopySample] = deque()
         """When each new count of copied bytes was first seen under the current cap."""
 
-    def add_sample(self, copied_bytes: int, max_rate: int, now: float) -> None:
+    def add_sample(self, copied_bytes: int, link_bytes: int, max_rate: int, now: float) -> None:
         samples = self._samples
-        if copied_bytes > (samples[-1][1] if samples else 0):
+        if copied_bytes > (samples[-1].copied_bytes if samples else 0):
             if max_rate != self._max_rate:
                 self._max_rate = max_rate
                 samples.clear()
-            samples.append((now, copied_bytes))
+            samples.append(CopySample(now, copied_bytes, link_bytes))
             self._first_byte_at = now if self._first_byte_at is None else self._first_byte_at
             self.copy_seconds = now - self._first_byte_at
-        while len(samples) > 1 and samples[1][0] <= now - MEAN_RATE_DURATION:
+        while len(samples) > 1 and samples[1].taken_at <= now - MEAN_RATE_DURATION:
             samples.popleft()
-        if samples and (duration := max(samples[-1][0], now - RATE_WINDOW) - samples[0][0]) >= RATE_WINDOW:
-            self.rate = (samples[-1][1] - samples[0][1]) / duration
+        self.is_idle = now - (samples[-1].taken_at if samples else self._started_at) >= IDLE_DURATION
+        if not samples:
+            return
+        first, last = samples[0], samples[-1]
+        if (duration := max(last.taken_at, now - RATE_WINDOW) - first.taken_at) >= RATE_WINDOW:
+            self.rate = (last.copied_bytes - first.copied_bytes) / duration
+            self.link_rate = (last.link_bytes - first.link_bytes) / duration
 
 
 class CloneTimer:
@@ -47,7 +61,8 @@ class CloneTimer:
         self._started_at = now
         self._first_byte_at: float | None = None
         self._copied_at = now
-        self._copied_bytes = self._recovery_size = 0
+        self._copied_bytes = self._link_bytes = self._recovery_size = 0
+        self._has_basis = False
         self._timing: CloneTiming | None = None
         self._attached_at = now
         self._attached_count = 0
@@ -75,6 +90,8 @@ class CloneTimer:
     def _add_progress(self, progress: CloneProgress, now: float) -> None:
         self._copied_at = now
         self._copied_bytes = max(self._copied_bytes, progress.copied_bytes)
+        self._link_bytes = max(self._link_bytes, progress.link_bytes)
+        self._has_basis |= progress.has_basis
         self._recovery_size = max(self._recovery_size, progress.recovery_size)
         if self._first_byte_at is None and progress.copied_bytes:
             self._first_byte_at = now
@@ -88,4 +105,8 @@ class CloneTimer:
             recovery_size=self._recovery_size,
             max_rate=self._max_rate,
             copy_rate=self._copied_bytes / copy_duration if copy_duration >= MIN_RATE_DURATION else 0.0,
+            link_share=self._link_bytes / self._copied_bytes
+            if self._link_bytes and self._copied_bytes
+            else 1.0,
+            has_basis=self._has_basis,
         )

@@ -33,6 +33,8 @@ class ChainMembership:
         self._has_new_request = asyncio.Event()
         self._needs_source = asyncio.Event()
         self._source_address: str | None = None
+        self.has_basis = bool(instance.bases.list_directories(order.attempt))
+        self._attempt = order.attempt
 
     def set_order(self, order: CloneOrder) -> None:
         if (request := self._create_request(order)) != self._request:
@@ -52,7 +54,20 @@ class ChainMembership:
             self._needs_source.set()
             if self._source_address is None:
                 return None
-            start_relay(self._instance, self._relay, self._request, self._source_address, is_member=True)
+            instance = self._instance
+            for other in instance.list_colocated_instances():
+                if other.state_file.current.provisioning.has_had_data:
+                    instance.bases.refer_to_directory(other.name, other.engine.context.data_directory)
+            directories = instance.bases.list_directories(self._attempt)
+            self.has_basis = bool(directories)
+            start_relay(
+                instance,
+                self._relay,
+                self._request,
+                self._source_address,
+                is_member=True,
+                basis_directories=directories,
+            )
         return self._relay.read_settings().engine_address
 
     async def update_relay(self, share: float) -> None:

@@ -47,6 +47,9 @@ class CloneStatus(Struct, frozen=True, kw_only=True):
     copied_bytes: int = 0
     total_bytes: int = 0
     rate: float = 0.0
+    link_bytes: Annotated[int, Meta(description="The size of `copied_bytes` on the link.")] = 0
+    link_rate: Annotated[float, Meta(description="Link bytes per second, which `rate_limit` bounds.")] = 0.0
+    has_basis: Annotated[bool, Meta(description="Pages that the host already has are not sent.")] = False
     rate_limit: float = 0.0
     remaining_seconds: float | None = None
     stalled_seconds: Annotated[
@@ -313,6 +316,7 @@ class ClusterPlan(Struct, frozen=True, kw_only=True):
         tuple[RetainedCopyStatus, ...], Meta(description="As they are before the first step.")
     ] = ()
     clone_count: int = 0
+    link_size: Annotated[int, Meta(description="The estimated bytes that the donors send.")] = 0
     disk_size: Annotated[int, Meta(description="The space that each new instance reserves.")] = 0
     estimated_seconds: float = 0.0
     tolerated_failures: Annotated[int, Meta(description="At the weakest step.")] = 0

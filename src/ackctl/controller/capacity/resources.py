@@ -23,6 +23,7 @@ from ackctl.controller.capacity.donors import DonorOptions, omit_backlogged_host
 from ackctl.controller.capacity.space import SpaceLedger
 from ackctl.controller.capacity.zones import rank_zones
 from ackctl.controller.state.schema import QueuedClone, StoredHost
+from ackctl.protocol.basis import list_bases
 from ackctl.protocol.observation import CloneTiming
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.protocol.resources import DiskShortage
@@ -194,7 +195,7 @@ class FleetResources:
         for name in self._rank_hosts(record, requested_host):
             if not _can_clone(engine_version, self.get_mysqld_version(name)):
                 continue
-            available_size = self._get_available_size(name, required_size)
+            available_size = self._get_available_size(record, name, required_size)
             if available_size is None or required_size <= available_size:
                 spec = self.hosts[name].spec
                 return Placement(name, spec.zone, spec.address)
@@ -203,11 +204,14 @@ class FleetResources:
     def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> DiskShortage | None:
         required_size, shortages = self.space.estimate_clone(record).recipient_size, []
         for name in self._rank_hosts(record, requested_host):
-            available_size = self._get_available_size(name, required_size)
+            available_size = self._get_available_size(record, name, required_size)
             if available_size is None or required_size <= available_size:
                 return None
             disk = self.space.disks[name]
-            is_temporary = required_size <= available_size + disk.retained_size + disk.deleting_size
+            freed_size = (
+                disk.retained_size - self.space.get_basis_size(record.name, name) + disk.deleting_size
+            )
+            is_temporary = required_size <= available_size + freed_size
             shortages.append(DiskShortage(is_temporary, max(0, available_size), required_size, name))
         return max(shortages, default=None)
 
@@ -241,9 +245,11 @@ class FleetResources:
     def should_evict(self, instance: InstanceRecord) -> bool:
         return self.space.should_evict(instance)
 
-    def _get_available_size(self, host: str, added_size: int) -> int | None:
+    def _get_available_size(self, record: ClusterRecord, host: str, added_size: int) -> int | None:
+        """A clone frees the cluster's own stopped copies as it replaces their pages."""
         uncommitted_clusters = self.ledger.list_uncommitted_clusters(SLOT_POOL + host)
-        return self.space.get_available_size(host, added_size, uncommitted_clusters)
+        size = self.space.get_available_size(host, added_size, uncommitted_clusters)
+        return None if size is None else size + self.space.get_basis_size(record.name, host)
 
     def _rank_hosts(self, record: ClusterRecord, requested_host: str | None) -> list[str]:
         """Return the hosts that could receive an instance of `record` if they have room, the best first."""
@@ -261,8 +267,11 @@ class FleetResources:
         recipient_counts = self._count_recipients()
         zone_waves = self._count_zone_waves({zone for _, zone, _ in candidates}, recipient_counts)
         zone_ranks = rank_zones(record, zone_waves)
+        basis_hosts = {basis.placement.host for basis in list_bases(record)}
         ranks = (
             (
+                zone_ranks[zone].risks,
+                name not in basis_hosts,
                 zone_ranks[zone],
                 recipient_counts[name] // self.limits.clones_per_host,
                 load,

@@ -28,7 +28,8 @@ class InstanceSummary(NamedTuple):
 
 
 class ClusterSummary(NamedTuple):
-    max_clone_rate: int
+    copy_rate: int
+    """Bytes of data per second in a clone without a basis."""
     instances: tuple[InstanceSummary, ...]
 
 
@@ -49,7 +50,11 @@ def summarize_cluster(record: ClusterRecord) -> ClusterSummary:
             instances.append(
                 InstanceSummary(name, instance.placement, instance.has_data, is_caught_up, donor_host)
             )
-    return ClusterSummary(record.spec.max_clone_rate, tuple(instances))
+    # A reservation must not be too small, so it counts only on compression that a clone has measured.
+    timing, copy_rate = record.clone_timing, record.spec.max_clone_rate
+    if timing and timing.max_rate and not timing.has_basis:
+        copy_rate = max(copy_rate, int(timing.copy_rate * min(1.0, copy_rate / timing.max_rate)))
+    return ClusterSummary(copy_rate, tuple(instances))
 
 
 class SpaceLedger:
@@ -118,6 +123,15 @@ class SpaceLedger:
         file_system = disk.file_system
         return file_system.free_size - reserved_size - file_system.get_reserve(reserved_size + added_size)
 
+    def get_basis_size(self, cluster: str, host: str) -> int:
+        """Return the size of the stopped copies of `cluster` on the file system that receives its clone."""
+        usages = disk.instances.values() if (disk := self.disks.get(host)) else ()
+        return sum(
+            usage.total_size
+            for usage in usages
+            if usage.cluster == cluster and usage.is_stopped and not usage.file_system
+        )
+
     def is_scarce(self, host: str, free_slot_count: int) -> bool:
         """Return whether clones of the fleet's largest cluster could fill the disk before the slots."""
         available_size = self.get_available_size(host)
@@ -141,6 +155,8 @@ class SpaceLedger:
             return False
         if usage.file_system:
             return usage.file_system.get_pressure() >= DiskPressure.LOW
+        if self._is_in_way_of_clone(instance, disk):
+            return True
         pressure = disk.file_system.get_pressure(disk.deleting_size)
         is_largest = all(
             (other.total_size, name) <= (usage.total_size, instance.name)
@@ -149,13 +165,20 @@ class SpaceLedger:
         )
         return pressure >= (DiskPressure.LOW if is_largest else DiskPressure.HIGH)
 
+    def _is_in_way_of_clone(self, copy: InstanceRecord, disk: HostDisk) -> bool:
+        """Return whether the host lacks room for both `copy` and the clone of which it is the basis."""
+        summary, host = self._clusters.get(copy.configuration.cluster), copy.placement.host
+        instances = summary.instances if summary else ()
+        has_recipient = any(item.placement.host == host and not item.has_data for item in instances)
+        return has_recipient and (self.get_available_size(host) or 0) + disk.deleting_size < 0
+
     def _estimate_clone(self, summary: ClusterSummary) -> CloneSpace:
         data_size = log_rate = 0
         for instance in summary.instances:
             disk = self.disks.get(instance.placement.host)
             if disk and (usage := disk.instances.get(instance.name)):
                 data_size, log_rate = max(data_size, usage.data_size), max(log_rate, usage.log_write_rate)
-        backlog_size = data_size * min(log_rate, summary.max_clone_rate) // summary.max_clone_rate
+        backlog_size = data_size * min(log_rate, summary.copy_rate) // summary.copy_rate
         return CloneSpace(data_size + 2 * backlog_size, backlog_size)
 
     def _list_reservations(self, host: str) -> list[Reservation]:

@@ -5,7 +5,10 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from ackctl.protocol import reuse
+from ackctl.protocol.basis import has_basis
 from ackctl.protocol.configuration import (
+    ChainMember,
+    CloneChain,
     CloneOrder,
     Disposition,
     Lifecycle,
@@ -47,9 +50,12 @@ class ModeledAgents:
         self._catch_up_times: dict[str, float] = {}
         primary = observations.get(record.primary.instance) if record.primary else None
         commit_rate = primary.apply_rate if primary else 0.0
-        self._durations = CloneDurations(
-            record.spec, observations.values(), commit_rate, record.clone_timing, fleet_timings
-        )
+        inputs = record.spec, observations.values(), commit_rate, record.clone_timing, fleet_timings
+        self._durations = CloneDurations(*inputs)
+        self._delta_durations = CloneDurations(*inputs, has_basis=True)
+        self.link_size = 0
+        """What the donors send for the modeled clones."""
+        self._chain_ids: set[str] = set()
 
     @property
     def is_copy_rate_assumed(self) -> bool:
@@ -160,23 +166,29 @@ class ModeledAgents:
         order = instance.clone_order
         key = instance.name, order.attempt if order else 0
         if key not in self._completion_times:
-            completion_time = now + self._estimate_provisioning(instance.name, order)
+            completion_time = now + self._estimate_provisioning(record, instance.name, order)
             self._completion_times[key] = completion_time
             self._catch_up_times[instance.name] = (
                 completion_time + self._durations.catch_up_seconds + self._durations.warm_up_seconds
             )
         return now >= self._completion_times[key]
 
-    def _estimate_provisioning(self, name: str, order: CloneOrder | None) -> float:
+    def _estimate_provisioning(self, record: ClusterRecord, name: str, order: CloneOrder | None) -> float:
         if order is None:
             return self._durations.setup_seconds
         observed = self._observed.get(name)
         if observed and observed.provisioning_phase is ProvisioningPhase.RECOVERING:
             return self._durations.restart_seconds
         progress = observed.clone if observed else None
-        return self._durations.estimate_clone(
-            progress if progress and progress.attempt == order.attempt else None
-        )
+        chain = order.chain or CloneChain.from_members((ChainMember(name, order.attempt),))
+        # A chain omits only the pages that all its members have.
+        members = filter(None, (record.instances.get(member.instance) for member in chain.members))
+        is_delta = all(has_basis(self._initial_record, member) for member in members)
+        durations = self._delta_durations if is_delta else self._durations
+        if chain.chain_id not in self._chain_ids:
+            self._chain_ids.add(chain.chain_id)
+            self.link_size += durations.link_size
+        return durations.estimate_clone(progress if progress and progress.attempt == order.attempt else None)
 
 
 def _connect_replicas(record: ClusterRecord, observations: dict[str, Observation]) -> None:

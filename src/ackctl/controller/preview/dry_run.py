@@ -100,6 +100,7 @@ class ClusterRun:
             donors=tuple(dict.fromkeys(step.order.donor.instance for step in clones)),
             retained_copies=self._retained_copies,
             clone_count=len(clones),
+            link_size=self._agents.link_size,
             disk_size=resources.space.estimate_clone(self._initial_record).recipient_size,
             estimated_seconds=self._last_step_at - self._started_at,
             # A write is on the primary and on K replicas, so it survives the loss of any K copies.

@@ -85,8 +85,6 @@ class MysqlEngine(Engine):
         self._prepared_users: set[str] = set()
         self._keeps_readers = False
         """read_only stands in for offline_mode. After a new `connect`, the promotion is repeated."""
-        self._is_empty_recipient = False
-        """True from the initialization for a clone until the next start, which only receives that clone."""
 
     @property
     def _connection(self) -> _Connection:
@@ -106,15 +104,13 @@ class MysqlEngine(Engine):
             await initialization.initialize_directory(
                 self.context, self._process, is_first_copy=is_first_copy
             )
-            self._is_empty_recipient = not is_first_copy
 
     async def start(self) -> None:
         if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
             return
-        is_empty_recipient, self._is_empty_recipient = self._is_empty_recipient, False
         try:
             files.renew_server_uuid(self.context)
-            files.write_option_files(self.context, is_empty_recipient=is_empty_recipient)
+            is_empty_recipient = initialization.write_start_options(self.context)
             # An empty recipient has no clients, and shuts itself down after its clone.
             self._process.spawn(is_guarded=not is_empty_recipient)
         except OSError as error:
@@ -134,6 +130,9 @@ class MysqlEngine(Engine):
 
     def has_complete_clone(self) -> bool:
         return clone.has_complete_clone(self.context.data_directory)
+
+    def list_page_files(self, *, is_receiving: bool) -> dict[str, Path]:
+        return clone.list_page_files(self.context.data_directory, is_receiving=is_receiving)
 
     def read_storage_error(self) -> str | None:
         return self._process.read_storage_error()

@@ -46,6 +46,8 @@ STOP_REQUEST_FILE = "sim.stop-requested"
 STARTING_FILE = "sim.starting"
 LINK_FILE = "sim.link"
 SNAPSHOT_FILE = "snapshot"
+PAGE_FILES = ("bulk", "snapshot")
+PARTIAL_CLONE_DIRECTORY = "clone.partial"
 CLONE_STATUS_FILES = ("clone.complete/clone.json", "clone.json")
 """Before and after the next run has installed the clone."""
 CLONE_EXIT_TIMEOUT = 1.0
@@ -151,6 +153,10 @@ class SimEngine(Engine):
             return None
         position = self._work_meter.read_position(sim_process.find_pid(self._runtime_directory))
         return ActivitySample(position=position, detail="start" if is_starting else "shutdown")
+
+    def list_page_files(self, *, is_receiving: bool) -> dict[str, Path]:
+        directory = self.context.data_directory / (PARTIAL_CLONE_DIRECTORY if is_receiving else "")
+        return {name: directory / name for name in PAGE_FILES if (directory / name).exists()}
 
     def has_complete_clone(self) -> bool:
         return self._read_stored_clone_status() is not None

@@ -185,7 +185,15 @@ def _check_ack_count(world: World, previous_record: ClusterRecord) -> None:
         if instance is not record.primary_instance
     )
     is_restoration = record.ack_count <= previous_record.established_ack_count
-    required_count = record.ack_count if is_restoration else record.spec.replicas
+    # The promise is about the new replicas. An older one that has failed is repaired separately.
+    failed_count = sum(
+        instance.added_generation <= previous_record.completed_generation
+        and instance.unhealthy_since is not None
+        and instance.configuration.incarnation not in world.caught_up_incarnations
+        and not (instance.is_removed or instance.replacement_cause)
+        for instance in record.instances.values()
+    )
+    required_count = max(record.ack_count, 0 if is_restoration else record.spec.replicas - failed_count)
     if caught_up_count < required_count:
         raise ViolationError(
             "promise 4",

@@ -2,6 +2,7 @@
 
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.instance.health import ACK_RETRY_DELAYS
+from ackctl.protocol.planner.completion import awaits_repair
 from ackctl.protocol.planner.decisions import Decisions, Timer, check_lag
 from ackctl.protocol.planner.lag import check_raise_lag
 from ackctl.protocol.reasons import (
@@ -157,7 +158,9 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     is_switchover_pending = primary.replacement_cause and view.has_ack_quorum() and has_eligible_replica
     if eligible_count < spec.ack_count and not is_switchover_pending:
         yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
-    elif record.ack_count < spec.ack_count <= eligible_count and all(map(view.is_ready, replicas)):
+    elif record.ack_count < spec.ack_count <= len(ready_ackers) and all(
+        view.is_ready(replica) or awaits_repair(view, replica) for replica in replicas
+    ):
         # A barrier from before the declaration says nothing about a replica that was cut off in between.
         is_barrier_current = record.barrier_generation == record.generation
         step = RaiseAckCount(spec.ack_count) if is_barrier_current else RequestBarrier()

@@ -4,6 +4,7 @@ import math
 
 from msgspec.structs import replace
 
+from ackctl.protocol.basis import find_basis
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position
@@ -29,6 +30,9 @@ from ackctl.protocol.view import ClusterView, get_peer
 BLOCKED_TIMEOUT_FACTOR = 30
 """Multiplies `clone_stall_timeout` for a wait whose cause is known. MySQL's own limit is 30 minutes."""
 CHAIN_RETRY_DELAY = 2.0
+MIN_DONOR_LOSS_TIMEOUT = 5.0
+DONOR_LOSS_TIMEOUT_SHARE = 0.01
+"""Of the time that the clone has copied: a retry sends few bytes, but it reads all pages again."""
 
 
 def plan_clones(
@@ -55,6 +59,11 @@ def find_clone_precondition_error(view: ClusterView) -> CloneImpossible | None:
     replicas = filter(None, map(view.get_live_observation, view.get_attachable_replicas()))
     is_impossible = all(replica.clone_precondition_error for replica in replicas)
     return CloneImpossible(primary.instance, primary.clone_precondition_error) if is_impossible else None
+
+
+def list_recent_failures(recipient: InstanceRecord) -> tuple[str, ...]:
+    """Return the donors of the failed attempts since the last one that added to the partial copy."""
+    return recipient.failed_donors[recipient.partial_copy.attempt if recipient.partial_copy else 0 :]
 
 
 def _explain_failures(recipient: InstanceRecord, decision: Decision) -> Decision:
@@ -95,24 +104,55 @@ def _supervise_clone(
     view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord, order: CloneOrder
 ) -> Decision:
     observation = view.observations.get(recipient.name)
-    progress = observation.clone if observation else None
-    if progress and progress.attempt == order.attempt and progress.error:
-        return FailClone(recipient.name, order.donor.instance, progress.error)
+    reported = observation.clone if observation else None
+    progress = reported if reported and reported.attempt == order.attempt else None
+    if progress and progress.error:
+        return _fail_clone(recipient, order, progress, progress.error)
     if (donor := view.get_valid_copy(order.donor.instance)) is None:
-        return FailClone(recipient.name, order.donor.instance, "the donor is no longer a valid copy")
+        return _fail_clone(recipient, order, progress, "the donor is no longer a valid copy")
     if (desired_order := _build_order(view, primary, recipient, donor, order.chain)) != order:
         return UpdateClone(recipient.name, desired_order)
     activity = view.get_activity(recipient, ActivityKind.CLONE)
-    if (
-        progress
-        and progress.attempt == order.attempt
-        and activity
-        and activity.state is not ActivityState.PROGRESSING
-    ):
-        return _plan_stall(view, recipient, order, activity, progress)
+    if progress and activity:
+        if decision := _plan_donor_loss(view, recipient, order, activity, progress):
+            return decision
+        if activity.state is not ActivityState.PROGRESSING:
+            return _plan_stall(view, recipient, order, activity, progress)
     if recipient.clone_stalled_since is not None:
         return UpdateCloneStall(recipient.name, is_stalled=False)
     return Wait(Cloning(recipient.name, donor.name))
+
+
+def _fail_clone(
+    recipient: InstanceRecord, order: CloneOrder, progress: CloneProgress | None, error: str
+) -> FailClone:
+    return FailClone(recipient.name, order.donor.instance, error, progress.copied_bytes if progress else 0)
+
+
+def _plan_donor_loss(
+    view: ClusterView,
+    recipient: InstanceRecord,
+    order: CloneOrder,
+    activity: Activity,
+    progress: CloneProgress,
+) -> Decision | None:
+    """A host that loses power closes no connection. A relay outlives its agent, so both must be silent."""
+    donor = view.record.instances[order.donor.instance]
+    if not (progress.is_idle or activity.state is ActivityState.STALLED):
+        return None
+    if observation := view.observations.get(donor.name):
+        has_exited = observation.state is InstanceState.DOWN and activity.state is not ActivityState.BLOCKED
+        return (
+            _fail_clone(recipient, order, progress, "the donor's process has exited") if has_exited else None
+        )
+    if donor.unhealthy_since is None:
+        return None
+    timeout = max(MIN_DONOR_LOSS_TIMEOUT, DONOR_LOSS_TIMEOUT_SHARE * progress.copy_seconds)
+    if view.now >= (deadline := donor.unhealthy_since + timeout):
+        return _fail_clone(
+            recipient, order, progress, f"the donor's host was unreachable for {timeout:.0f} s"
+        )
+    return Wait(CloneStalled(recipient.name, donor.name, timeout), deadline)
 
 
 def _plan_stall(
@@ -122,18 +162,16 @@ def _plan_stall(
     activity: Activity,
     progress: CloneProgress,
 ) -> Decision:
-    """Wait for as long as a new clone needs to reach `progress`. That at most doubles the least delay."""
+    """Wait for as long as a new clone can need to reach `progress`. That at most doubles the least delay."""
     if recipient.clone_stalled_since is None:
         return UpdateCloneStall(recipient.name, is_stalled=True)
     donor_name, is_blocked = order.donor.instance, activity.state is ActivityState.BLOCKED
-    donor = view.observations.get(donor_name)
-    if not is_blocked and donor and donor.state is InstanceState.DOWN:
-        return FailClone(recipient.name, donor_name, "the donor's process has exited")
     min_timeout = order.stall_timeout * (BLOCKED_TIMEOUT_FACTOR if is_blocked else 1)
-    timeout = max(min_timeout, progress.copied_bytes / order.max_rate, progress.copy_seconds)
+    link_seconds = (progress.link_bytes or progress.copied_bytes) / order.max_rate
+    timeout = max(min_timeout, link_seconds, progress.copy_seconds)
     if view.now >= (deadline := recipient.clone_stalled_since + timeout):
         detail = f": {activity.detail}" if activity.detail else ""
-        return FailClone(recipient.name, donor_name, f"it was {activity.state} for {timeout:.0f} s{detail}")
+        return _fail_clone(recipient, order, progress, f"it was {activity.state} for {timeout:.0f} s{detail}")
     if is_blocked:
         return Wait(CloneBlocked(recipient.name, donor_name, str(activity.detail)), deadline)
     return Wait(CloneStalled(recipient.name, donor_name, timeout), deadline)
@@ -176,7 +214,7 @@ def _get_retry_time(view: ClusterView, recipient: InstanceRecord) -> float:
     """The members of a failed chain report that at different times, and should retry as one chain."""
     if not recipient.failed_donors:
         return -math.inf
-    retry_at = recipient.clone_failed_at + 2.0 ** (len(recipient.failed_donors) - 1) - 1
+    retry_at = recipient.clone_failed_at + 2.0 ** max(0, len(list_recent_failures(recipient)) - 1) - 1
     recipients = [replica for replica in view.replicas if not replica.has_data]
     if len(recipients) == 1:
         return retry_at
@@ -235,10 +273,26 @@ def _is_abort_pending(view: ClusterView, donor: InstanceRecord) -> bool:
     return donor.configuration.clones_abandoned_at > INITIAL_VERSION and view.get_evidence(donor) is None
 
 
+def _count_related_bases(view: ClusterView, donor: InstanceRecord) -> int:
+    """Count the bases of the waiting recipients that came from `donor`, or from which it came.
+
+    Replicas apply logically, so two copies share only the pages that neither has written since their clone.
+    """
+    count = 0
+    for recipient in view.replicas:
+        if not _is_idle(view, recipient):
+            continue
+        if recipient.partial_copy:
+            count += recipient.failed_donors[recipient.partial_copy.attempt - 1] == donor.name
+        elif basis := find_basis(view.record, recipient.placement.host):
+            count += basis.cloned_from == donor.name or donor.cloned_from == basis.name
+    return count
+
+
 def _rank_donors(
     view: ClusterView, primary: InstanceRecord, primary_observation: Observation, recipient: InstanceRecord
 ) -> list[InstanceRecord]:
-    """Return the free donors, starting with those that commits need least."""
+    """Return the free donors, starting with those that commits need least, then those that send least."""
     replicas = [
         replica
         for replica in view.get_attachable_replicas()
@@ -250,13 +304,14 @@ def _rank_donors(
         and not view.is_past_grace_period(replica)
     ]
     # Every commit crosses the primary's link, so waiting for a busy replica is better unless no write runs.
-    uses_primary = not replicas or recipient.failed_donors or not view.record.established_ack_count
+    uses_primary = not replicas or list_recent_failures(recipient) or not view.record.established_ack_count
     donors = (
         [*replicas, primary]
         if uses_primary and not primary_observation.clone_precondition_error
         else replicas
     )
-    min_failure_count = min((recipient.failed_donors.count(donor.name) for donor in donors), default=0)
+    failures = list_recent_failures(recipient)
+    min_failure_count = min((failures.count(donor.name) for donor in donors), default=0)
     recipient_zones = {replica.placement.zone for replica in view.replicas if _is_idle(view, replica)}
     busy_donors = view.get_donor_names()
     return sorted(
@@ -266,12 +321,13 @@ def _rank_donors(
             if donor.name not in busy_donors
             and donor.is_durable
             and not _is_abort_pending(view, donor)
-            and recipient.failed_donors.count(donor.name) == min_failure_count
+            and failures.count(donor.name) == min_failure_count
         ),
         key=lambda donor: (
             donor is primary,
             donor.is_caught_up and view.is_lagging(donor),
             view.is_acker(donor),
+            -_count_related_bases(view, donor),
             donor.placement.zone not in recipient_zones,
         ),
     )

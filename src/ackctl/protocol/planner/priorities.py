@@ -9,6 +9,7 @@ from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import (
     acks,
     cloning,
+    completion,
     decommission,
     failover,
     failure_detection,
@@ -184,6 +185,11 @@ PRIORITIES = (
     Operation(
         "a withheld replica needs an operator, unlike the waits below",
         lambda c: settings.explain_withheld_replicas(c.view),
+    ),
+    Operation(
+        "the waits below can last until a failed replica is replaced",
+        lambda c: completion.plan_completion(c.view),
+        is_pausable=True,
     ),
     Operation("these waits have no more specific cause", _explain_convergence),
     Operation(

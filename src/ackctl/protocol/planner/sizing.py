@@ -1,7 +1,7 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.config.units import format_size
-from ackctl.protocol.planner.cloning import find_clone_precondition_error
+from ackctl.protocol.planner.cloning import find_clone_precondition_error, list_recent_failures
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.reuse import plan_fallback, plan_reuse
 from ackctl.protocol.reasons import (
@@ -28,6 +28,7 @@ from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
 MAX_CLONE_ATTEMPTS = 5
+"""In sequence, without adding to the partial copy."""
 MAX_PROVISIONING_FAILURES = 3
 """After this many in sequence the cause is unlikely to be one host, so an operator must look."""
 
@@ -72,15 +73,16 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     has_copy = view.has_complete_copy(instance)
     if not has_copy and _has_exhausted_attempts(view, instance):
         yield ScheduleReplacement(instance.name, ReplacementCause.PROVISIONING_FAILED, instance.clone_error)
-    error = None
+    error, has_pages = None, bool(observation and observation.clone and observation.clone.copied_bytes)
     if observation and not instance.has_data:
-        is_copying = observation.clone is not None and observation.clone.copied_bytes > 0
-        error = observation.error or (None if is_copying else instance.clone_error)
+        error = observation.error or (None if has_pages else instance.clone_error)
+    # A replacement on another host would copy those pages again.
+    has_partial_copy = has_pages or instance.partial_copy is not None
     is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
     if error and record.provisioning_failure_count >= MAX_PROVISIONING_FAILURES:
         yield Blocked(ProvisioningFailed(instance.name, host, record.provisioning_failure_count, error))
         is_urgent &= record.established_ack_count > 0
-    elif error and not has_copy:
+    elif error and not (has_copy or has_partial_copy):
         is_urgent = True
     if instance.unhealthy_since is None:
         return
@@ -102,7 +104,7 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
 def _has_exhausted_attempts(view: ClusterView, recipient: InstanceRecord) -> bool:
     """An attempt that ended with a defect or the removal of its donor says nothing about the recipient."""
     return (
-        len(recipient.failed_donors) >= MAX_CLONE_ATTEMPTS
+        len(list_recent_failures(recipient)) >= MAX_CLONE_ATTEMPTS
         and recipient.clone_order is None
         and view.get_valid_copy(recipient.failed_donors[-1]) is not None
     )
@@ -110,10 +112,12 @@ def _has_exhausted_attempts(view: ClusterView, recipient: InstanceRecord) -> boo
 
 def _estimate_clone_loss(view: ClusterView, instance: InstanceRecord, unhealthy_since: float) -> float:
     """Return the seconds of copying that the replacement of a clone's recipient discards."""
-    if instance.clone_order is None or view.primary_observation is None:
+    if instance.has_data or (primary := view.primary_observation) is None:
         return 0.0
-    full_duration = view.primary_observation.data_size / instance.clone_order.max_rate
-    return min(unhealthy_since - instance.clone_started_at, full_duration)
+    data_rate = view.record.spec.max_clone_rate / primary.compressed_share
+    kept_seconds = instance.partial_copy.copied_bytes / data_rate if instance.partial_copy else 0.0
+    running_seconds = unhealthy_since - instance.clone_started_at if instance.clone_order else 0.0
+    return min(kept_seconds + running_seconds, primary.data_size / data_rate)
 
 
 def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:
@@ -152,16 +156,21 @@ def _plan_addition(view: ClusterView, resources: Resources, host: str | None, ob
 def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
     cluster, retained = view.record.name, view.get_retained_instances()
     missing_count = get_desired_size(view) - len(retained)
-    pending_hosts = {
-        host: request
-        for host, request in get_requested_hosts(view).items()
+    pending_hosts = [
+        host
+        for host in get_requested_hosts(view)
         if all(instance.placement.host != host for instance in retained)
-    }
-    for host, request in pending_hosts.items():
-        if request.has_host_failed:
+    ]
+    for host, request in get_requested_hosts(view).items():
+        successors = [instance for instance in retained if instance.placement.host == host]
+        if request.has_host_failed and not any(_has_received_data(view, item) for item in successors):
             yield Blocked(RequestedHostFailed(cluster, host))
-        else:
-            yield from _plan_addition(view, resources, host, HostUnavailable(cluster, host))
+    for instance in view.instances:
+        # The next attempt on a requested host needs the slot of the failed one.
+        if instance.replacement_cause and not instance.has_data and instance.placement.host in pending_hosts:
+            yield DiscardInstance(instance.name)
+    for host in pending_hosts:
+        yield from _plan_addition(view, resources, host, HostUnavailable(cluster, host))
     # A request that cannot be met must not hold up the repair that stopped writes need.
     if missing_count > (len(pending_hosts) if pending_hosts and view.has_ack_quorum() else 0):
         yield from _plan_addition(view, resources, None, NoCapacity(missing_count))
@@ -173,6 +182,12 @@ def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
             and instance.replacement_host not in pending_hosts
         ):
             yield DiscardInstance(instance.name)
+
+
+def _has_received_data(view: ClusterView, instance: InstanceRecord) -> bool:
+    observation = view.observations.get(instance.name)
+    progress = observation.clone if observation else None
+    return view.has_complete_copy(instance) or bool(progress and progress.copied_bytes and not progress.error)
 
 
 def _is_slot_pending(view: ClusterView) -> bool:

@@ -13,12 +13,16 @@ from ackctl.protocol.record import (
     DEFECTS,
     ClusterRecord,
     InstanceRecord,
+    PartialCopy,
     Placement,
     ReplacementCause,
     RequestedReplacement,
     StoredCloneTiming,
 )
 from ackctl.protocol.steps.base import Step
+
+MIN_PROGRESS_FACTOR = 1.05
+"""Attempts that all fail at their end copy slightly more each time, because the data grows."""
 
 
 class AddInstance(Step, frozen=True):
@@ -61,7 +65,11 @@ class StartClone(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if record.instances[self.instance].clone_order is None:
             record = record_updates.update_instance(
-                record, self.instance, clone_started_at=now, may_have_unknown_clone=False
+                record,
+                self.instance,
+                clone_started_at=now,
+                may_have_unknown_clone=False,
+                cloned_from=self.order.donor.instance,
             )
         return record_updates.configure_instance(record, self.instance, provisioning=self.order)
 
@@ -135,14 +143,19 @@ class FailClone(Step, frozen=True):
     instance: str
     donor: str
     error: str
+    copied_bytes: int = 0
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = _release_donor(record, self.instance, now)
-        failed_donors = (*record.instances[self.instance].failed_donors, self.donor)
+        recipient = record.instances[self.instance]
+        failed_donors, partial_copy = (*recipient.failed_donors, self.donor), recipient.partial_copy
+        if self.copied_bytes > (partial_copy.copied_bytes * MIN_PROGRESS_FACTOR if partial_copy else 0):
+            partial_copy = PartialCopy(len(failed_donors), self.copied_bytes)
         record = record_updates.update_instance(
             record,
             self.instance,
             failed_donors=failed_donors,
+            partial_copy=partial_copy,
             clone_failed_at=now,
             clone_error=self.error,
             clone_started_at=0.0,

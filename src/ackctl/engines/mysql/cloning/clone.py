@@ -1,6 +1,8 @@
 """The recipient's side of the clone plugin."""
 
 import asyncio
+import os
+import re
 from pathlib import Path
 
 from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
@@ -29,6 +31,22 @@ _BLOCKERS_BY_STAGE = {
     "FILE SYNC": "the sync of the copied files",
 }
 """What follows the last byte of a stage."""
+_CLONED_FILE_SUFFIX = ".#clone"
+"""A recipient adds it to the files that it already has, and renames them at its next start."""
+_PAGE_FILE_PATTERN = re.compile(r".*\.ib[du]|ibdata\d+|undo_\d+")
+_OWN_FILE_PATTERN = re.compile(r"mysql\.ibd|ibdata\d+|undo_00[12]")
+
+
+def list_page_files(data_directory: Path, *, is_receiving: bool) -> dict[str, Path]:
+    paths = {}
+    for parent, _, file_names in os.walk(data_directory):
+        prefix = Path(parent).relative_to(data_directory)
+        for file_name in file_names:
+            name = str(prefix / file_name.removesuffix(_CLONED_FILE_SUFFIX))
+            is_own_file = _OWN_FILE_PATTERN.fullmatch(name) and not file_name.endswith(_CLONED_FILE_SUFFIX)
+            if _PAGE_FILE_PATTERN.fullmatch(name) and not (is_receiving and is_own_file):
+                paths[name] = Path(parent, file_name)
+    return paths
 
 
 def create_endpoint(context: InstanceContext) -> MysqlCloneEndpoint:

@@ -81,6 +81,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "has_data": STEP,  # Rule 10
         "peer_address": STEP,  # Policy
         "failed_donors": STEP,  # Policy
+        "partial_copy": STEP,  # Policy
+        "cloned_from": STEP,  # Policy
         "clone_failed_at": STEP,  # Policy
         "clone_error": STEP,  # Policy
         "clone_started_at": STEP,  # Policy

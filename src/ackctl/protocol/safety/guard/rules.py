@@ -140,6 +140,7 @@ def _check_ack_count(view: ClusterEvidence, after: ClusterRecord) -> None:
             replica.name
             for replica in view.replicas
             if not (replica.is_caught_up or replica.is_leaving or replica.replacement_cause)
+            and (replica.added_generation > before.completed_generation or replica.unhealthy_since is None)
         ]
         require(
             ack_count <= before.established_ack_count or not pending_names,
