@@ -29,6 +29,8 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The load generator is sized for this multiple of `write_rate`."""
     clone_duration: float = 20.0
     """T, the duration of one clone at `clone_rate`."""
+    compression_ratio: float = 1.0
+    """Of the simulator's data. At 1, a copy fills the link for all of T."""
     clone_rate: int = 20 * MIB
     link_bandwidth: int = 40 * MIB
     baseline_duration: float = 10.0

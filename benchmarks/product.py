@@ -113,6 +113,7 @@ def format_fleet_file(parameters: Parameters, data_size: int) -> str:
     sim_table = f"""
         [clusters.{CLUSTER}.sim]
         data_size = "{data_size}B"
+        compression_ratio = {parameters.compression_ratio}
         link_bandwidth = "{parameters.link_bandwidth}B/s"
         recovery_time = "{parameters.recovery_duration}s"
     """

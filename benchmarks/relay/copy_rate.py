@@ -6,6 +6,7 @@ The first run fills DIRECTORY with a donor, and with a copy of it from before 10
 import argparse
 import asyncio
 import contextlib
+import itertools
 import shutil
 import sys
 import tempfile
@@ -24,7 +25,7 @@ from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.lab.local.mysql import ensure_application_account
-from benchmarks.deployment import MIB
+from benchmarks.deployment import CLUSTER, MIB
 from benchmarks.engine_cluster import POLL_INTERVAL, STEP_TIMEOUT, Member
 from benchmarks.relay import payments
 from benchmarks.relay.relay_chain import clone_through_chain
@@ -32,6 +33,8 @@ from benchmarks.relay.relay_chain import clone_through_chain
 COLUMNS = "case time/T data_MB/s data/link source_cpu_s/GB member_cpu_s/GB source_MiB member_MiB checksums"
 PAYMENTS_PER_DATABASE = 1_500_000
 """About 1 GB."""
+
+_NUMBERS = itertools.count(2)
 
 
 def create_member(directory: Path, name: str, buffer_pool_size: str) -> Member:
@@ -122,7 +125,7 @@ async def run_case(donor: Member, case: str, expected: list[object], arguments: 
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
         ensure_application_account(directory)
         recipients = [
-            create_member(directory, f"{kind}{count}-{index + 2}", "256M") for index in range(int(count))
+            create_member(directory, f"{CLUSTER}-{next(_NUMBERS)}", "256M") for index in range(int(count))
         ]
         for recipient in recipients:
             stack.push_async_callback(recipient.engine.stop)
@@ -147,7 +150,9 @@ async def run_cases(arguments: argparse.Namespace) -> bool:
         donor_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=directory)))
         ensure_application_account(donor_directory)
         is_new = not (directory / "donor").exists()
-        donor = create_member(donor_directory, "donor-1", f"{arguments.gigabytes}G" if is_new else "256M")
+        donor = create_member(
+            donor_directory, f"{CLUSTER}-1", f"{arguments.gigabytes}G" if is_new else "256M"
+        )
         stack.push_async_callback(donor.engine.stop)
         if is_new:
             await fill_donor(donor, arguments.gigabytes, directory)

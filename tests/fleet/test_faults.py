@@ -18,7 +18,7 @@ OPTIONS = FleetOptions(host_count=4, injects_faults=True)
 
 @pytest.fixture
 def experiment(tmp_path):
-    fleet_file = format_fleet_file(max_clone_rate="2MiB/s", sim={"data_size": "1MiB"})
+    fleet_file = format_fleet_file(max_clone_rate="2MiB/s", sim={"data_size": "1MiB", "compression_ratio": 1})
     with run_experiment(tmp_path, fleet_file, OPTIONS) as experiment:
         yield experiment
 

@@ -16,8 +16,8 @@ from tests.independent.instrumented_fleet import InstrumentedFleet, NoTargetErro
 from tests.independent.production_load import ProductionLoad
 
 CLONE_SETTINGS = {
-    "sim": 'max_clone_rate = "8MiB/s"\nsim.data_size = "24MiB"\nsim.sync_before_ack = false\n',
-    "mysql": 'max_clone_rate = "24MiB/s"\n',
+    "sim": 'max_clone_rate = "2700KiB/s"\nsim.data_size = "24MiB"\nsim.sync_before_ack = false\n',
+    "mysql": 'max_clone_rate = "3MiB/s"\n',
 }
 RECOVERY_TIMEOUT = 300  # A clone can be paced down to 1/64 of its cap.
 PROCESS_FAULTS = ["kill", "pause", "kill_agent", "pause_agent", "pause_host", "power_loss"]

@@ -9,7 +9,7 @@ from tests.independent.experiment import Experiment
 from tests.independent.fleet import CLUSTER
 
 ENGINES = ["sim", pytest.param("mysql", marks=pytest.mark.mysql)]
-SLOW_CLONES = 'max_clone_rate = "4MiB/s"\nsim.data_size = "8MiB"\n'
+SLOW_CLONES = 'max_clone_rate = "4MiB/s"\nsim.data_size = "8MiB"\nsim.compression_ratio = 1\n'
 
 
 def get_clone_settings(engine: str) -> str:

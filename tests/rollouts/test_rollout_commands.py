@@ -114,7 +114,7 @@ def test_scheduled_growth_and_its_revert_survive_killed_controllers(tmp_path):
 
 
 def test_deadline_is_refused_or_reported_and_a_restore_halts_the_rollout(start_fleet, tmp_path):
-    settings = {"replicas": 1, "sim": {"data_size": "10MB"}}
+    settings = {"replicas": 1, "sim": {"data_size": "10MB", "compression_ratio": 1}}
     fleet = start_fleet(format_fleet_file(*NAMES, **settings), host_count=3)
     growth = ("resize", "*", "--replicas", "2")
     assert "time zone is missing" in run_refused_command(fleet, *growth, "--ready-by", "2099-01-01 08:00")

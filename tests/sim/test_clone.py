@@ -23,7 +23,7 @@ async def test_clone_under_writes_copies_every_byte_and_row(cluster):
     clone_status, status = await replica.read_clone_status(), await replica.read_status()
     assert clone_status.is_complete and clone_status.copied_bytes == status.data_size
     assert status.purged_set == status.applied_set
-    assert (replica.data_directory / "bulk").read_bytes() == (primary.data_directory / "bulk").read_bytes()
+    assert (replica.data_directory / "bulk").read_bytes() == (donor.data_directory / "bulk").read_bytes()
 
     await cluster.attach_replica(replica, primary)
     await replica.wait_until_applied(primary)

@@ -57,7 +57,7 @@ class AgentHarness:
             bind_host=bind_host,
             **settings,
         )
-        self.engine_settings: EngineSettings = SimSettings(data_size=256 * 1024)
+        self.engine_settings: EngineSettings = SimSettings(data_size=256 * 1024, compression_ratio=1)
         self.engine_factory = create_engine
         self.configurations: dict[str, Configuration] = {}
         self.observations: dict[str, Observation] = {}

@@ -255,7 +255,9 @@ class EngineCluster:
             runtime_directory=self._directory / name / "run",
             bind_host="127.0.0.1",
             port=0,
-            settings=mysql_settings if self.is_mysql else SimSettings(data_size=32 * 1024**2),
+            settings=mysql_settings
+            if self.is_mysql
+            else SimSettings(data_size=32 * 1024**2, compression_ratio=1),
             cluster_secret="secret-of-the-test-cluster",
             mysqld_path=str(self._mysqld_path),
             mysql_bootstrap_file=bootstrap_path,

@@ -10,11 +10,13 @@ import asyncmy
 import redis
 from asyncmy.errors import MySQLError
 
+from ackctl.agent.transfer.relay.encoder import MAX_DATA_RATE_FACTOR
 from ackctl.api.client import ApiError
 from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.sim.faults import call_admin
+from ackctl.sim.pages import DEFAULT_COMPRESSION_RATIO
 from ackctl.transport.addresses import parse_address
 from tests.support.fleet_files import format_fleet_file
 
@@ -93,7 +95,10 @@ class Scenario:
     def declare_slow_clones(self, duration, **settings):
         """Declare `settings` with a clone rate at which one copy takes about `duration` seconds."""
         status = self.wait_for_status(lambda status: status.instances[0].data_size)
-        self.declare(max_clone_rate=f"{status.instances[0].data_size // duration}B/s", **settings)
+        # A nearly empty MySQL shrinks so much that the limit on reading the donor decides.
+        ratio = self.settings.get("sim", {}).get("compression_ratio", DEFAULT_COMPRESSION_RATIO)
+        link_size = status.instances[0].data_size / (ratio if self.engine == "sim" else MAX_DATA_RATE_FACTOR)
+        self.declare(max_clone_rate=f"{link_size // duration:.0f}B/s", **settings)
 
     def finish(self):
         """Heal all faults, require a positive verdict, and return the errors of the scheduled writes."""

@@ -32,6 +32,10 @@ class SimSettings(Struct, frozen=True, tag="sim", tag_field="engine", forbid_unk
         float,
         Meta(description="Added to `start_time` when the instance has data, as after a clone or a crash."),
     ] = 0.2
+    compression_ratio: Annotated[
+        float | UnsetType,
+        Meta(description="Of the preloaded data. The default is 3, and 1 is incompressible."),
+    ] = UNSET
 
 
 class MysqlSettings(Struct, frozen=True, tag="mysql", tag_field="engine", forbid_unknown_fields=True):

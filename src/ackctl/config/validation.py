@@ -122,6 +122,8 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
     yield from _check_range("sim.link_bandwidth", spec.sim.link_bandwidth, 1000, _MAX_BYTES, "B/s")
     for key in ("start_time", "recovery_time"):
         yield from _check_range(f"sim.{key}", getattr(spec.sim, key), 0, _YEAR, "s")
+    if spec.sim.compression_ratio is not UNSET:
+        yield from _check_range("sim.compression_ratio", spec.sim.compression_ratio, 1, 1000)
     yield from _check_range("sim.apply_rate", spec.sim.apply_rate, 0, 10**9)
     yield from _check_range(
         "sim.long_transaction_duration", spec.sim.long_transaction_duration, 0, _YEAR, "s"

@@ -16,6 +16,7 @@ from ackctl.sim import files
 from ackctl.sim.commit import Committer
 from ackctl.sim.link import TIMER_RESOLUTION, Link
 from ackctl.sim.options import Options
+from ackctl.sim.pages import update_pages
 from ackctl.sim.peer import FrameKind, OutgoingConnection, PeerConnection, encode_frame
 from ackctl.sim.resp import ProtocolError, encode_array
 from ackctl.sim.storage import Storage
@@ -88,6 +89,10 @@ class DonorSession(PeerConnection):
 
     async def _send_clone(self) -> None:
         try:
+            transaction_count = len(self._storage.table.applied.get_set())
+            await asyncio.to_thread(
+                update_pages, self._storage.directory / files.BULK_FILE, transaction_count
+            )
             await self._send_file(files.BULK_FILE)
             # As in MySQL, a commit that waits for acks blocks the consistent point of a clone.
             await self._committer.wait_for_commits()

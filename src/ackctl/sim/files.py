@@ -9,12 +9,13 @@ import uuid
 from pathlib import Path
 from typing import NoReturn
 
+from ackctl.sim.pages import create_pages
 from ackctl.sim.records import encode_file_header
 
 SNAPSHOT_FILE = "snapshot"
 """The rows as of a GTID set. A directory is initialized once this file exists."""
 BULK_FILE = "bulk"
-"""The preloaded data: immutable random bytes that every clone copies."""
+"""The preloaded data: pages that every clone copies."""
 LOG_DIRECTORY = "log"
 SYNC_POSITION_FILE = "sync-position"
 """The end of the fsynced part of the log. Only the simulated power loss reads it."""
@@ -64,7 +65,9 @@ def write_fully(descriptor: int, content: bytes, offset: int) -> None:
         content, offset = content[written:], offset + written
 
 
-def initialize_data_directory(directory: Path, *, data_size: int, is_first_copy: bool) -> None:
+def initialize_data_directory(
+    directory: Path, *, data_size: int, compression_ratio: float, is_first_copy: bool
+) -> None:
     """Create the first copy, whose preloaded data counts as one purged transaction, or an empty one."""
     if (directory / SNAPSHOT_FILE).exists():
         raise FileExistsError(f"data directory {directory} is already initialized")
@@ -72,7 +75,7 @@ def initialize_data_directory(directory: Path, *, data_size: int, is_first_copy:
     shutil.rmtree(directory / LOG_DIRECTORY, ignore_errors=True)
     with (directory / BULK_FILE).open("wb") as file:
         for offset in range(0, data_size if is_first_copy else 0, BULK_SYNC_INTERVAL):
-            file.write(os.urandom(min(BULK_SYNC_INTERVAL, data_size - offset)))
+            file.write(create_pages(min(BULK_SYNC_INTERVAL, data_size - offset), compression_ratio))
             file.flush()
             os.fdatasync(file.fileno())
     initial_set = f"{uuid.uuid4()}:1" if is_first_copy else ""

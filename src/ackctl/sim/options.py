@@ -6,6 +6,8 @@ from typing import Literal
 
 import msgspec
 
+from ackctl.sim.pages import DEFAULT_COMPRESSION_RATIO
+
 OPTIONS_FILE = "sim.json"
 PID_FILE = "sim.pid"
 ERROR_LOG_FILE = "sim.log"
@@ -31,6 +33,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     admin_password: str
     cluster_secret: str
     data_size: int = 0
+    compression_ratio: float = DEFAULT_COMPRESSION_RATIO
     link_bandwidth: int = 1024**3
     log_retention: int = 256 * 1024**2
     sync_before_ack: bool = True

@@ -58,7 +58,10 @@ def write_pid(descriptor: int, pid: int) -> None:
 def _initialize_instance(runtime_directory: Path, *, is_first_copy: bool) -> None:
     options = read_options(runtime_directory)
     initialize_data_directory(
-        Path(options.data_directory), data_size=options.data_size, is_first_copy=is_first_copy
+        Path(options.data_directory),
+        data_size=options.data_size,
+        compression_ratio=options.compression_ratio,
+        is_first_copy=is_first_copy,
     )
 
 

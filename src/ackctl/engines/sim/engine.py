@@ -84,7 +84,11 @@ class SimEngine(Engine):
             "ack_timeout": None,
             "replication_timeout": TIMEOUTS.replication,
             "evidence_directory": os.environ.get(EVIDENCE_DIRECTORY_VARIABLE) or None,
-            **msgspec.structs.asdict(settings),
+            **{
+                name: value
+                for name, value in msgspec.structs.asdict(settings).items()
+                if value is not msgspec.UNSET
+            },
         }
         try:
             self._runtime_directory.mkdir(parents=True, exist_ok=True)
@@ -214,7 +218,9 @@ class SimEngine(Engine):
         started_options = msgspec.json.decode((self._runtime_directory / OPTIONS_FILE).read_bytes())
         started_options = msgspec.structs.asdict(SimSettings()) | started_options
         changed_options = msgspec.structs.asdict(settings).items() - started_options.items()
-        pending_options = sorted(name for name, _ in changed_options if name != "data_size")
+        pending_options = sorted(
+            name for name, _ in changed_options if name not in ("data_size", "compression_ratio")
+        )
         self._settings_report = SettingsReport(pending_options=tuple(pending_options))
 
     async def set_gate(self, *, is_open: bool) -> None:
