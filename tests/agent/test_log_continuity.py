@@ -6,8 +6,10 @@ from msgspec.structs import replace
 
 from ackctl.agent.replica import log_continuity
 from ackctl.agent.replica.log_continuity import continue_log
+from ackctl.agent.storage import position_file
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log.continuity import MAX_UNOBSERVED_DURATION
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import REPLICA
 
@@ -48,8 +50,9 @@ async def wait_for_successor(agent, incarnation):
 
 def add_lost_transaction(agent):
     """Make the last status hold a transaction that the next one lacks."""
-    instance = agent.host.instances[REPLICA]
-    instance.last_status = replace(instance.last_status, held_set=instance.last_status.held_set | LOST_SET)
+    file = agent.host.instances[REPLICA].position_file
+    continuity = file.current.continuity
+    file.save(continuity=replace(continuity, logged_set=continuity.logged_set | LOST_SET))
 
 
 async def test_successor_continues_the_log_under_the_same_agent_and_under_a_new_one(agent):
@@ -59,7 +62,6 @@ async def test_successor_continues_the_log_under_the_same_agent_and_under_a_new_
     second = await wait_for_successor(agent, first)
     assert second.continued_incarnations == (first,)
 
-    await agent.host.instances[REPLICA].state_file.flush()
     await agent.stop_agent()
     agent.signal_process(REPLICA, signal.SIGKILL)
     await agent.start_agent()
@@ -67,12 +69,26 @@ async def test_successor_continues_the_log_under_the_same_agent_and_under_a_new_
     assert third.continued_incarnations == (first, second.incarnation)
 
 
-async def test_successor_that_lacks_an_observed_transaction_does_not_continue_the_log(agent):
+@pytest.mark.parametrize("has_new_agent", [False, True])
+async def test_successor_that_lacks_an_observed_transaction_does_not_continue_the_log(agent, has_new_agent):
     await agent.create_cluster(REPLICA)
     first = agent.observations[REPLICA].incarnation
     agent.signal_process(REPLICA, signal.SIGKILL)
     await agent.wait_for_state(REPLICA, InstanceState.DOWN)
     add_lost_transaction(agent)
+    if has_new_agent:
+        await agent.restart_agent()
+    assert (await wait_for_successor(agent, first)).continued_incarnations == ()
+
+
+async def test_process_that_ended_during_a_long_absence_of_the_agent_is_not_continued(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    first = agent.observations[REPLICA].incarnation
+    await agent.stop_agent()
+    agent.signal_process(REPLICA, signal.SIGKILL)
+    uptime = position_file.read_uptime() + MAX_UNOBSERVED_DURATION + 1
+    monkeypatch.setattr(position_file, "read_uptime", lambda: uptime)
+    await agent.start_agent()
     assert (await wait_for_successor(agent, first)).continued_incarnations == ()
 
 
@@ -82,7 +98,6 @@ async def test_replica_with_a_loss_confirms_no_fence_and_restarts_as_a_failed_co
     await agent.change_role(REPLICA)
     add_lost_transaction(agent)
     assert str(LOST_SET) in await agent.wait_for_notice(REPLICA, "relay_log_discarded")
-    await agent.host.instances[REPLICA].state_file.flush()
     await agent.restart_agent()
     assert (await agent.confirm_configuration(REPLICA)).incarnation == first
 

@@ -5,10 +5,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from ackctl.lab.model import commands, controller, database, faults, liveness, log_tail
+from ackctl.lab.model import commands, controller, database, faults, liveness
 from ackctl.lab.model.execution import Execution, list_system_actions
-from ackctl.lab.model.state import ISOLATED, ViolationError
-from ackctl.protocol.planner import failover
+from ackctl.lab.model.state import AGENT_DOWN, ISOLATED, ViolationError
+from ackctl.protocol.log import tail
+from ackctl.protocol.planner import failover, removal
+from ackctl.protocol.reasons import CommittedWritesLost
 from ackctl.protocol.safety import guard
 from ackctl.protocol.steps import promotion
 
@@ -111,10 +113,68 @@ def test_committed_markers_cost_no_clone():
 def test_mutant_that_cuts_released_commits_is_caught():
     crash_primary_after_release(world := create_world_with_tail())
     with (
-        mock.patch.object(log_tail, "may_be_committed", return_value=False),
+        mock.patch.object(tail, "decide_tail", return_value=tail.TailDecision(None)),
         pytest.raises(ViolationError, match="cuts a committed transaction"),
     ):
         finish_schedule(world)
+
+
+def lose_commits_in_a_rollback(commit_count=2, is_reported=False):
+    """db-2, the only acker of the commits, loses them. db-1 returns after the promotion."""
+    world = liveness.create_ready_world(2, 1, 1)
+    for _ in range(commit_count):
+        database.submit_write(world, "db-1")
+        database.receive_transactions(world, "db-2")
+        database.count_acks(world, "db-1")
+    if is_reported:
+        controller.send_report(world, "db-1", 0)
+    assert faults.roll_back_log(world, "db-2")
+    faults.partition_host(world, "db-1")
+    crash_primary(world)
+    faults.add_condition(world, "db-1", AGENT_DOWN)
+    run_until_promotion(world)
+    faults.heal_node(world, "db-1")
+    liveness.run_until_idle(Execution(world))
+    return world
+
+
+@pytest.mark.parametrize(
+    ("commit_count", "is_reported"), [(2, False), (1, True), (1, False)], ids=["log", "agent", "engine"]
+)
+def test_copy_with_evidence_of_lost_commits_stays_until_an_operator_accepts_the_loss(
+    commit_count, is_reported
+):
+    world = lose_commits_in_a_rollback(commit_count, is_reported)
+    assert isinstance(world.controllers[0].outcome.reason, CommittedWritesLost)
+    assert world.nodes["db-1"].held == world.nodes["db-1"].ever_held
+    assert liveness.check_completion(Execution(world)) == "ready after reported data loss"
+    assert not world.nodes["db-1"].held
+
+
+def test_mutant_that_ignores_the_evidence_in_the_log_cuts_a_commit():
+    decide_tail = tail.decide_tail
+
+    def ignore_commits(order, logged_tail, *facts):
+        return decide_tail(order, tail.LoggedTail(logged_tail.gtid_set), *facts)
+
+    with (
+        mock.patch.object(tail, "decide_tail", ignore_commits),
+        pytest.raises(ViolationError, match="cuts a committed transaction"),
+    ):
+        lose_commits_in_a_rollback()
+
+
+@pytest.mark.parametrize(
+    ("check_step", "message"),
+    [(guard.check_step, "rule 15"), (mock.Mock(), "last copy of a committed write")],
+)
+def test_mutant_that_deletes_the_copy_of_lost_commits_is_caught(check_step, message):
+    with (
+        mock.patch.object(removal, "plan_lost_commits", return_value=()),
+        mock.patch.object(guard, "check_step", check_step),
+        pytest.raises(ViolationError, match=message),
+    ):
+        lose_commits_in_a_rollback()
 
 
 def cut_at_previous_checkpoint(record, checkpoint):
@@ -135,7 +195,11 @@ def cut_after_accepted_data_loss(record, checkpoint):
     ],
 )
 @pytest.mark.parametrize(
-    ("check_step", "message"), [(guard.check_step, "rule 15"), (mock.Mock(), "cuts a committed transaction")]
+    ("check_step", "message"),
+    [
+        (guard.check_step, "rule 15"),
+        (mock.Mock(), "cuts a committed transaction|reports the loss .* which no fault explains"),
+    ],
 )
 def test_mutant_of_the_order_is_refused_or_cuts_an_acknowledged_write(
     mutant, fail_primary, check_step, message

@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from ackctl.lab.model import commands, database, faults, liveness
+from ackctl.lab.model import commands, controller, database, faults, liveness
 from ackctl.lab.model.execution import Execution
 from ackctl.lab.model.state import ISOLATED, ViolationError
 from ackctl.protocol.reasons import FailoverUnsafe
@@ -27,6 +27,17 @@ def test_restarted_ackers_count_only_with_continuous_logs(restart, is_promoted):
     faults.destroy_host(world, "db-1")
     liveness.run_until_idle(Execution(world))
     assert world.record.primary.instance == ("db-3" if is_promoted else "db-1")
+
+
+def test_rollback_behind_the_last_report_ends_the_continuity():
+    world = liveness.create_ready_world(1, 1, 1)
+    for _ in range(2):
+        commit_write(world, "db-2")
+    controller.send_report(world, "db-2", 0)
+    assert faults.roll_back_log(world, "db-2")
+    faults.destroy_host(world, "db-1")
+    liveness.run_until_idle(Execution(world))
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
 
 
 def lose_primary_after_unnoticed_rollback():

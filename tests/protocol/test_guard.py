@@ -252,6 +252,12 @@ REMOVAL_REFUSALS = [
         [*REMOVAL, add_ended_member],
     ),
     Refusal("rule 10: holder_count=1 is below ack_count=2", [STOP], REMOVAL, {"db-3": UNAPPLIED}),
+    Refusal(
+        "rule 15: db-4 is the last copy of the committed other:1",
+        [configure_instance("db-4", lifecycle=Lifecycle.DELETED)],
+        [*REMOVAL, STOP],
+        {"db-4": {"lost_set": ERRANT_SET}},
+    ),
 ]
 REUSE, RETAINED, FINGERPRINTED = (
     steps.ReuseInstance("db-4", "test"),

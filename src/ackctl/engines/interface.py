@@ -16,7 +16,7 @@ from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
-from ackctl.protocol.log.tail import CutTail
+from ackctl.protocol.log.tail import CutTail, LoggedTail
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.files import sync_directory
 
@@ -133,10 +133,9 @@ class LogInventory(Struct, frozen=True, kw_only=True):
     """A lower bound of the bytes that are received but not applied."""
 
 
-class LogTail(Struct, frozen=True):
-    """`gtid_set` fills the log from `offset` in the file at `path`, and all files at `later_paths`."""
+class LogTail(LoggedTail, frozen=True, kw_only=True):
+    """Without a `cut_error`, `gtid_set` fills the log from `offset` in `path`, and all of `later_paths`."""
 
-    gtid_set: GtidSet
     path: str
     offset: int
     later_paths: tuple[str, ...] = ()
@@ -434,7 +433,7 @@ class Engine(ABC):
 
     @abstractmethod
     async def find_log_tail(self, order: CutTail) -> LogTail | None:
-        """Read the log of a crashed process. Raise if its files show that a cut may not undo the tail."""
+        """Read the log of a crashed process. Return None if it has no tail."""
 
     @abstractmethod
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:

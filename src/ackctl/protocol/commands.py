@@ -99,6 +99,10 @@ def request_removal(record: ClusterRecord, instance: str) -> ClusterRecord:
 
 
 def request_replacement(record: ClusterRecord, instance: str, to_host: str | None = None) -> ClusterRecord:
+    if (holder := record.instances.get(instance)) and holder.lost_set and not holder.is_loss_accepted:
+        require_managed(record)
+        record = record_updates.update_instance(record, instance, is_loss_accepted=True)
+        return start_generation(record, record.spec)
     replaced, request = _get_instance(record, instance), RequestedReplacement(to_host)
     if not is_in_declared_size(record, instance):
         raise CommandError(

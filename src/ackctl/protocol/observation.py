@@ -155,6 +155,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The most recent ones, oldest first."""
     exposure: Exposure | None = None
     """The most recent one. It outlives the incarnation, and is reported no later than the exit."""
+    lost_set: GtidSet = EMPTY_GTID_SET
+    """Transactions that the instance committed with acks as a primary, and that its successor lacks."""
 
     # Replica
     is_source_connected: bool = False

@@ -86,6 +86,19 @@ class PlannerFailed(Reason, frozen=True):
     error: str
 
 
+class CommittedWritesLost(Reason, frozen=True):
+    message_template = (
+        "a failover has lost writes: {instance} had committed at least {lost_set}, which the primary lacks"
+    )
+    action_template = (
+        "recover them from the export that the event errant_export names, and then permit the deletion of "
+        "the copy with `ackctl replace {cluster} {instance}`"
+    )
+    cluster: str
+    instance: str
+    lost_set: str
+
+
 class AgentOutdated(Reason, frozen=True):
     message_template = "the agents on {hosts} are older than the controller, which ignores their reports"
     action_template = "upgrade the agents on {hosts}"

@@ -134,6 +134,9 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """Set from the reuse of a retained copy until it has caught up."""
     pending_fence: Predecessor | None = None
     """Set from a failover that deposes the instance without its agent, until that agent confirms a role."""
+    lost_set: GtidSet = EMPTY_GTID_SET
+    """Transactions that it committed with acks and the cluster lacks. The copy is kept for an operator."""
+    is_loss_accepted: bool = False
     notice_sequence: int = 0
 
     @property

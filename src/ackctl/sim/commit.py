@@ -1,6 +1,7 @@
 """Group commit and semi-sync (MySQL's AFTER_SYNC): log, fsync, send, wait for acks, apply, reply."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import os
@@ -12,6 +13,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from ackctl.protocol.gtid import GtidSet
+from ackctl.sim import files
 from ackctl.sim.records import Batch, encode_batch
 from ackctl.sim.replies import ReplyQueue, flush_queues
 from ackctl.sim.resp import OK_REPLY, encode_error
@@ -62,6 +64,8 @@ class Committer:
         self._gtid_reply = b"+" + incarnation.encode() + b":%d %d\r\n"
         self._loop = asyncio.get_running_loop()
         self._next_number = 1
+        self._committed_number = 0
+        self._last_commit_descriptor: int | None = None
         self._opened_at = 0.0
         self._keys: list[bytes] = []
         self._values: list[bytes] = []
@@ -127,6 +131,7 @@ class Committer:
             self._incarnation, self._next_number, len(keys), time.time(), time.monotonic(), keys, values
         )
         record = encode_batch(batch)
+        self._store_last_commit()
         try:
             self._storage.append_records(record, [batch], is_synced=True)
         except OSError as error:
@@ -138,6 +143,14 @@ class Committer:
             os.kill(os.getpid(), signal.SIGKILL)
         self._next_number += batch.count
         self._replicate_batch(batch, record, writers)
+
+    def _store_last_commit(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._last_commit_descriptor is None:
+                path = self._storage.directory / files.LAST_COMMIT_FILE
+                self._last_commit_descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+            content = files.LAST_COMMIT.pack(self._incarnation.encode(), self._committed_number)
+            os.pwrite(self._last_commit_descriptor, content, 0)
 
     def commit_empty_transaction(self, origin: str, number: int) -> None:
         """Log a marker under the given GTID, unless the log holds that GTID."""
@@ -194,6 +207,8 @@ class Committer:
             group = groups.popleft()
             storage.table.apply_batch(group.batch)
             storage.applied_position = group.end_position
+            if group.batch.origin == self._incarnation:
+                self._committed_number = group.batch.first_number + group.batch.count - 1
             ack_count = group.lowest_ack_count
             if ack_count:
                 self.ack_wait_count += 1

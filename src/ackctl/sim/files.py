@@ -20,6 +20,9 @@ LOG_DIRECTORY = "log"
 SYNC_POSITION_FILE = "sync-position"
 """The end of the fsynced part of the log. Only the simulated power loss reads it."""
 SYNC_POSITION = struct.Struct("<Q")
+LAST_COMMIT_FILE = "last-commit"
+"""The last GTID that was committed before the last log write. MySQL's log proves commits in the same way."""
+LAST_COMMIT = struct.Struct("<36sQ")
 CLONE_STATUS_FILE = "clone.json"
 PARTIAL_CLONE_DIRECTORY = "clone.partial"
 COMPLETE_CLONE_DIRECTORY = "clone.complete"

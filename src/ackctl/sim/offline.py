@@ -1,6 +1,8 @@
 """Read an instance's files without its process."""
 
+import contextlib
 import os
+import struct
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -85,27 +87,38 @@ def read_evidence(evidence_directory: Path, cluster: str) -> list[RunEvidence]:
     return sorted(runs, key=lambda run: run.started_at)
 
 
-def find_log_tail(data_directory: Path, origin: str, first_number: int) -> dict[str, object] | None:
-    """Locate the transactions of `origin` from `first_number` on. They must end the log."""
+def _read_committed_set(data_directory: Path, origin: str) -> GtidSet:
+    """Return the transactions that the files show as committed."""
     with (data_directory / files.SNAPSHOT_FILE).open("rb") as file:
-        if (origin, first_number) in GtidSet.parse(read_file_header(file).gtid_set):
-            raise ValueError(f"{origin}:{first_number} is committed in the snapshot")
+        committed_set = GtidSet.parse(read_file_header(file).gtid_set)
+    with contextlib.suppress(FileNotFoundError, struct.error):
+        last_origin, number = files.LAST_COMMIT.unpack((data_directory / files.LAST_COMMIT_FILE).read_bytes())
+        if last_origin == origin.encode() and number:
+            committed_set |= GtidSet.from_intervals([(origin, 1, number)])
+    return committed_set
+
+
+def find_log_tail(data_directory: Path, origin: str, first_number: int) -> dict[str, object] | None:
+    """Locate the transactions of `origin` from `first_number` on, as the fields of a `LogTail`."""
     segments = list_segments(data_directory)
-    index = sum((origin, first_number) not in segment.previous_set for segment in segments) - 1
-    tail_offset, next_number = None, first_number
+    index = max(0, sum((origin, first_number) not in segment.previous_set for segment in segments) - 1)
+    tail_offset, last_number, cut_error = None, 0, None
     for segment in segments[index:]:
         with segment.path.open("rb") as file:
             offset = file.seek(segment.header_size)
             for batch in read_batches(file):
-                if (batch.origin, batch.first_number) == (origin, next_number):
-                    tail_offset, next_number = tail_offset or offset, next_number + batch.count
+                if batch.origin == origin and batch.first_number >= first_number:
+                    tail_offset, last_number = tail_offset or offset, batch.first_number + batch.count - 1
                 elif tail_offset:
-                    raise ValueError(f"{batch.origin}:{batch.first_number} follows the tail of {origin}")
+                    cut_error = f"{batch.origin}:{batch.first_number} follows the tail of {origin}"
                 offset = file.tell()
     if tail_offset is None:
         return None
+    gtid_set = GtidSet.from_intervals([(origin, first_number, last_number)])
     return {
-        "gtid_set": GtidSet.from_intervals([(origin, first_number, next_number - 1)]),
+        "gtid_set": gtid_set,
+        "committed_set": gtid_set & _read_committed_set(data_directory, origin),
+        "cut_error": cut_error,
         "path": str(segments[index].path),
         "offset": tail_offset,
         "later_paths": [str(segment.path) for segment in segments[index + 1 :]],

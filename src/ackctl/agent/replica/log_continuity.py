@@ -1,26 +1,13 @@
-"""Evidence that a restarted process holds everything that its predecessors received.
+"""The token file, whose inode and change time no copy of a data directory reproduces."""
 
-An ack follows the write to the operating system, so it survives the process. It does not survive a reboot or
-a restore. Each incarnation therefore gets a token file, whose inode and change time no copy reproduces.
-"""
-
+import contextlib
 from pathlib import Path
 
-from msgspec import Struct
-
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log.continuity import LogContinuity, find_predecessors
 
 TOKEN_FILE_NAME = ".ackctl-continuity"
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-MAX_PREDECESSOR_COUNT = 8
-
-
-class LogContinuity(Struct, frozen=True):
-    incarnation: str
-    predecessors: tuple[str, ...]
-    token_identity: str
-    discarded_set: GtidSet = EMPTY_GTID_SET
-    """The transactions that the process has received, has lost since, and has not received again."""
 
 
 def _read_token_identity(token_path: Path) -> str:
@@ -29,20 +16,14 @@ def _read_token_identity(token_path: Path) -> str:
 
 
 def continue_log(
-    previous: LogContinuity | None, incarnation: str, data_directory: Path
-) -> LogContinuity | None:
-    """Renew the token for `incarnation`. Return None, which claims nothing, if that fails."""
+    previous: LogContinuity | None, incarnation: str, data_directory: Path, held_set: GtidSet = EMPTY_GTID_SET
+) -> LogContinuity:
+    """Renew the token for `incarnation`, which holds `held_set`."""
     token_path = data_directory / TOKEN_FILE_NAME
-    predecessors: tuple[str, ...] = ()
-    try:
-        if (
-            previous
-            and not previous.discarded_set
-            and token_path.exists()
-            and _read_token_identity(token_path) == previous.token_identity
-        ):
-            predecessors = (*previous.predecessors, previous.incarnation)[-MAX_PREDECESSOR_COUNT:]
+    found_identity = new_identity = ""
+    with contextlib.suppress(OSError):
+        found_identity = _read_token_identity(token_path)
+    with contextlib.suppress(OSError):
         token_path.touch()
-        return LogContinuity(incarnation, predecessors, _read_token_identity(token_path))
-    except OSError:
-        return None
+        new_identity = _read_token_identity(token_path)
+    return LogContinuity(incarnation, find_predecessors(previous, found_identity, held_set), new_identity)

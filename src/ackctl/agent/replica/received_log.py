@@ -5,47 +5,33 @@ MySQL deletes the relay log on RESET REPLICA, and on a change of the source whil
 
 from msgspec.structs import replace
 
-from ackctl.agent.replica.log_continuity import LogContinuity, continue_log
+from ackctl.agent.replica.log_continuity import continue_log
+from ackctl.agent.storage.position_file import read_uptime
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import ReplicaRole
-from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log.continuity import needs_restart, update_continuity
 from ackctl.protocol.node.engine_status import EngineStatus
 
 
 async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     """Call with each status. Stop the process and raise if it has a loss that no source can repair."""
-    state_file, role = instance.state_file, instance.configuration.role
-    previous, instance.last_status = instance.last_status, status
-    continuity = state_file.current.log_continuity
-    lost_set = _find_lost_set(previous, status) if previous else EMPTY_GTID_SET
-    if continuity is None or continuity.incarnation != status.incarnation:
-        # The token survives a snapshot that is rolled back in place, so the last status is checked too.
+    previous = instance.position_file.current.continuity
+    if previous is None or previous.incarnation != status.incarnation:
         directory = instance.engine.context.data_directory
-        continuity = continue_log(None if lost_set else continuity, status.incarnation, directory)
-    if lost_set and previous and previous.incarnation == status.incarnation:
+        previous = continue_log(previous, status.incarnation, directory, status.held_set)
+    # An unsynced copy has acknowledged nothing that it has not applied.
+    logged_set = status.held_set if status.is_read_only and not status.skips_fsync else status.applied_set
+    continuity = update_continuity(previous, status.held_set, logged_set, read_uptime())
+    instance.position_file.save(continuity=continuity)
+    if instance.state_file.current.log_continuity:
+        instance.state_file.update(log_continuity=None)
+    if lost_set := continuity.discarded_set - previous.discarded_set:
         instance.add_notice("relay_log_discarded", f"it has lost the received transactions {lost_set}")
-        continuity = _add_discarded_set(continuity, status.incarnation, lost_set)
-    if continuity and continuity.discarded_set:
-        continuity = replace(continuity, discarded_set=continuity.discarded_set - status.held_set)
-    if continuity != state_file.current.log_continuity:
-        state_file.update(log_continuity=continuity)
-    if continuity and continuity.discarded_set and not (isinstance(role, ReplicaRole) and role.source):
-        await state_file.flush()
+    if needs_restart(continuity, instance.configuration.role):
         await instance.engine.stop()
         raise EngineError(f"the process was stopped, because it has lost {continuity.discarded_set}")
-
-
-def _add_discarded_set(
-    continuity: LogContinuity | None, incarnation: str, lost_set: GtidSet
-) -> LogContinuity:
-    continuity = continuity or LogContinuity(incarnation, (), "")
-    return replace(continuity, discarded_set=continuity.discarded_set | lost_set)
-
-
-def _find_lost_set(previous: EngineStatus, status: EngineStatus) -> GtidSet:
-    """A primary's `held_set` includes commits that it has not logged yet."""
-    return (previous.held_set if previous.is_read_only else previous.applied_set) - status.held_set
 
 
 class RelayLogRepair:
@@ -73,11 +59,12 @@ class RelayLogRepair:
         )
 
     async def discard_log(self, status: EngineStatus) -> None:
-        state_file = self._instance.state_file
+        position_file = self._instance.position_file
 
         async def record_loss(lost_set: GtidSet) -> None:
-            continuity = _add_discarded_set(state_file.current.log_continuity, status.incarnation, lost_set)
-            await state_file.save(log_continuity=continuity)
+            if continuity := position_file.current.continuity:
+                discarded_set = continuity.discarded_set | lost_set
+                position_file.save(continuity=replace(continuity, discarded_set=discarded_set))
 
         self._has_attempted = self._may_have_copies = True
         self._instance.add_notice("relay_log_damaged", "its relay log is unreadable, and is received again")
@@ -85,7 +72,7 @@ class RelayLogRepair:
 
     async def delete_obsolete_copies(self, role: ReplicaRole, status: EngineStatus) -> None:
         """A replica serves only after it has caught up, which covers the losses of earlier runs."""
-        continuity = self._instance.state_file.current.log_continuity
+        continuity = self._instance.position_file.current.continuity
         is_complete = (
             role.serving and status.is_applier_running and not (continuity and continuity.discarded_set)
         )

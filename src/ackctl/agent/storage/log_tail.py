@@ -6,12 +6,19 @@ import os
 from pathlib import Path
 
 from ackctl.agent.shielding import shield_operation
-from ackctl.agent.storage.state_file import SemiSyncPeriod
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.supervision.roles import close_gate
-from ackctl.engines.interface import EngineError, LogTail, ProcessState
+from ackctl.engines.interface import LogTail, ProcessState
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.log.tail import CutTail, FindMarkers, HoldTail, TailOrder
+from ackctl.protocol.log.tail import (
+    CutTail,
+    FindMarkers,
+    HoldTail,
+    SemiSyncPeriod,
+    TailOrder,
+    decide_tail,
+    find_lost_set,
+)
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.files import sync_directory
 
@@ -19,15 +26,37 @@ READ_ONLY_TIMEOUT = 0.5
 ORDER_POLL_INTERVAL = 0.01
 
 
-def track_semi_sync(instance: Instance, status: EngineStatus) -> None:
-    """Call with each status. A primary that has had semi-sync off begins a new period."""
+def track_commits(instance: Instance, status: EngineStatus) -> None:
+    """Call with each status."""
+    _track_semi_sync(instance, status)
+    if isinstance(order := instance.configuration.tail_order, CutTail):
+        acknowledged_set = instance.position_file.current.acknowledged_set
+        cut_set = instance.state_file.current.exported_set
+        _add_lost_set(instance, find_lost_set(order, acknowledged_set, cut_set, status.applied_set))
+
+
+def _track_semi_sync(instance: Instance, status: EngineStatus) -> None:
+    """A primary that has had semi-sync off begins a new period."""
     period = instance.state_file.current.semi_sync_period
-    current = SemiSyncPeriod(status.incarnation, status.fallback_count, status.held_set)
     if status.ack_count is None:
         if period:
             instance.state_file.update(semi_sync_period=None)
-    elif period is None or not period.is_continued_by(current):
-        instance.state_file.update(semi_sync_period=current)
+    elif period and (period.incarnation, period.fallback_count) == (
+        status.incarnation,
+        status.fallback_count,
+    ):
+        known_set = instance.position_file.current.acknowledged_set
+        known_set -= known_set.exclude_uuid(status.incarnation)
+        instance.position_file.save(
+            acknowledged_set=known_set | period.select_acknowledged(status.applied_set)
+        )
+    else:
+        period = SemiSyncPeriod(status.incarnation, status.fallback_count, status.held_set)
+        instance.state_file.update(semi_sync_period=period)
+
+
+def _add_lost_set(instance: Instance, lost_set: GtidSet) -> None:
+    instance.state_file.update(lost_set=instance.state_file.current.lost_set | lost_set)
 
 
 def is_recovery_deferred(instance: Instance) -> bool:
@@ -53,7 +82,7 @@ async def needs_stop_for_demotion(instance: Instance, order: TailOrder | None) -
                 await instance.engine.set_read_only(is_read_only=True)
         status = await instance.engine.read_status()
     if isinstance(order, CutTail) and (committed_set := order.select_tail(status.applied_set)):
-        _report_refusal(instance, f"{committed_set} were committed without the successor's ack")
+        _report_refusal(instance, f"{committed_set} were committed, and the successor lacks them")
         return False
     return status.has_waiting_commits or not status.is_read_only
 
@@ -77,17 +106,36 @@ async def find_markers(instance: Instance, order: TailOrder | None, known_set: G
     return order.gtid_set if are_markers else EMPTY_GTID_SET
 
 
-async def cut_tail(instance: Instance) -> None:
-    """Call before each start. It continues after a crash at any point. A tail that stays is errant."""
+async def examine_tail(instance: Instance) -> tuple[CutTail, LogTail] | None:
+    """Call while no process runs. Record the lost commits, and return a tail that may be cut."""
     order = instance.configuration.tail_order
     if not isinstance(order, CutTail) or order.incarnation != instance.configuration.incarnation:
-        return
+        return None
     try:
-        if (tail := await instance.engine.find_log_tail(order)) is None:
-            return
-        period = _get_unrecovered_period(instance)
-        if period is None or period.incarnation != order.incarnation or tail.gtid_set & period.earlier_set:
-            raise EngineError(f"{tail.gtid_set} may be committed, because semi-sync was interrupted")
+        tail = await instance.engine.find_log_tail(order)
+    except OPERATION_ERRORS as error:
+        tail = LogTail(EMPTY_GTID_SET, cut_error=describe_error(error), path="", offset=0)
+    if tail is None:
+        return None
+    acknowledged_set = instance.position_file.current.acknowledged_set
+    decision = decide_tail(order, tail, _get_unrecovered_period(instance), acknowledged_set)
+    if decision.lost_set:
+        _add_lost_set(instance, decision.lost_set)
+        # A stopped copy reports this set, from which the planner derives what to export.
+        instance.last_held_set |= tail.gtid_set
+    if decision.cut_error is None:
+        return order, tail
+    if instance.configuration.is_supervised:
+        _report_refusal(instance, decision.cut_error)
+    return None
+
+
+async def cut_tail(instance: Instance) -> None:
+    """Call before each start. It continues after a crash at any point. A tail that stays is errant."""
+    if (result := await examine_tail(instance)) is None:
+        return
+    order, tail = result
+    try:
         await export_tail(instance, order, tail)
     except OPERATION_ERRORS as error:
         _report_refusal(instance, describe_error(error))
@@ -103,7 +151,7 @@ async def export_tail(instance: Instance, order: CutTail, tail: LogTail) -> None
         output_path = state_file.directory / f"unacknowledged-transactions-{order.incarnation}"
         await instance.engine.export_transactions(tail.gtid_set, output_path)
         instance.add_notice(
-            "tail_cut", f"rolls back the unacknowledged {tail.gtid_set}, which are exported to {output_path}"
+            "tail_cut", f"rolls back {tail.gtid_set}, which show no commit and are exported to {output_path}"
         )
         state_file.update(exported_set=tail.gtid_set)
     await state_file.flush()

@@ -7,12 +7,13 @@ from typing import Any
 import msgspec
 from msgspec import Struct, field
 
-from ackctl.agent.replica.log_continuity import LogContinuity
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.storage.fingerprint import DirectoryFingerprint
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningPhase, ProvisioningState
+from ackctl.protocol.log.continuity import LogContinuity
+from ackctl.protocol.log.tail import SemiSyncPeriod
 from ackctl.protocol.observation import CloneTiming, Exposure, Notice
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
@@ -28,17 +29,6 @@ class AckGuarantee(Struct, frozen=True):
     fallback_count: int
 
 
-class SemiSyncPeriod(Struct, frozen=True):
-    """Outside `earlier_set`, the storage engine has committed only transactions that had their acks."""
-
-    incarnation: str
-    fallback_count: int
-    earlier_set: GtidSet
-
-    def is_continued_by(self, other: "SemiSyncPeriod") -> bool:
-        return (self.incarnation, self.fallback_count) == (other.incarnation, other.fallback_count)
-
-
 class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = STATE_FORMAT_VERSION
     configuration: Configuration
@@ -49,6 +39,7 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     incarnation: str | None = None
     """None from the start of a process until its first answer."""
     log_continuity: LogContinuity | None = None
+    """From release 0.3. It moves to the `PositionFile`."""
     fingerprint: DirectoryFingerprint | None = field(default=None, name="seal")
     """Set from the stop of a removed instance until its files have been checked for a reuse."""
     guarantee: AckGuarantee | None = None
@@ -59,6 +50,7 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     is_handed_over: bool = False
     """A released server has its standalone settings. From then on its files belong to the operator."""
     exported_set: GtidSet = EMPTY_GTID_SET
+    lost_set: GtidSet = EMPTY_GTID_SET
     exposure: Exposure | None = None
     notices: tuple[Notice, ...] = ()
 

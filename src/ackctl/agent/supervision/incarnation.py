@@ -19,7 +19,7 @@ from ackctl.agent.storage.log_tail import (
     find_markers,
     needs_stop_for_demotion,
     stop_when_deposed,
-    track_semi_sync,
+    track_commits,
 )
 from ackctl.agent.supervision.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.supervision.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
@@ -191,7 +191,7 @@ class IncarnationMonitor:
             self._gate.stop_watchdog()
             self._role = FENCED_ROLE
             state_file.update(incarnation=status.incarnation, released_at=None)
-        track_semi_sync(self._instance, status)
+        track_commits(self._instance, status)
         await track_received_log(self._instance, status)
         return self._repair.add_pause_error(self._role, status)
 
@@ -350,7 +350,7 @@ class IncarnationMonitor:
         self._apply_meter.add_sample(now, len(status.applied_set))
         self._grantor.add_status(self._role, status, now)
         instance.host.leases.add_grantor(self._grantor)
-        continuity = instance.state_file.current.log_continuity
+        continuity = instance.position_file.current.continuity
         is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
         role_fields: dict[str, Any]
         if isinstance(self._role, PrimaryRole):

@@ -18,6 +18,7 @@ from ackctl.agent.primary.admission import AdmissionList
 from ackctl.agent.primary.leases import LeaseExchange
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.agent.storage.position_file import LogPosition, PositionFile
 from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision.start_tracker import StartTracker
 from ackctl.agent.timing import TICK_DURATION, wait_for_event
@@ -30,7 +31,6 @@ from ackctl.engines.interface import Engine, EngineError, InstanceContext, Proce
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance import provisioning
-from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.observation import (
     POSITION_FIELDS,
     STATISTIC_FIELDS,
@@ -99,7 +99,9 @@ class Instance:
         """The unapplied transactions would otherwise fill the disk."""
         self.lease_expires_at = -math.inf
         self.last_held_set = EMPTY_GTID_SET
-        self.last_status: EngineStatus | None = None
+        self.position_file = PositionFile(
+            state_file.directory, LogPosition(state_file.current.log_continuity)
+        )
         self._closed_epoch: int | None = None
         self._epoch_closed_at = -math.inf
         self._pushed_observation: Observation | None = None
@@ -209,6 +211,7 @@ class Instance:
         await self.delete_engine_files()
 
     async def delete_engine_files(self) -> None:
+        self.position_file.delete()
         for directory in (self.engine.context.data_directory, self.engine.context.runtime_directory):
             if directory.exists():
                 await self.host.deletion_pacer.delete_directory(directory)
@@ -255,6 +258,7 @@ class Instance:
             peer_address=address if stored.port else "",
             notices=stored.notices,
             exposure=stored.exposure,
+            lost_set=stored.lost_set,
             released_at=stored.released_at,
             clone_precondition_error=self.engine.get_clone_precondition_error()
             if state is InstanceState.RUNNING

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
-from ackctl.agent.storage.log_tail import cut_tail, is_recovery_deferred
+from ackctl.agent.storage.log_tail import cut_tail, examine_tail, is_recovery_deferred
 from ackctl.agent.supervision.incarnation import IncarnationMonitor
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.supervision.provisioning import provision_instance
@@ -103,6 +103,7 @@ class Supervisor:
         instance = self._instance
         instance.detect_unordered_shutdown()
         if incarnation := instance.state_file.current.incarnation:
+            instance.position_file.expire_continuity()
             instance.add_notice("restart", f"incarnation {incarnation} exited; restarting it fenced")
             instance.state_file.update(incarnation=None, guarantee=None)
         if await self._wait_for_tail_order():
@@ -172,6 +173,8 @@ class Supervisor:
                 lambda: not (instance.configuration.is_supervised or instance.configuration.is_final)
             )
         await instance.stop_process()
+        if configuration.lifecycle is Lifecycle.STOPPED and instance.engine.has_data_files():
+            await examine_tail(instance)
         await self._export_errant_transactions(configuration)
         if (
             can_fingerprint

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import ClassVar
 
 from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME
+from ackctl.agent.storage.position_file import LogPosition, PositionFile
 from ackctl.lab.faults.base import Fault, FaultInjector
 from ackctl.lab.faults.engine_hooks import deny_file_writes, get_engine_hooks
 from ackctl.lab.faults.targets import NoTargetError, Targets
@@ -25,11 +26,12 @@ def get_data_directories(injector: FaultInjector, targets: Targets) -> dict[str,
     }
 
 
-def copy_directory(source: Path, destination: Path) -> None:
-    def ignore_special_files(directory: str, names: list[str]) -> list[str]:
-        return [name for name in names if not (path := Path(directory, name)).is_file() and not path.is_dir()]
+def copy_directory(source: Path, destination: Path, omitted_names: tuple[str, ...] = ()) -> None:
+    def list_ignored_names(directory: str, names: list[str]) -> list[str]:
+        paths = [Path(directory, name) for name in names]
+        return [*omitted_names, *(path.name for path in paths if not (path.is_file() or path.is_dir()))]
 
-    shutil.copytree(source, destination, ignore=ignore_special_files)
+    shutil.copytree(source, destination, ignore=list_ignored_names, dirs_exist_ok=True)
 
 
 class DiskFault(Fault, frozen=True):
@@ -63,6 +65,7 @@ class PowerLoss(DiskFault, frozen=True):
             get_engine_hooks(instance).drop_unsynced_data()
             # The agent would notice a real power loss by the new boot ID.
             (instance.data_directory / TOKEN_FILE_NAME).unlink(missing_ok=True)
+            PositionFile(instance.directory, LogPosition()).delete()
 
 
 class Wipe(DiskFault, frozen=True):
@@ -109,6 +112,9 @@ class RestoreDisk(DiskFault, frozen=True):
     needs_target: ClassVar[bool] = False
     destroys_data: ClassVar[bool] = True
 
+    is_in_place: bool = False
+    """As in a rollback by LVM or ZFS, an instance's token keeps its inode and change time."""
+
     def select_targets(self, injector: FaultInjector, cluster: str | None) -> Targets:
         targets = DiskFault(self.target or tuple(injector.snapshots)).select_targets(injector, cluster)
         names = get_data_directories(injector, targets).keys()
@@ -120,9 +126,15 @@ class RestoreDisk(DiskFault, frozen=True):
 
     def change_files(self, injector: FaultInjector, targets: Targets) -> None:
         for name, directory in get_data_directories(injector, targets).items():
-            if directory.exists():
-                shutil.rmtree(directory)
-                copy_directory(injector.snapshots[name], directory)
+            if not directory.exists():
+                continue
+            kept_names = (TOKEN_FILE_NAME,) if self.is_in_place else ()
+            for path in directory.iterdir():
+                if path.is_dir() and not path.is_symlink():
+                    shutil.rmtree(path)
+                elif path.name not in kept_names:
+                    path.unlink()
+            copy_directory(injector.snapshots[name], directory, kept_names)
 
 
 class FullDisk(Fault, frozen=True):

@@ -15,8 +15,9 @@ from ackctl.lab.model.state import (
     Node,
     World,
     convert_to_gtid_set,
+    convert_to_sparse_set,
+    convert_to_transactions,
     create_transaction,
-    get_gtid,
 )
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
@@ -31,6 +32,8 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.instance.activity import Activity, ActivityKind
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
+from ackctl.protocol.log import continuity
+from ackctl.protocol.log.continuity import LogContinuity
 from ackctl.protocol.node.gate_policy import (
     Closed,
     CloseGate,
@@ -76,7 +79,7 @@ def supervise_instance(world: World, name: str) -> bool:
     if configuration is None or node.confirmed_version == configuration.version or not is_agent_up(node):
         return False
     if not configuration.is_supervised:
-        return _remove_instance(node, configuration.lifecycle)
+        return _remove_instance(world, node, configuration)
     if node.incarnation is not None and node.incarnation == configuration.restarted_incarnation:
         database.end_process(node)
         return True
@@ -94,25 +97,48 @@ def supervise_instance(world: World, name: str) -> bool:
         node.start_count += 1
         node.fingerprint = None
         node.incarnation = create_incarnation_id(node)
-        node.log_incarnations += (node.incarnation,)
+        _continue_log(world, node)
+        log_tail.track_commits(world, node, configuration.tail_order)
         database.append_transactions(world, node, 0)
         return True
     return PAUSED not in node.conditions and _apply_configuration(world, node, configuration)
+
+
+def _continue_log(world: World, node: Node) -> None:
+    logged_set = convert_to_gtid_set(world.origins, node.observed_log)
+    previous = LogContinuity(
+        str(node.observed_incarnation), node.predecessors, "token", logged_set=logged_set
+    )
+    held_set = convert_to_gtid_set(world.origins, node.held)
+    node.predecessors = continuity.find_predecessors(previous, "token" * node.has_token, held_set)
+    node.observed_incarnation, node.observed_log, node.has_token = node.incarnation, node.held, True
+
+
+def store_position(node: Node) -> None:
+    """Call with each report."""
+    if database.is_running(node):
+        is_primary = isinstance(node.role, PrimaryRole)
+        node.observed_log = node.applied if is_primary or node.is_unsynced else node.held
+        if is_primary:
+            node.observed_commits = node.applied & ~node.released
 
 
 def has_fingerprint_mismatch(node: Node) -> bool:
     return node.fingerprint not in (None, (node.held, node.is_corrupt))
 
 
-def _remove_instance(node: Node, lifecycle: Lifecycle) -> bool:
+def _remove_instance(world: World, node: Node, configuration: Configuration) -> bool:
     if node.incarnation is not None:
         node.fingerprint = node.held, node.is_corrupt
         database.end_process(node)
+        log_tail.examine_tail(world, node, configuration.tail_order)
         return True
-    if lifecycle is Lifecycle.DELETED and node.held:
+    if configuration.lifecycle is Lifecycle.DELETED and node.held:
         node.held = node.applied = node.purged = 0
         return True
-    return False
+    lost_commits = node.lost_commits
+    log_tail.examine_tail(world, node, configuration.tail_order)
+    return node.lost_commits != lost_commits
 
 
 def _provision_instance(world: World, node: Node, configuration: Configuration) -> bool:
@@ -157,6 +183,7 @@ def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
 
 
 def _apply_configuration(world: World, node: Node, configuration: Configuration) -> bool:
+    log_tail.track_commits(world, node, configuration.tail_order)
     if log_tail.needs_stop_for_demotion(node, configuration.tail_order):
         # The isolation that has led to this stop is a failure of the primary, even if it has ended.
         world.failure_count += ISOLATED in node.conditions or node.is_closed_by_isolation
@@ -263,8 +290,7 @@ def enforce_write_policy(world: World, name: str) -> bool:
 
 
 def _commit_no_ops(world: World, node: Node, role: PrimaryRole) -> bool:
-    transactions = (1 << index for index in range(world.transaction_count if role.no_op_set else 0))
-    missing = sum(item for item in transactions if get_gtid(world, item) in role.no_op_set) & ~node.held
+    missing = convert_to_transactions(world, role.no_op_set) & ~node.held
     if missing and database.can_log(node):
         database.append_transactions(world, node, missing)
     return bool(missing & node.held)
@@ -346,6 +372,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
             applied_set=convert_to_gtid_set(world.origins, node.applied if has_fingerprint else 0),
             has_fingerprint=has_fingerprint,
             exposure=node.exposure,
+            lost_set=convert_to_sparse_set(world, node.lost_commits),
             clone=clone,
             is_recovery_deferred=state is InstanceState.DOWN and log_tail.is_recovery_deferred(node),
             provisioning_phase=_get_phase(node),
@@ -364,7 +391,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         confirmed_version=node.confirmed_version,
         incarnation=node.incarnation,
         peer_address=node.name,
-        continued_incarnations=node.log_incarnations[:-1],
+        continued_incarnations=node.predecessors,
         is_lease_granted=node.role == FENCED_ROLE and _is_lease_granted(world),
         late_replicas=node.gate_phase.late_replicas if isinstance(node.gate_phase, Closed) else frozenset(),
         data_size=durations.DATA_SIZE * world.is_full_size,
@@ -374,6 +401,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         error="acks cannot be enabled" if _is_configuration_failing(node, configuration) else None,
         is_log_failed=LOG_FAILED in node.conditions,
         exposure=node.exposure,
+        lost_set=convert_to_sparse_set(world, node.lost_commits),
         no_op_set=convert_to_gtid_set(origins, node.no_ops)
         | log_tail.find_markers(world, node, configuration.tail_order),
         is_source_connected=source is not None,

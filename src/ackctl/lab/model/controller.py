@@ -154,7 +154,10 @@ def send_report(world: World, name: str, controller_index: int) -> bool:
     if REPORTS_HELD in node.conditions:
         return False
     observation = agent.observe_instance(world, node) if is_reachable(node) else None
-    return deliver_report(world, name, controller_index, observation)
+    is_changed = deliver_report(world, name, controller_index, observation)
+    if is_changed and observation:
+        agent.store_position(node)
+    return is_changed
 
 
 def deliver_report(world: World, name: str, controller_index: int, observation: Observation | None) -> bool:

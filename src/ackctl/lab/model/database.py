@@ -63,7 +63,7 @@ def append_transactions(world: World, node: Node, transactions: int) -> None:
 
 def write_transaction(world: World, node: Node) -> int:
     assert node.incarnation is not None
-    transaction = create_transaction(world, node.incarnation)
+    transaction, node.proven_commits = create_transaction(world, node.incarnation), node.applied
     append_transactions(world, node, transaction)
     node.released |= transaction if isinstance(node.role, ReplicaRole) else 0
     return transaction

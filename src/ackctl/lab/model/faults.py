@@ -66,7 +66,8 @@ def _fail_node(world: World, node: Node) -> None:
 def _truncate_disk(world: World, node: Node, retained: int) -> None:
     _fail_node(world, node)
     node.lost |= node.held & ~retained
-    node.log_incarnations = ()
+    node.has_token, node.observed_commits = False, 0
+    node.proven_commits &= retained
     node.held, node.applied, node.purged = (
         node.held & retained,
         node.applied & retained,
@@ -101,13 +102,14 @@ def restore_old_disk(world: World, name: str, lost_count: int) -> bool:
 
 
 def roll_back_log(world: World, name: str) -> bool:
-    """A replica loses its last transactions in a way that its agent does not notice."""
+    """A replica loses its last transactions to a snapshot that is rolled back in place."""
     node = world.nodes[name]
-    incarnations, held = node.log_incarnations, node.held
+    has_token, held = node.has_token, node.held
     if isinstance(node.role, PrimaryRole) or not restore_old_disk(world, name, 2):
         return False
-    node.log_incarnations = incarnations
-    node.undetected_loss |= held & ~node.held
+    node.has_token = has_token
+    if not node.observed_log & ~node.held:
+        node.undetected_loss |= held & ~node.held
     return True
 
 
@@ -125,7 +127,7 @@ def wipe_host(world: World, name: str) -> bool:
         return False
     _truncate_disk(world, node, 0)
     node.configuration = node.exposure = node.clone = node.crashed_primary = None
-    node.fingerprint = None
+    node.fingerprint, node.lost_commits = None, 0
     node.is_corrupt = False
     node.has_had_data, node.clone_snapshot, node.exposed_writes = False, 0, ()
     return True

@@ -82,6 +82,11 @@ def check_completion(execution: Execution) -> str:
         execution.run_action((commands.order_failover, (True,)))
         run_until_idle(execution)
         ending = "ready after accepted data loss"
+    for name, instance in world.record.instances.items():
+        if instance.lost_set and not instance.is_loss_accepted:
+            execution.run_action((commands.replace_instance, (name,)))
+            run_until_idle(execution)
+            ending = "ready after reported data loss"
     # Each faulty instance can halt a restart once.
     for _ in range(len(world.nodes) * world.has_faults):
         if world.record.restart and world.record.restart.failure:

@@ -205,6 +205,12 @@ def _check_removal(world: World, instance: InstanceRecord) -> None:
     """Promise 3: a primary and K replicas that remain have applied every write that the instance held."""
     if not instance.has_data:
         return
+    node = world.nodes[instance.name]
+    is_deleted = instance.configuration.lifecycle is Lifecycle.DELETED
+    if is_deleted and node.lost_commits & node.held & ~world.markers and not instance.is_loss_accepted:
+        raise ViolationError(
+            "promise 1", f"{instance.name} is deleted with the last copy of a committed write"
+        )
     writes = combine_writes(world.acknowledged_writes) & world.nodes[instance.name].ever_held
     holders = [node.name for node in _get_remaining_nodes(world) if not writes & ~node.ever_applied]
     if len(holders) <= world.record.ack_count:

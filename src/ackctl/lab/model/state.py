@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple
 from msgspec import Struct
 
 from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Role, Version
-from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.node.gate_policy import Closed, Open
 from ackctl.protocol.observation import CloneProgress, Exposure, Observation
@@ -92,8 +92,13 @@ class Node(Struct):
     has_had_data: bool = False
     exposure: Exposure | None = None
     released_at: Version | None = None
-    log_incarnations: tuple[str, ...] = ()
-    """The runs since the last reboot or restore that the agent has noticed."""
+    predecessors: tuple[str, ...] = ()
+    observed_incarnation: str | None = None
+    observed_log: int = 0
+    """What the log of `observed_incarnation` had at the agent's last report."""
+    observed_commits: int = 0
+    """The commits with acks that the agent has reported since the last reboot."""
+    lost_commits: int = 0
     fingerprint: tuple[int, bool] | None = None
     """`held` and `is_corrupt` when the instance was stopped."""
     clone: CloneProgress | None = None
@@ -106,12 +111,17 @@ class Node(Struct):
     is_corrupt: bool = False
     """The rows differ from what the GTID sets imply."""
     is_unsynced: bool = False
+    has_token: bool = False
+    """No reboot or restore has changed the token of `observed_incarnation`."""
     crashed_primary: str | None = None
     """The incarnation that has ended as a primary, until the next recovery."""
     prepared: int = 0
     """What it had logged and not committed."""
     released: int = 0
     """What it has committed without acks."""
+    proven_commits: int = 0
+    """What it had committed when it last wrote to its log."""
+    cut: int = 0
     no_ops: int = 0
     """What this incarnation has logged as a replica, without a change of data."""
 
@@ -246,3 +256,18 @@ def combine_writes(writes: tuple[Write, ...]) -> int:
 def get_gtid(world: World, transaction: int) -> tuple[str, int]:
     origin, written = next(entry for entry in world.origins if entry[1] & transaction)
     return origin, (written & (2 * transaction - 1)).bit_count()
+
+
+def convert_to_transactions(world: World, gtid_set: GtidSet) -> int:
+    transactions = (1 << index for index in range(world.transaction_count if gtid_set else 0))
+    return sum(item for item in transactions if get_gtid(world, item) in gtid_set)
+
+
+def convert_to_sparse_set(world: World, transactions: int) -> GtidSet:
+    """Like `convert_to_gtid_set`, for any transactions."""
+    if not transactions:
+        return EMPTY_GTID_SET
+    gtids = (
+        get_gtid(world, 1 << index) for index in range(transactions.bit_length()) if transactions >> index & 1
+    )
+    return GtidSet.from_intervals((origin, number, number) for origin, number in gtids)

@@ -6,7 +6,7 @@ from ackctl.protocol.log.tail import CutTail, FindMarkers, KeepTail
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.failure_detection import can_failover_restore_writes
-from ackctl.protocol.reasons import AwaitingApply, AwaitingConfirmation, Blocked, Wait
+from ackctl.protocol.reasons import AwaitingApply, AwaitingConfirmation, Blocked, CommittedWritesLost, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import (
     ExamineTransactions,
@@ -15,6 +15,7 @@ from ackctl.protocol.steps import (
     MarkErrant,
     RecoverPrimary,
 )
+from ackctl.protocol.steps.tail import RecordLostCommits
 from ackctl.protocol.view import ClusterView
 
 MAX_MARKER_COUNT = 256
@@ -64,3 +65,16 @@ def plan_divergence(view: ClusterView, instance: InstanceRecord, errant_set: Gti
         yield ExamineTransactions(instance.name, errant_set)
     elif view.get_evidence(instance):
         yield MarkErrant(instance.name, errant_set)
+
+
+def plan_lost_commits(view: ClusterView) -> Decisions:
+    """Block the cluster, and so every deletion, until an operator has accepted each proven loss."""
+    for name, instance in view.record.instances.items():
+        observation = view.observations.get(name)
+        # A copy that rejoins has lost only markers.
+        if observation and observation.lost_set and (instance.is_defective or instance.is_removed):
+            lost_set = observation.lost_set - view.record.no_op_set
+            if not lost_set <= instance.lost_set:
+                yield RecordLostCommits(name, lost_set)
+        if instance.lost_set and not instance.is_loss_accepted:
+            yield Blocked(CommittedWritesLost(view.record.name, name, str(instance.lost_set)))

@@ -9,6 +9,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import plan_reader_drain
+from ackctl.protocol.planner.rejoin import plan_lost_commits
 from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
 from ackctl.protocol.planner.switchover import get_switchover_targets
@@ -169,6 +170,7 @@ def _plan_with_proof(
 
 def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resources) -> Decisions:
     """Delete stopped instances after `removal_retention`. An unreachable one waits for its host."""
+    yield from plan_lost_commits(view)
     for name, instance in view.record.instances.items():
         if not instance.is_removed:
             continue

@@ -104,6 +104,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "retained_set": STEP,  # Policy
         "reuse": STEP,  # Policy
         "pending_fence": STEP,  # Rule 13
+        "lost_set": STEP,  # Rule 15
+        "is_loss_accepted": COMMAND,
         "notice_sequence": STEP,  # Policy
     },
     Configuration: {

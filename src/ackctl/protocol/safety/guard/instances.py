@@ -132,6 +132,10 @@ def _check_lifecycle(view: ClusterEvidence, old: InstanceRecord, new: InstanceRe
         )
         if new.has_data:
             _check_removal_proof(view, old)
+        if lifecycle is Lifecycle.DELETED and not old.is_loss_accepted:
+            report = view.observations.get(old.name)
+            lost_set = old.lost_set | (report.lost_set - view.record.no_op_set if report else old.lost_set)
+            require(not lost_set, f"rule 15: {old.name} is the last copy of the committed {lost_set}")
 
 
 def _check_reuse(view: ClusterEvidence, old: InstanceRecord, new: InstanceRecord) -> None:

@@ -1,0 +1,65 @@
+"""Whether a process holds everything that it and its predecessors have received.
+
+An ack follows the write to the operating system, so it survives the process. It does not survive a reboot, a
+restore or a discarded relay log. The agent's *token*, a file whose identity no reboot or copy preserves,
+reveals the first two. A snapshot that is rolled back in place keeps the token, and only the last observed
+position reveals it, unless the snapshot is newer than that observation.
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import ReplicaRole, Role
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+
+MAX_PREDECESSOR_COUNT = 8
+MAX_UNOBSERVED_DURATION = 30.0
+"""It covers a restart of the agent. A process that has ended in a longer gap counts as a failed copy."""
+
+
+class LogContinuity(Struct, frozen=True):
+    incarnation: str
+    predecessors: tuple[str, ...]
+    """The earlier incarnations whose logs this one continues."""
+    token_identity: str
+    """Empty if the token could not be written."""
+    discarded_set: GtidSet = EMPTY_GTID_SET
+    """The transactions that the process has received, has lost since, and has not received again."""
+    logged_set: GtidSet = EMPTY_GTID_SET
+    """What its log had at the last observation."""
+    observed_at: float = 0.0
+    """The time of that observation, in seconds since the boot."""
+    is_outdated: bool = False
+    """The process may have received much more than `logged_set`."""
+
+
+def find_predecessors(
+    previous: LogContinuity | None, token_identity: str, held_set: GtidSet
+) -> tuple[str, ...]:
+    """`token_identity` and `held_set` are what a new incarnation has at its first observation."""
+    if previous is None or not token_identity or token_identity != previous.token_identity:
+        return ()
+    if previous.discarded_set or previous.is_outdated or not previous.logged_set <= held_set:
+        return ()
+    return (*previous.predecessors, previous.incarnation)[-MAX_PREDECESSOR_COUNT:]
+
+
+def update_continuity(
+    continuity: LogContinuity, held_set: GtidSet, logged_set: GtidSet, now: float
+) -> LogContinuity:
+    """Add an observation of the same incarnation. A primary holds commits that it has not logged yet."""
+    discarded_set = (continuity.discarded_set | continuity.logged_set) - held_set
+    return replace(
+        continuity, discarded_set=discarded_set, logged_set=logged_set, observed_at=now, is_outdated=False
+    )
+
+
+def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
+    """Call when the agent starts, and when it finds that the process has ended."""
+    is_outdated = now - continuity.observed_at > MAX_UNOBSERVED_DURATION
+    return replace(continuity, is_outdated=True) if is_outdated else continuity
+
+
+def needs_restart(continuity: LogContinuity, role: Role) -> bool:
+    """Without a source the loss stays, and a confirmed fence would make the incarnation count in rule 9."""
+    return bool(continuity.discarded_set) and not (isinstance(role, ReplicaRole) and role.source)

@@ -1,0 +1,21 @@
+"""Steps of rule 15."""
+
+from ackctl.protocol import record_updates
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.steps.base import Step
+
+
+class RecordLostCommits(Step, frozen=True):
+    instance: str
+    lost_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        lost_set = record.instances[self.instance].lost_set | self.lost_set
+        return record_updates.update_instance(record, self.instance, lost_set=lost_set)
+
+    def describe(self) -> str:
+        return (
+            f"{self.instance} had committed {self.lost_set} with acks, and its successor lacks them; "
+            f"more than ack_count copies have failed, and this one is kept"
+        )
