@@ -13,10 +13,9 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
-import asyncmy
 import numpy as np
 import psutil
 from msgspec.structs import replace
@@ -27,15 +26,20 @@ from ackctl.config.spec import ClusterSpec, HostSpec, MysqlSettings
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator, Outcome, summarize_latency
 from ackctl.lab.load.latency import compute_p99_series
+from ackctl.lab.load.mysql_session import connect_mysql, execute_statements
 from ackctl.lab.load.sessions import open_session
 from ackctl.lab.waiting import wait_until
-from ackctl.transport.addresses import parse_address
 from benchmarks.fleet.measurement import MIB, print_figure
-from benchmarks.product import PRELOAD_BATCH_ROW_COUNT, PRELOAD_ROW_SIZE
+from benchmarks.mysql_data import SCHEMAS, insert_data
+from benchmarks.resize_timeline import Resize
 
 CLUSTER = "benchmark"
 SERVER_OPTIONS = {"innodb_buffer_pool_size": "4G"}
-PRELOAD_SESSION_COUNT = 8
+SETUP_CLONE_RATE = 1024 * MIB
+HELD_RATE = 16 * 1024
+RETENTION = 3600
+NEW_ROW_SHARE = 0.1
+FAULT_SHARE = 0.8
 OPERATION_TIMEOUT = 900.0
 READ_BACK_TIMEOUT = 30.0
 POLL_INTERVAL = 0.1
@@ -51,35 +55,6 @@ def measure_interval(duration: float) -> Interval:
     start = time.monotonic()
     time.sleep(duration)
     return start, time.monotonic()
-
-
-@dataclass
-class Resize:
-    """The durations are seconds from `start`, and infinite for what did not happen in time."""
-
-    start: float
-    clone_size: int = 0
-    attempts: set[tuple[str, int]] = field(default_factory=set)
-    copied_after: float = 0.0
-    completed_after: float = math.inf
-    ready_after: float = math.inf
-    progress: dict[str, dict[int, float]] = field(default_factory=dict)
-    """When each recipient first reported each count of copied bytes."""
-
-    def get_copy_rate(self) -> float:
-        """Return the mean bytes per second of the first recipient."""
-        times = next(iter(self.progress.values()), {})
-        if len(times) < 2:
-            return math.nan
-        return (max(times) - min(times)) / (times[max(times)] - times[min(times)])
-
-    def describe(self, max_clone_rate: int) -> str:
-        return (
-            f"T {self.clone_size / max_clone_rate:.1f} s for {self.clone_size / MIB:,.0f} MiB, "
-            f"{len(self.attempts)} clones at {self.get_copy_rate() / 1e6:.1f} MB/s; "
-            f"copied after {self.copied_after:.1f} s, complete after "
-            f"{self.completed_after:.1f} s, ready {self.ready_after - self.copied_after:.1f} s after the copy"
-        )
 
 
 def describe_replicas(status: api.ClusterStatus) -> str:
@@ -99,6 +74,8 @@ class Benchmark:
             sys.exit(f"{options.config} has no [mysql] table with user, password and database")
         self.options = options
         self.missing_row_count = 0
+        self.has_unequal_copies = False
+        self._clone_rate = round(options.clone_rate * MIB)
         self._account = settings.mysql
         self._client = Client(settings)
         self._output_directory = output_directory
@@ -128,45 +105,76 @@ class Benchmark:
             OPERATION_TIMEOUT,
         )
 
-    def apply_initial_spec(self) -> None:
+    def apply_spec(self, **changes: Any) -> None:
+        """Declare the cluster as it is before a resize, except for `changes`."""
+        options = self.options
         hosts = {
             f"db-{index}": HostSpec(address=address, slots=1)
-            for index, address in enumerate(self.options.agents, 1)
+            for index, address in enumerate(options.agents, 1)
         }
         spec = ClusterSpec(
             engine="mysql",
-            replicas=self.options.replicas[0],
-            ack_count=self.options.ack_counts[0],
+            replicas=options.replicas[0],
+            ack_count=options.ack_counts[0],
             ack_floor=1,
-            max_clone_rate=self.options.clone_rate * MIB,
+            max_clone_rate=self._clone_rate,
             removal_retention=0,
-            max_log_size=self.options.max_log_size * MIB,
-            mysql=MysqlSettings(SERVER_OPTIONS | dict(self.options.server_option)),
+            max_log_size=options.max_log_size * MIB,
+            mysql=MysqlSettings(SERVER_OPTIONS | dict(options.server_option)),
         )
-        self._client.call(api.APPLY, api.ApplyRequest(hosts=hosts, clusters={CLUSTER: spec}))
+        self._client.call(
+            api.APPLY, api.ApplyRequest(hosts=hosts, clusters={CLUSTER: replace(spec, **changes)})
+        )
+
+    def preload_rows(self) -> None:
+        """The second replica is a clone of the loaded first one, as in a cluster that was resized before."""
+        self.apply_spec(replicas=1, ack_count=1, max_clone_rate=SETUP_CLONE_RATE)
+        self.wait_until_ready()
+        asyncio.run(self._insert_rows(self.options.preload * MIB, changes_old_rows=False))
+        self.wait_until_ready()
+        self.apply_spec(max_clone_rate=SETUP_CLONE_RATE)
         self.wait_until_ready()
 
-    async def preload_rows(self) -> None:
-        size = self.options.preload * MIB // PRELOAD_SESSION_COUNT
-        await asyncio.gather(*(self._insert_rows(size) for _ in range(PRELOAD_SESSION_COUNT if size else 0)))
-
-    async def _insert_rows(self, size: int) -> None:
+    async def _insert_rows(self, size: int, *, changes_old_rows: bool) -> None:
         primary = next(instance for instance in self.get_status().instances if instance.role == "primary")
-        host, port = parse_address(primary.address)
-        connection = await asyncmy.connect(
-            host=host,
-            port=port,
-            user=self._account.user,
-            password=self._account.password,
-            database=self._account.database,
-            autocommit=True,
-            allow_public_key_retrieval=True,
-        )
-        with contextlib.closing(connection):
-            await connection.query("CREATE TABLE IF NOT EXISTS preload (id SERIAL, content BLOB)")
-            rows = ",".join([f"(RANDOM_BYTES({PRELOAD_ROW_SIZE}))"] * PRELOAD_BATCH_ROW_COUNT)
-            for _ in range(size // (PRELOAD_ROW_SIZE * PRELOAD_BATCH_ROW_COUNT)):
-                await connection.query(f"INSERT INTO preload (content) VALUES {rows}")
+        with contextlib.closing(await connect_mysql(primary.address, self._account)) as connection:
+            await insert_data(connection, self.options.schema, size, changes_old_rows=changes_old_rows)
+
+    def query_instances(self, statements: str) -> dict[str, Any]:
+        """Return the rows of the last statement, by instance."""
+
+        async def query_instance(address: str) -> Any:
+            with contextlib.closing(await connect_mysql(address, self._account)) as connection:
+                return (await execute_statements(connection, statements)).rows
+
+        async def query_all(addresses: dict[str, str]) -> dict[str, Any]:
+            results = await asyncio.gather(*map(query_instance, addresses.values()))
+            return dict(zip(addresses, results, strict=True))
+
+        return asyncio.run(query_all({item.name: item.address for item in self.list_instances()}))
+
+    def compare_checksums(self) -> None:
+        """The load has stopped, and `read_back_rows` has seen its last write on every copy."""
+        tables = sorted({name for rows in self.query_instances("SHOW TABLES").values() for (name,) in rows})
+        checksums = self.query_instances(f"CHECKSUM TABLE {', '.join(tables)}")
+        is_equal = len(set(checksums.values())) == 1
+        self.has_unequal_copies |= not is_equal
+        result = "equal" if is_equal else f"DIFFERENT: {checksums}"
+        print_figure("checksums", f"{len(tables)} tables on {len(checksums)} copies, {result}")
+
+    def age_retained_copies(self) -> None:
+        """Shrink the cluster, add `NEW_ROW_SHARE` of its data, and purge the log of those rows."""
+        self.apply_spec(removal_retention=RETENTION)
+        self.wait_until_ready()
+        size = round(self.get_data_size() * NEW_ROW_SHARE)
+        asyncio.run(self._insert_rows(size, changes_old_rows=True))
+        self.wait_until_ready()
+        self.query_instances("FLUSH LOCAL BINARY LOGS")
+        time.sleep(SETTLE_DURATION)
+        self.query_instances("PURGE BINARY LOGS BEFORE NOW()")
+
+    def get_data_size(self) -> int:
+        return min(instance.data_size for instance in self.get_status().instances)
 
     @contextlib.contextmanager
     def run_load(self, rate: float) -> Iterator[LoadGenerator]:
@@ -178,6 +186,7 @@ class Benchmark:
             mysql_account=self._account,
             connection_count=self.options.connections,
             workload=self.options.workload,
+            is_compressible=self.options.schema != "random",
         )
         with LoadGenerator(
             [load], self.list_instances, self._output_directory, max_worker_count=os.cpu_count()
@@ -219,58 +228,79 @@ class Benchmark:
             self.read_back_rows(generator.stop()[CLUSTER])
         return rate
 
-    def resize_cluster(self, request: api.ResizeRequest) -> Resize:
+    def resize_cluster(self, request: api.ResizeRequest, *, awaits_fault: bool) -> Resize:
         """Follow the resize until the cluster is ready, or until `--timeout` has passed."""
         resize, reported_at = Resize(time.monotonic()), 0.0
         self._client.call(api.RESIZE, request)
         states: list[str] = []
         while (elapsed := time.monotonic() - resize.start) < self.options.timeout:
-            status = self.get_status()
-            for instance in status.instances:
-                if instance.clone and instance.state == "cloning":
-                    resize.clone_size = max(resize.clone_size, instance.clone.total_bytes)
-                    resize.attempts.add((instance.name, instance.clone.attempt))
-                    resize.copied_after = elapsed
-                    if copied_bytes := instance.clone.copied_bytes:
-                        resize.progress.setdefault(instance.name, {}).setdefault(copied_bytes, elapsed)
+            resize.add_status(status := self.get_status(), elapsed)
             previous_states, states = states, [instance.state for instance in status.instances]
             if states != previous_states or elapsed - reported_at >= REPORT_INTERVAL:
                 reported_at = elapsed
                 print_figure(f"  {elapsed:.1f} s", f"{status.reason_code}: {describe_replicas(status)}")
-            if status.completed_generation == status.generation:
-                resize.completed_after = min(resize.completed_after, elapsed)
-                if status.state == "ready":
-                    resize.ready_after = elapsed
-                    break
+            clones = (instance.clone for instance in status.instances if instance.clone)
+            if awaits_fault and any(item.copied_bytes > FAULT_SHARE * item.total_bytes for item in clones):
+                awaits_fault = False
+                self.wait_for_fault(resize, status)
+            if resize.ready_after < math.inf:
+                break
             time.sleep(POLL_INTERVAL)
         return resize
 
-    def measure_round(self, rate: float) -> None:
+    def wait_for_fault(self, resize: Resize, status: api.ClusterStatus) -> None:
+        """Hold the clone almost still until an attempt has failed. The resize's time includes the wait."""
+        self.apply_spec(
+            replicas=status.spec.replicas, ack_count=status.spec.ack_count, max_clone_rate=HELD_RATE
+        )
+        addresses = {instance.name: instance.agent_address for instance in status.instances}
+        clone = next(instance.clone for instance in status.instances if instance.clone)
+        route = " > ".join(addresses[name] for name in (clone.donor, *clone.chain) if name)
+        print_figure("cut the power now", route)
+
+        def has_failed() -> bool:
+            resize.add_status(current := self.get_status(), time.monotonic() - resize.start)
+            return any(instance.error for instance in current.instances if instance.name in clone.chain)
+
+        wait_until(has_failed, "a failed clone", OPERATION_TIMEOUT)
+        self.apply_spec(replicas=status.spec.replicas, ack_count=status.spec.ack_count)
+
+    def measure_round(self, rate: float, case: str) -> None:
         """Run a control without a resize, and then a resize, each after a baseline of its own."""
         options = self.options
+        print_figure(case, f"{rate:,.0f} writes/s")
+        if case == "regrow":
+            self.age_retained_copies()
+        else:
+            self.apply_spec()
         request = api.ResizeRequest(
             clusters=(CLUSTER,), replicas=options.replicas[1], ack_count=options.ack_counts[1]
         )
-        comparisons = []
         with self.run_load(rate) as generator:
             time.sleep(options.warm_up_duration)
-            if options.control_duration:
-                baseline = measure_interval(options.baseline_duration)
-                comparisons.append(("control", baseline, measure_interval(options.control_duration)))
+            control_baseline = measure_interval(options.baseline_duration if options.control_duration else 0)
+            control_start, control_end = measure_interval(options.control_duration)
             baseline = measure_interval(options.baseline_duration)
             plan = self._client.call(api.RESIZE, replace(request, dry_run=True)).plan
             assert plan is not None
-            resize = self.resize_cluster(request)
-            comparisons.append(("resize", baseline, (resize.start, time.monotonic())))
+            data_size = self.get_data_size()
+            resize = self.resize_cluster(request, awaits_fault=case == "fault")
+            duration = time.monotonic() - resize.start
             time.sleep(SETTLE_DURATION)
             history = generator.stop()[CLUSTER]
-        for name, baseline, interval in comparisons:
-            print_comparison(name, history, baseline, interval)
-        print_figure("time", resize.describe(options.clone_rate * MIB))
-        estimate, warnings = plan.estimated_seconds, "; ".join(plan.clusters[0].warnings)
-        print_figure("plan", f"{estimate:.1f} s, {estimate / resize.completed_after - 1:+.0%}; {warnings}")
+        if options.control_duration:
+            control = control_start, min(control_end, control_start + duration)
+            print_comparison("control", history, control_baseline, control)
+        print_comparison("resize", history, baseline, (resize.start, resize.start + duration))
+        print_figure("time", resize.describe(data_size, self._clone_rate))
+        estimate, (cluster_plan,) = plan.estimated_seconds, plan.clusters
+        print_figure(
+            "plan",
+            f"{estimate:.1f} s, {estimate / resize.completed_after - 1:+.0%}, "
+            f"{cluster_plan.link_size / MIB:,.1f} MiB sent; {'; '.join(cluster_plan.warnings)}",
+        )
         self.read_back_rows(history)
-        self.apply_initial_spec()
+        self.compare_checksums()
 
     def measure_primary_changes(self, rate: float, count: int, orders_switchover: bool) -> None:
         """Without `orders_switchover`, wait for the operator to kill each primary."""
@@ -322,10 +352,18 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--timeout", type=float, default=240, help="seconds for which a resize has its load")
     parser.add_argument("--config", type=Path, required=True, help="client settings")
     parser.add_argument("--preload", type=int, default=1000, help="MiB of rows to insert first")
+    parser.add_argument("--schema", choices=SCHEMAS, default="payments", help="of the inserted rows")
+    parser.add_argument(
+        "--cases",
+        nargs="+",
+        choices=("grow", "regrow", "fault"),
+        default=["grow"],
+        help="of each round; regrow follows another case; fault waits at 80%% for you to cut the power",
+    )
     parser.add_argument(
         "--server-option", nargs=2, action="append", default=[], metavar=("NAME", "VALUE"), help="for mysqld"
     )
-    parser.add_argument("--clone-rate", type=int, default=190, help="max_clone_rate in MiB/s")
+    parser.add_argument("--clone-rate", type=float, default=190, help="max_clone_rate in MiB/s")
     parser.add_argument("--offered-rate", type=float, default=24_000, help="writes/s of the saturation run")
     parser.add_argument(
         "--rate", type=float, nargs="+", help="writes/s to use instead of half the saturation rate"
@@ -344,16 +382,18 @@ def main() -> int:
     options = parse_options()
     with tempfile.TemporaryDirectory(prefix="ackctl-mysql-hosts-") as output_directory:
         benchmark = Benchmark(options, Path(output_directory))
-        benchmark.apply_initial_spec()
-        asyncio.run(benchmark.preload_rows())
+        if options.preload:
+            benchmark.preload_rows()
+        benchmark.apply_spec()
         rates = options.rate or [benchmark.measure_saturation() / 2]
         for rate in rates * options.rounds:
-            print_figure("load", f"{rate:,.0f} writes/s")
-            benchmark.measure_round(rate)
+            for case in options.cases:
+                benchmark.measure_round(rate, case)
+        benchmark.apply_spec()
         for count, orders_switchover in ((options.switchovers, True), (options.failovers, False)):
             if count:
                 benchmark.measure_primary_changes(rates[0], count, orders_switchover)
-    return 1 if benchmark.missing_row_count else 0
+    return 1 if benchmark.missing_row_count or benchmark.has_unequal_copies else 0
 
 
 if __name__ == "__main__":

@@ -10,21 +10,21 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import Client
-from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.checker import Report
 from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.load import History
+from ackctl.lab.load.mysql_session import connect_mysql
+from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.sim.faults import call_admin
 from benchmarks.deployment import CLUSTER, MIB, Deployment, Parameters
+from benchmarks.mysql_data import insert_data
 
 MIN_OPERATION_TIMEOUT = 120.0
 TIMEOUT_CLONE_COUNT = 20
 SETUP_RATE = 1024 * MIB
 """The clone cap and link bandwidth while the cluster is created."""
-PRELOAD_ROW_SIZE = 1024
-PRELOAD_BATCH_ROW_COUNT = 1000
 
 
 class Product(Deployment):
@@ -47,12 +47,10 @@ class Product(Deployment):
         primary = self.fleet.get_instance(self.experiment.select_name("primary"))
 
         async def insert_rows() -> None:
-            connection = await connect_as_root(Path(primary.location.runtime_directory))
-            with contextlib.closing(connection):
-                await connection.query("CREATE TABLE app.preload (id SERIAL, content BLOB)")
-                rows = ",".join([f"(RANDOM_BYTES({PRELOAD_ROW_SIZE}))"] * PRELOAD_BATCH_ROW_COUNT)
+            account = ensure_application_account(self.fleet.directory)
+            with contextlib.closing(await connect_mysql(primary.location.address, account)) as connection:
                 while self.get_data_size() < self.parameters.data_size:
-                    await connection.query(f"INSERT INTO app.preload (content) VALUES {rows}")
+                    await insert_data(connection, "payments", MIB)
 
         asyncio.run(insert_rows())
 

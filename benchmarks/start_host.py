@@ -31,6 +31,10 @@ def write_settings(directory: Path, host: str, controller_host: str, secret: str
     create_authority(directory, ec.derive_private_key(int(derive_secret("authority"), 16), ec.SECP256R1()))
     write_private_file(directory / "token", derive_secret("token"))
     write_private_file(directory / "mysql.password", derive_secret("mysql")[:30])
+    account = ensure_application_account(directory)
+    with get_bootstrap_path(directory).open("a") as bootstrap_file:
+        # The benchmark of a regrowth purges the log.
+        bootstrap_file.write(f"GRANT RELOAD, BINLOG_ADMIN ON *.* TO {account.user};\n")
     tls = msgspec.to_builtins(issue_certificate(directory, host, [host]))
     security = {"token_file": str(directory / "token"), "tls": tls}
     settings = {
@@ -50,7 +54,7 @@ def write_settings(directory: Path, host: str, controller_host: str, secret: str
         },
         "client": {
             "controllers": [f"{controller_host}:{PORTS['controller']}"],
-            "mysql": msgspec.to_builtins(ensure_application_account(directory)),
+            "mysql": msgspec.to_builtins(account),
         },
     }
     for name, table in settings.items():

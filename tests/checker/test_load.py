@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import zstandard
 
 from ackctl.api.mysql_account import MysqlAccount
 from ackctl.engines.sim.process import find_pid
@@ -110,3 +111,9 @@ def test_history_of_version_0_2_0_opens() -> None:
     assert (history.run_id, history.load.workload, len(history.reads)) == (7, "single_row", 0)
     assert history.writes[["key", "finished", "number"]].tolist() == [(3, 1.5, 9), (4, 2.5, 0)]
     assert history.count_errors() == {"no reply": 1}
+
+
+@pytest.mark.parametrize(("is_compressible", "min_ratio", "max_ratio"), [(True, 2.5, 3.5), (False, 1.0, 1.4)])
+def test_payloads_compress_like_payments_or_hardly(is_compressible, min_ratio, max_ratio):
+    text = "".join(compute_payload(index, is_compressible=is_compressible) for index in range(2000)).encode()
+    assert min_ratio < len(text) / len(zstandard.compress(text, 1)) < max_ratio

@@ -146,7 +146,7 @@ def test_basis_is_deleted_early_only_if_its_host_cannot_hold_two_copies(free_siz
 def test_regrowth_takes_the_host_of_a_basis_and_the_donor_of_its_lineage(donor):
     cluster = PlannedCluster(replicas=3)
     basis = shrink_to_unusable_copy(cluster, replicas=2)
-    cluster.record = update_instance(cluster.record, basis.name, cloned_from=donor)
+    cluster.record = update_instance(cluster.record, basis.name, cloned_from=donor, is_timing_recorded=True)
     cluster.resources.put_record(create_placed_record("other", basis.placement.host))
     cluster.declare(replicas=3)
 

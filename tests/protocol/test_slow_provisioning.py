@@ -7,6 +7,7 @@ from ackctl.controller.preview import preview_changes
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import CloneProgress, InstanceState
+from ackctl.protocol.record_updates import update_instance
 from ackctl.protocol.status import get_instance_state
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
@@ -186,6 +187,27 @@ def test_recipient_keeps_its_partial_copy_and_its_donor_for_as_long_as_the_attem
     for index in range(4):
         assert "discard_instance" not in fail_attempt(cluster, 8000 + index)
     assert "discard_instance" in fail_attempt(cluster, 8010)
+
+
+@pytest.mark.parametrize(
+    ("is_reachable", "has_related_donor", "delay"),
+    [(True, False, HOUR), (False, False, 360), (True, True, 0)],
+)
+def test_partial_copy_waits_for_its_donor_unless_another_has_the_same_pages(
+    is_reachable, has_related_donor, delay
+):
+    cluster, donor = start_clone(replace_after=2 * HOUR)
+    (other_donor,) = {"db-2", "db-3"} - {donor}
+    cluster.record = update_instance(
+        cluster.record, other_donor, cloned_from=donor, is_timing_recorded=has_related_donor
+    )
+    cluster.overrides[donor] = create_start_fields(ActivityState.PROGRESSING, ProvisioningPhase.READY)
+    cluster.unreachable |= set() if is_reachable else {donor}
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.FAILED, HOUR, error="connection reset")
+
+    assert ("start_clone" in cluster.list_kinds(max(1, 0.9 * delay))) == has_related_donor
+    cluster.list_kinds(max(1, 0.2 * delay))
+    assert cluster.record.instances[RECIPIENT].clone_order.donor.instance == other_donor
 
 
 def test_clone_outlasts_an_unreachable_agent_for_as_long_as_it_has_run():

@@ -35,6 +35,7 @@ class Traffic(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cluster_rates: dict[str, Annotated[float, Meta(gt=0)]] = {}
     bursts: tuple[Burst, ...] = ()
     workload: Workload = "production"
+    is_compressible: bool = True
     connection_count: Annotated[int, Meta(gt=0)] | None = None
     """For each cluster. The default scales with its rate."""
 
@@ -268,6 +269,7 @@ class Experiment:
                 bursts=traffic.bursts,
                 mysql_account=account,
                 workload=traffic.workload,
+                is_compressible=traffic.is_compressible,
                 connection_count=traffic.connection_count,
             )
             for name, rate in rates.items()

@@ -120,8 +120,9 @@ class RespSession:
         self._connection.close()
 
     def _format_value(self, key: int, write_id: int) -> str:
-        is_entry = self._load.workload == "production" and key >= 2 * self._load.key_count
-        return f"{write_id} {compute_payload(write_id)}" if is_entry else str(write_id)
+        if self._load.workload != "production" or key < 2 * self._load.key_count:
+            return str(write_id)
+        return f"{write_id} {compute_payload(write_id, is_compressible=self._load.is_compressible)}"
 
     def _parse_value(self, key: int, value: bytes | None) -> int:
         if value is None:

@@ -26,7 +26,8 @@ NO_WRITE_ID = -1
 CORRUPT_WRITE_ID = -2
 """The row has content that no write produces."""
 
-_PAYLOAD_TEXT = base64.b64encode(random.Random(0).randbytes(1 << 20)).decode()
+_TEXT_SIZE = 1 << 22
+"""It exceeds a compressor's window, so that two payloads rarely repeat each other."""
 _PAYLOAD_SIZES = [round(1 / value) for value in np.linspace(1 / MIN_PAYLOAD_SIZE, 1 / MAX_PAYLOAD_SIZE, 1021)]
 """The quantiles of a bounded Pareto distribution, whose mean is 380 bytes."""
 
@@ -48,10 +49,25 @@ def compute_amount(write_id: Integers) -> Integers:
     return _hash_write_id(write_id) % MAX_AMOUNT + 1
 
 
-def compute_payload(write_id: int) -> str:
-    write_hash = _hash_write_id(write_id)
-    offset = write_hash % (len(_PAYLOAD_TEXT) - MAX_PAYLOAD_SIZE)
-    return _PAYLOAD_TEXT[offset : offset + _PAYLOAD_SIZES[write_hash % len(_PAYLOAD_SIZES)]]
+def _create_payload_text(*, is_compressible: bool) -> str:
+    """Payment records, which compress to about a third, or characters that are all equally likely."""
+    generator = random.Random(0)
+    if not is_compressible:
+        return base64.b64encode(generator.randbytes(_TEXT_SIZE)).decode()
+    return "".join(
+        f"order_id={generator.getrandbits(30)},card_token={generator.getrandbits(288):x},currency=USD,"
+        f"amount={generator.getrandbits(14)},status=captured,channel=web,risk_score={generator.getrandbits(6)},"
+        for _ in range(_TEXT_SIZE // 170)
+    )
+
+
+_PAYLOAD_TEXTS = {value: _create_payload_text(is_compressible=value) for value in (True, False)}
+
+
+def compute_payload(write_id: int, *, is_compressible: bool = True) -> str:
+    write_hash, text = _hash_write_id(write_id), _PAYLOAD_TEXTS[is_compressible]
+    offset = write_hash % (len(text) - MAX_PAYLOAD_SIZE)
+    return text[offset : offset + _PAYLOAD_SIZES[write_hash % len(_PAYLOAD_SIZES)]]
 
 
 def compute_updated_keys(load: ClusterLoad, key: Integers, write_id: Integers) -> list[Integers]:

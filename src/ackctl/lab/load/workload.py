@@ -44,6 +44,8 @@ class ClusterLoad(Struct, frozen=True):
     """A write fails after this duration in the queue, or without a reply."""
     workload: Workload = "production"
     """`production` sends transfers and reads every instance. `single_row` writes one row of 30 bytes."""
+    is_compressible: bool = True
+    """Whether the payloads of the production workload are payment records or random text."""
     read_ratio: float = 0.25
     """Reads per write in the production workload, over all instances."""
     partition_count: int | None = None

@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from ackctl.protocol.basis import find_basis
+from ackctl.protocol.basis import Lineage, get_lineage, get_partial_copy_donor
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position
@@ -33,6 +33,8 @@ CHAIN_RETRY_DELAY = 2.0
 MIN_DONOR_LOSS_TIMEOUT = 5.0
 DONOR_LOSS_TIMEOUT_SHARE = 0.01
 """Of the time that the clone has copied: a retry sends few bytes, but it reads all pages again."""
+UNREACHABLE_DONOR_WAIT_SHARE = 0.1
+"""Of the time of a partial copy, which only that donor can continue. At full size it covers a reboot."""
 
 
 def plan_clones(
@@ -199,6 +201,8 @@ def _plan_clone_start(
     }
     positions, is_urgent = [], _is_needed_for_writes(view, recipient)
     ranked_donors = donors_by_recipient.get(recipient.name, [])
+    if not is_urgent and (wait := _wait_for_related_donor(view, recipient, ranked_donors)):
+        return wait
     for donor in resources.select_donors(view.record, recipient, ranked_donors, is_urgent):
         if position := resources.get_clone_queue_position(view.record, recipient, donor, is_urgent):
             positions.append(position)
@@ -208,6 +212,29 @@ def _plan_clone_start(
         ]
         return _plan_chain(view, primary, donor, candidates, resources)
     return Wait(CloneQueued(recipient.name, min(positions)) if positions else WaitingForDonor(recipient.name))
+
+
+def _wait_for_related_donor(
+    view: ClusterView, recipient: InstanceRecord, free_donors: list[InstanceRecord]
+) -> Wait | None:
+    """Another donor would send the partial copy again, so a restart of its donor is worth that time."""
+    name = get_partial_copy_donor(recipient)
+    if name is None or list_recent_failures(recipient) or (donor := view.get_valid_copy(name)) is None:
+        return None
+    if any(get_lineage(view.record, recipient, other) is not Lineage.UNRELATED for other in free_donors):
+        return None
+    timeout, started_at = estimate_partial_copy_seconds(view, recipient), recipient.clone_failed_at
+    if name not in view.observations:
+        timeout, started_at = timeout * UNREACHABLE_DONOR_WAIT_SHARE, donor.unhealthy_since or started_at
+    deadline = started_at + timeout
+    return Wait(WaitingForDonor(recipient.name), deadline) if view.now < deadline else None
+
+
+def estimate_partial_copy_seconds(view: ClusterView, recipient: InstanceRecord) -> float:
+    """Return the time that sending the recipient's partial copy again would take."""
+    if recipient.partial_copy is None or (primary := view.primary_observation) is None:
+        return 0.0
+    return recipient.partial_copy.copied_bytes * primary.compressed_share / view.record.spec.max_clone_rate
 
 
 def _get_retry_time(view: ClusterView, recipient: InstanceRecord) -> float:
@@ -273,22 +300,6 @@ def _is_abort_pending(view: ClusterView, donor: InstanceRecord) -> bool:
     return donor.configuration.clones_abandoned_at > INITIAL_VERSION and view.get_evidence(donor) is None
 
 
-def _count_related_bases(view: ClusterView, donor: InstanceRecord) -> int:
-    """Count the bases of the waiting recipients that came from `donor`, or from which it came.
-
-    Replicas apply logically, so two copies share only the pages that neither has written since their clone.
-    """
-    count = 0
-    for recipient in view.replicas:
-        if not _is_idle(view, recipient):
-            continue
-        if recipient.partial_copy:
-            count += recipient.failed_donors[recipient.partial_copy.attempt - 1] == donor.name
-        elif basis := find_basis(view.record, recipient.placement.host):
-            count += basis.cloned_from == donor.name or donor.cloned_from == basis.name
-    return count
-
-
 def _rank_donors(
     view: ClusterView, primary: InstanceRecord, primary_observation: Observation, recipient: InstanceRecord
 ) -> list[InstanceRecord]:
@@ -312,7 +323,8 @@ def _rank_donors(
     )
     failures = list_recent_failures(recipient)
     min_failure_count = min((failures.count(donor.name) for donor in donors), default=0)
-    recipient_zones = {replica.placement.zone for replica in view.replicas if _is_idle(view, replica)}
+    idle_recipients = [replica for replica in view.replicas if _is_idle(view, replica)]
+    recipient_zones = {replica.placement.zone for replica in idle_recipients}
     busy_donors = view.get_donor_names()
     return sorted(
         (
@@ -327,7 +339,7 @@ def _rank_donors(
             donor is primary,
             donor.is_caught_up and view.is_lagging(donor),
             view.is_acker(donor),
-            -_count_related_bases(view, donor),
+            -sum(get_lineage(view.record, item, donor) for item in idle_recipients),
             donor.placement.zone not in recipient_zones,
         ),
     )

@@ -1,7 +1,11 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.config.units import format_size
-from ackctl.protocol.planner.cloning import find_clone_precondition_error, list_recent_failures
+from ackctl.protocol.planner.cloning import (
+    estimate_partial_copy_seconds,
+    find_clone_precondition_error,
+    list_recent_failures,
+)
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.reuse import plan_fallback, plan_reuse
 from ackctl.protocol.reasons import (
@@ -114,10 +118,9 @@ def _estimate_clone_loss(view: ClusterView, instance: InstanceRecord, unhealthy_
     """Return the seconds of copying that the replacement of a clone's recipient discards."""
     if instance.has_data or (primary := view.primary_observation) is None:
         return 0.0
-    data_rate = view.record.spec.max_clone_rate / primary.compressed_share
-    kept_seconds = instance.partial_copy.copied_bytes / data_rate if instance.partial_copy else 0.0
+    full_seconds = primary.data_size * primary.compressed_share / view.record.spec.max_clone_rate
     running_seconds = unhealthy_since - instance.clone_started_at if instance.clone_order else 0.0
-    return min(kept_seconds + running_seconds, primary.data_size / data_rate)
+    return min(estimate_partial_copy_seconds(view, instance) + running_seconds, full_seconds)
 
 
 def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:
