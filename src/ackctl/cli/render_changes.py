@@ -122,6 +122,12 @@ def _format_cluster_plan(plan: ClusterPlan) -> str:
     if plan.donors:
         volume = f", sending about {format_size(plan.link_size)}" if plan.link_size else ""
         lines.append(f"  donors: {', '.join(plan.donors)}{volume}")
+    if plan.page_copy_size:
+        lines.append(
+            f"  page copy: {format_size(plan.page_copy_size)} "
+            f"in {format_duration(round(plan.page_copy_seconds))}, "
+            f"with {format_size(plan.donor_memory_size)} of the donor's memory"
+        )
     lines.append(f"  estimate: {_format_estimate(plan.estimated_seconds)}")
     lines.append(
         f"  at the weakest step, acknowledged writes survive the failure of any "

@@ -3,6 +3,7 @@
 import math
 import statistics
 from collections.abc import Collection
+from typing import NamedTuple
 
 from ackctl.config.spec import ClusterSpec, EngineName, SimSettings
 from ackctl.protocol.observation import CloneProgress, CloneTiming, Observation
@@ -23,6 +24,9 @@ MAX_ENCODED_RATE = 500 * 1000**2
 """Bytes of data per second that one clone thread and its relays handle (journal/send-fewer-bytes.md)."""
 DEFAULT_CHANGED_SHARE = 0.5
 """The part of the compressed bytes that a delta sends, until the cluster has measured one."""
+PAGE_SIZE = 16 * 1024
+DONOR_MEMORY_PER_PAGE = 56
+"""MySQL lists the pages of the page copy in a tree and in an array."""
 MIN_APPLY_RATE = 1000.0
 MIN_SIM_APPLY_RATE = 20_000.0
 MIN_APPLY_REDO_RATE = 20 * 1000**2
@@ -31,6 +35,17 @@ DEFAULT_APPLY_FACTOR = 2.0
 """Without a measurement, a replica applies this multiple of the commit rate, and at least MIN_APPLY_RATE."""
 MIN_APPLY_FACTOR = 1.1
 """A measurement below this multiple of the commit rate is taken to be of a different workload."""
+
+
+class PageCopy(NamedTuple):
+    """The stage in which MySQL sends again the pages that were written during the file copy."""
+
+    size: int
+    seconds: float
+
+    @property
+    def donor_memory_size(self) -> int:
+        return self.size // PAGE_SIZE * DONOR_MEMORY_PER_PAGE
 
 
 def _estimate_changes(
@@ -112,6 +127,7 @@ class CloneDurations:
         )
         changed_size, self._recovery_size = _estimate_changes(observations, self._data_size, self._copy_rate)
         self._clone_size = self._data_size + changed_size + self._recovery_size
+        self.page_copy = PageCopy(round(changed_size), changed_size / self._copy_rate)
         self.link_size = round(self._clone_size * self._link_share)
         self.restart_seconds = _estimate_restart(timings, self._recovery_size)
         recovery_sizes = [item.recovery_size for item in observations if item.data_size] or [0]

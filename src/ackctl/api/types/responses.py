@@ -317,6 +317,11 @@ class ClusterPlan(Struct, frozen=True, kw_only=True):
     ] = ()
     clone_count: int = 0
     link_size: Annotated[int, Meta(description="The estimated bytes that the donors send.")] = 0
+    page_copy_size: Annotated[
+        int, Meta(description="The bytes that a clone copies again, because they change while it runs.")
+    ] = 0
+    page_copy_seconds: float = 0.0
+    donor_memory_size: Annotated[int, Meta(description="What a donor needs to list those pages.")] = 0
     disk_size: Annotated[int, Meta(description="The space that each new instance reserves.")] = 0
     estimated_seconds: float = 0.0
     tolerated_failures: Annotated[int, Meta(description="At the weakest step.")] = 0

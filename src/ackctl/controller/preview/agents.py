@@ -55,6 +55,7 @@ class ModeledAgents:
         self._delta_durations = CloneDurations(*inputs, has_basis=True)
         self.link_size = 0
         """What the donors send for the modeled clones."""
+        self.page_copy = self._durations.page_copy
         self._chain_ids: set[str] = set()
 
     @property

@@ -10,6 +10,7 @@ from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.controller.preview.convergence import find_divergence
 from ackctl.protocol import steps
+from ackctl.protocol.durations import PageCopy
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Converged, Paused, Reason
@@ -88,6 +89,7 @@ class ClusterRun:
 
     def create_plan(self, resources: FleetResources) -> ClusterPlan:
         clones = [step for step in self._reported_steps if isinstance(step, steps.StartClone)]
+        page_copy = self._agents.page_copy if clones else PageCopy(0, 0.0)
         return ClusterPlan(
             cluster=self._record.name,
             steps=tuple(
@@ -101,6 +103,9 @@ class ClusterRun:
             retained_copies=self._retained_copies,
             clone_count=len(clones),
             link_size=self._agents.link_size,
+            page_copy_size=page_copy.size,
+            page_copy_seconds=page_copy.seconds,
+            donor_memory_size=page_copy.donor_memory_size,
             disk_size=resources.space.estimate_clone(self._initial_record).recipient_size,
             estimated_seconds=self._last_step_at - self._started_at,
             # A write is on the primary and on K replicas, so it survives the loss of any K copies.

@@ -188,6 +188,7 @@ class MysqlEngine(Engine):
                 reader_drain=ReaderDrain(),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
                 donor_monitor=donor.DonorMonitor(
+                    self.context,
                     await open_serial_session(),
                     files.get_default_options(self.context),
                     self._has_shared_keyring,

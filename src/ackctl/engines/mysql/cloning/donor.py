@@ -6,19 +6,20 @@ import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from ackctl.engines.interface import EngineError
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
+from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
+from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 
 POLL_INTERVAL = 2.0
+DONOR_POLL_INTERVAL = 0.5
 MAX_SCAN_SHARE = 0.002
 """The part of the time that the search for obstacles may take. It reads a row for each tablespace."""
 MAX_SCAN_INTERVAL = 60.0
 MIN_PACKET_SIZE = 2 * 1024**2
-MAX_KEEPALIVE_BYTES = 16 * 1024
-"""A clone that sends less than this in one poll interval is waiting."""
 
 _ENCRYPTION_FLAG = 1 << 13
 _OBSTACLE_QUERIES = f"""
@@ -28,13 +29,7 @@ _OBSTACLE_QUERIES = f"""
     SELECT name AS name FROM information_schema.innodb_tablespaces_brief
         WHERE CAST(flag AS UNSIGNED) & {_ENCRYPTION_FLAG} LIMIT 1
 """
-_SENT_BYTES_QUERY = """
-    SELECT COALESCE(SUM(variable_value), 0) FROM performance_schema.status_by_thread
-        JOIN performance_schema.threads USING (thread_id)
-        WHERE variable_name = 'Bytes_sent' AND processlist_user = %s
-"""
 _DONOR_OPTIONS = {"innodb_redo_log_capacity", "clone_donor_timeout_after_network_failure"}
-_WORKER_CONDITION = "user = 'system user' AND state LIKE %s"
 
 
 async def find_clone_precondition_error(session: Session, *, has_shared_keyring: bool) -> str | None:
@@ -81,6 +76,7 @@ class DonorMonitor:
 
     def __init__(
         self,
+        context: InstanceContext,
         session: SerialSession,
         default_options: Mapping[str, str],
         has_shared_keyring: Callable[[], bool],
@@ -92,20 +88,24 @@ class DonorMonitor:
             name: int(default_options[name]) for name in _DONOR_OPTIONS & default_options.keys()
         }
         self._next_scan_at = 0.0
-        self._sent_bytes: float | None = None
+        self._deadlock_breaker = DeadlockBreaker()
+        self._redo_capacity = RedoCapacity(context.runtime_directory, context.data_directory)
         self._task = asyncio.create_task(self._run())
 
     def close(self) -> None:
         self._task.cancel()
 
     async def _run(self) -> None:
+        is_donor = False
         while True:
             with contextlib.suppress(EngineError, OSError):
                 async with self._session.acquire() as session:
-                    await self._resolve_deadlock(session)
-                    await self._scan_for_obstacle(session)
+                    if is_donor := bool(await session.list_threads("user = %s", CLONE_USER)):
+                        await self._deadlock_breaker.check_progress(session)
                     await self._apply_defaults(session)
-            await asyncio.sleep(POLL_INTERVAL)
+                    await self._redo_capacity.reconcile_capacity(session, is_donor=is_donor)
+                    await self._scan_for_obstacle(session)
+            await asyncio.sleep(DONOR_POLL_INTERVAL if is_donor else POLL_INTERVAL)
 
     async def _apply_defaults(self, session: Session) -> None:
         """An imported server, or one that an earlier release started, may not restart for months."""
@@ -122,20 +122,4 @@ class DonorMonitor:
             )
             self._next_scan_at = started_at + min(
                 (time.monotonic() - started_at) / MAX_SCAN_SHARE, MAX_SCAN_INTERVAL
-            )
-
-    async def _resolve_deadlock(self, session: Session) -> None:
-        """Break a cycle that MySQL does not detect, by rolling back the applier's prepared transactions.
-
-        A replicated DDL statement waits for the end of the page copy, which waits for every prepared
-        transaction, which waits for the DDL statement to commit first. The relay log keeps the
-        transactions, and the agent restarts the applier.
-        """
-        previous_bytes, self._sent_bytes = self._sent_bytes, None
-        if not await session.list_threads(_WORKER_CONDITION, "Waiting for clone%"):
-            return
-        self._sent_bytes = float(await session.read_value(_SENT_BYTES_QUERY, CLONE_USER))
-        if previous_bytes is not None and abs(self._sent_bytes - previous_bytes) < MAX_KEEPALIVE_BYTES:
-            await session.kill_threads(
-                await session.list_threads(_WORKER_CONDITION, "Waiting for preceding transaction%")
             )

@@ -104,7 +104,7 @@ async def _sample_long_transaction(session: Session, applied_count: int) -> Acti
         state = f"{lock}, held by session {session_id} of user {user}"
     if state:
         return ActivitySample(blocker=f"{detail}: {state[0].lower()}{state[1:]}")
-    cpu_ticks = sum(_read_cpu_ticks(thread["os_id"]) for thread in (oldest, *index_builders))
+    cpu_ticks = sum(read_cpu_ticks(thread["os_id"]) for thread in (oldest, *index_builders))
     return ActivitySample(position=(applied_count, cpu_ticks), detail=detail)
 
 
@@ -113,7 +113,7 @@ def format_statement(statement: str) -> str:
     return " ".join(_STRING_LITERAL_PATTERN.sub("?", statement).split())[:MAX_STATEMENT_LENGTH]
 
 
-def _read_cpu_ticks(os_thread_id: int) -> int:
+def read_cpu_ticks(os_thread_id: int) -> int:
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         fields = Path(f"/proc/{os_thread_id}/task/{os_thread_id}/stat").read_text().rpartition(")")[2].split()
         return int(fields[11]) + int(fields[12])
