@@ -15,6 +15,7 @@ MIB = 1024**2
 GIB = 1024**3
 MIN_CAPACITY = 8 * MIB
 CAPACITY_QUERY = "SELECT @@innodb_redo_log_capacity"
+QUEUED_WORKER_QUERY = "SELECT COUNT(*) FROM information_schema.processlist WHERE INSTR(state, 'preceding')"
 LSN_QUERY = (
     "SELECT variable_value + 0 FROM performance_schema.global_status "
     "WHERE variable_name = 'Innodb_redo_log_current_lsn'"
@@ -68,33 +69,38 @@ async def test_clone_does_not_wait_for_the_timeout_of_replicated_xa_transactions
     (primary, donor), recipient = await asyncio.gather(
         mysql_cluster.start_members(1, ack_count=None), mysql_cluster.start_recipient()
     )
-    is_cloned = asyncio.Event()
-
-    async def commit_transactions(session_index):
-        async with primary.open_app_session() as session:
-            for index in range(10**6):
-                xid = f"'{session_index}-{index}'"
-                await session.execute(
-                    f"XA START {xid}; INSERT INTO items VALUES ({xid}, ''); "
-                    f"XA END {xid}; XA PREPARE {xid}; XA COMMIT {xid}"
-                )
-                if is_cloned.is_set():
-                    return
-
-    writers = [primary.start_task(commit_transactions(index)) for index in range(16)]
-    await primary.wait_for_status(lambda status: len(status.applied_set) > 5000)
+    await primary.execute_as_root("CREATE TABLE app.locked (id INT PRIMARY KEY)")
     await donor.attach_to(primary, acking=False)
-    await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
+    await donor.wait_until_applied(primary)
+    await donor.detach()
+    assert await primary.write_row("first after the reconnection, which runs alone")
+    # An applier runs a transaction beside an XA transaction only if they overlapped on the primary.
+    async with primary.open_app_session() as session, primary.open_app_session() as xa_session:
+        await session.execute("BEGIN; INSERT INTO items VALUES ('prepared', 'value')")
+        await xa_session.execute("XA START 'x'; INSERT INTO locked VALUES (1); XA END 'x'; XA PREPARE 'x'")
+        await session.execute("COMMIT")
+        await xa_session.execute("XA COMMIT 'x'")
+
+    def read_donor_log():
+        return asyncio.to_thread((donor.context.runtime_directory / "error.log").read_text)
+
+    async with donor.open_root_session() as session:
+        await session.execute("LOCK TABLES app.locked READ")
+        await donor.attach_to(primary, acking=False)
+        await wait_until(lambda: donor.execute_as_root(QUEUED_WORKER_QUERY))
+        await donor.engine.disconnect()
+        await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
+        await wait_until(read_donor_log, lambda text: "Waiting for prepared transaction to exit" in text)
+    await donor.engine.connect()
     await get_result(recipient.engine.wait_for_exit())
-    is_cloned.set()
-    await asyncio.gather(*writers)
 
     assert recipient.engine.has_complete_clone()
-    assert "XA operation too long" not in (donor.context.runtime_directory / "error.log").read_text()
+    assert "XA operation too long" not in await read_donor_log()
+    await donor.wait_for_status(lambda status: not status.is_applier_running)
     await recipient.start_process()
-    query = "SELECT CONCAT(COUNT(*), ' ', BIT_XOR(CRC32(name))) FROM app.items"
     for replica in (donor, recipient):
         await replica.attach_to(primary, acking=False)
         await replica.wait_until_applied(primary)
-        assert await replica.execute_as_root(query) == await primary.execute_as_root(query)
+        query = "SELECT COUNT(*) FROM app.locked, app.items WHERE name = 'prepared'"
+        assert await replica.execute_as_root(query) == 1
         assert await replica.execute_as_root("XA RECOVER") is None
