@@ -82,9 +82,9 @@ class ServiceState(StrEnum):
 
 class ApplierMode(StrEnum):
     ORDERED = "ordered"
-    """Transactions commit in the source's order. In the other modes a reader could see gaps."""
-    FEW_WORKERS = "few_workers"
-    MANY_WORKERS = "many_workers"
+    """The engine's own applier commits and logs each transaction, in the source's order."""
+    BATCHES = "batches"
+    """The copy gets no log of what it applies, and discards what it has only received."""
 
 
 class ClientSession(Struct, frozen=True, kw_only=True):
@@ -306,7 +306,7 @@ class Engine(ABC):
         raise EngineError(f"{type(self).__name__} cannot omit fsyncs")
 
     async def set_applier_mode(self, mode: ApplierMode) -> None:
-        """It has no effect on a serial applier, nor while a long transaction keeps the applier running."""
+        """Repeat the call, because each takes one step. BATCHES needs `skips_fsync`, and ends with it."""
         return
 
     async def list_client_sessions(self) -> list[ClientSession]:

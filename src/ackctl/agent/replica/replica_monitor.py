@@ -1,4 +1,4 @@
-"""A replica's lag, the drain of its readers, its worker count, and the locks that delay its promotion."""
+"""A replica's lag, the drain of its readers, its kind of applier, and the locks that delay its promotion."""
 
 import contextlib
 import math
@@ -6,7 +6,7 @@ import time
 
 import aiohttp
 
-from ackctl.agent.replica.worker_tuning import WorkerTuner
+from ackctl.agent.replica.applier_selection import ApplierSelector
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.protocol.configuration import Peer, ReplicaRole
@@ -22,8 +22,8 @@ CLOCK_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
 CLOCK_REQUEST_INTERVAL = 1.0
 MAX_UNVERIFIED_LAG = 0.5
 """A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
-MIN_UNORDERED_LAG = 10.0
-"""Seconds. Leaving commit order and returning to it restarts the applier twice, for up to 3 s each."""
+MIN_BATCHED_BACKLOG_COUNT = 2000
+"""Received transactions. The engine's applier finishes fewer before batches could start."""
 LOCK_PREEMPTION_DELAY = 3.0
 """Seconds for which a lock may block a fenced applier. A failover to a ready replica takes less."""
 
@@ -34,7 +34,7 @@ class ReplicaMonitor:
         self._clock_offset = 0.0
         """This host's wall time minus the source's."""
         self._clock_requested_at = -math.inf
-        self._worker_tuner: WorkerTuner | None = None
+        self._applier_selector: ApplierSelector | None = None
         self._connected_at = self._unblocked_at = time.monotonic()
         self._is_readmitted = False
         self.refuses_readers = False
@@ -60,7 +60,7 @@ class ReplicaMonitor:
             await engine.set_draining(is_draining=is_draining)
             self.refuses_readers = is_draining
         await self._preempt_locks(role, status, now)
-        await self._tune_workers(status, now)
+        await self._select_applier(status, now)
         if (
             role.source
             and status.lag_seconds
@@ -79,24 +79,19 @@ class ReplicaMonitor:
                 lag, role.max_lag, is_draining=not self._is_readmitted
             )
 
-    async def _tune_workers(self, status: EngineStatus, now: float) -> None:
-        sample = status.activities.get(ActivityKind.APPLY)
-        engine = self._instance.engine
-        if sample and (sample.detail or sample.blocker):
-            # A long transaction would distort the rate, and delay the restart of the applier.
-            self._worker_tuner = None
-        elif status.skips_fsync:
-            if status.is_applier_ordered and (self.get_lag(status) or 0.0) < MIN_UNORDERED_LAG:
-                self._worker_tuner = None
-                return
-            tuner = self._worker_tuner = self._worker_tuner or WorkerTuner(len(status.applied_set), now)
-            tuner.add_sample(len(status.applied_set), now)
-            await engine.set_applier_mode(
-                ApplierMode.FEW_WORKERS if tuner.is_limited else ApplierMode.MANY_WORKERS
-            )
-        elif not status.is_applier_ordered:
-            self._worker_tuner = None
-            await engine.set_applier_mode(ApplierMode.ORDERED)
+    async def _select_applier(self, status: EngineStatus, now: float) -> None:
+        sample, applied_count = status.activities.get(ActivityKind.APPLY), len(status.applied_set)
+        # A long transaction would distort the rate, and delay the change of the applier.
+        is_busy = sample is not None and bool(sample.detail or sample.blocker)
+        if is_busy or not status.skips_fsync or self._instance.configuration.is_held:
+            self._applier_selector = None
+        elif selector := self._applier_selector:
+            selector.add_sample(applied_count, self.get_lag(status) or 0.0, now)
+        elif len(status.held_set) - applied_count >= MIN_BATCHED_BACKLOG_COUNT:
+            self._applier_selector = ApplierSelector(applied_count, now)
+        mode = self._applier_selector.mode if self._applier_selector else ApplierMode.ORDERED
+        if (status.skips_fsync and status.is_applier_ordered) or not (status.is_applier_ordered or is_busy):
+            await self._instance.engine.set_applier_mode(mode)
 
     async def _preempt_locks(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
         sample = status.activities.get(ActivityKind.APPLY)

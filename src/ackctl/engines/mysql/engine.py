@@ -25,6 +25,7 @@ from ackctl.engines.interface import (
     ProcessState,
     ServiceState,
 )
+from ackctl.engines.mysql.batches.runner import BatchRunner, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, donor
@@ -69,6 +70,7 @@ class _Connection:
     marker_writer: MarkerWriter
     maintenance: Maintenance
     reader_drain: ReaderDrain
+    batch_runner: BatchRunner
     clone_recipient: clone.CloneRecipient
     donor_monitor: donor.DonorMonitor
 
@@ -159,6 +161,8 @@ class MysqlEngine(Engine):
             await session.end_threads(
                 await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
             )
+            if self.context.unsynced_marker_path.exists():
+                await finish_batches(session)
             await replication.discard_cloned_channel(session, self.context)
             if self._imported_server and self._imported_server.is_managed:
                 self._prepare_external_restart()
@@ -186,6 +190,7 @@ class MysqlEngine(Engine):
                     self._process,
                 ),
                 reader_drain=ReaderDrain(),
+                batch_runner=BatchRunner(self.context),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
                 donor_monitor=donor.DonorMonitor(
                     self.context,
@@ -214,6 +219,7 @@ class MysqlEngine(Engine):
         connection, self._current_connection = self._current_connection, None
         self._keeps_readers, self._prepared_users = False, set()
         if connection:
+            connection.batch_runner.kill_worker()
             connection.clone_recipient.detach()
             connection.maintenance.cancel_tasks()
             connection.donor_monitor.close()
@@ -266,6 +272,7 @@ class MysqlEngine(Engine):
         async with connection.status.acquire() as session:
             settings = await connection.maintenance.read_settings(session)
             status = await connection.status_reader.read_status(session, keeps_readers=self._keeps_readers)
+            status = await connection.batch_runner.amend_status(session, status)
         commit_reader = connection.maintenance.commit_reader
         commit_reader.is_primary = not status.is_read_only
         connection.maintenance.backlog_tuner.add_status(status)
@@ -318,12 +325,19 @@ class MysqlEngine(Engine):
             await connection.reader_drain.set_draining(session, is_enabled=is_draining)
 
     async def _set_syncs(self, *, skips_fsync: bool) -> None:
+        if not skips_fsync:
+            await self.set_applier_mode(ApplierMode.ORDERED)
         async with self._connection.control.acquire() as session:
             await (unsynced.skip_fsync(session) if skips_fsync else unsynced.restore_syncs(session))
 
     async def set_applier_mode(self, mode: ApplierMode) -> None:
+        runner = self._connection.batch_runner
         async with self._connection.control.acquire() as session:
-            await unsynced.set_applier_mode(session, self.context, mode)
+            if mode is ApplierMode.BATCHES:
+                await runner.advance_batches(session, stores_password=self._stores_password)
+            else:
+                await runner.resume_native_applier(session, stores_password=self._stores_password)
+                await unsynced.restore_commit_order(session, self.context)
 
     async def list_client_sessions(self) -> list[ClientSession]:
         async with self._connection.status.acquire() as session:
@@ -410,6 +424,7 @@ class MysqlEngine(Engine):
 
     async def switch_source(self, address: str, *, acking: bool, admission: Awaitable[None]) -> None:
         async with self._connection.control.acquire() as session:
+            await self._connection.batch_runner.stop_batches(session)
             await replication.configure_source(
                 session, self.context, address, acking=acking, stores_password=self._stores_password
             )
@@ -418,6 +433,7 @@ class MysqlEngine(Engine):
 
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         async with self._connection.control.acquire() as session:
+            await self._connection.batch_runner.stop_batches(session)
             await replication.set_source(
                 session, self.context, address, acking=acking, stores_password=self._stores_password
             )

@@ -66,7 +66,7 @@ async def log_in(connection: asyncmy.Connection) -> None:
         raise ConnectionResetError(str(error)) from error
 
 
-async def _open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
+async def open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
     # The path through the descriptor fits sun_path, however long runtime_directory is.
     descriptor = os.open(runtime_directory, os.O_RDONLY | os.O_DIRECTORY)
     connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
@@ -88,7 +88,7 @@ async def connect_as_root(runtime_directory: Path) -> asyncmy.Connection:
     options.read_string((runtime_directory / ROOT_OPTION_FILE_NAME).read_text())
     if not options.has_option("client", "password"):
         raise OSError(f"{runtime_directory / ROOT_OPTION_FILE_NAME} has no password")
-    return await _open_connection(runtime_directory, ROOT_USER, options["client"]["password"].strip('"'))
+    return await open_connection(runtime_directory, ROOT_USER, options["client"]["password"].strip('"'))
 
 
 class Session:
@@ -176,7 +176,7 @@ class Connector:
     async def open_session(self, user: str) -> Session:
         password = derive_password(self._context, user)
         try:
-            session = Session(await _open_connection(self._context.runtime_directory, user, password))
+            session = Session(await open_connection(self._context.runtime_directory, user, password))
         except (MySQLError, OSError) as error:
             raise StatementError(f"login of {user}", error) from None
         self._sessions = [*(other for other in self._sessions if other.is_open), session]
@@ -196,7 +196,7 @@ class Connector:
     async def cache_password(self, user: str, password: str) -> None:
         """Spare the next login of `user` the 5,000 rounds of its hash. A locked account stays refused."""
         with contextlib.suppress(MySQLError, OSError):
-            (await _open_connection(self._context.runtime_directory, user, password)).close()
+            (await open_connection(self._context.runtime_directory, user, password)).close()
 
     def close(self) -> None:
         self._is_closed = True

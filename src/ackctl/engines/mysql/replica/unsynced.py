@@ -5,17 +5,16 @@ import contextlib
 import os
 from pathlib import Path
 
-from ackctl.engines.interface import ApplierMode, InstanceContext
+from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.configuration.files import get_default_options, get_user_options
 from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
-from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.connection.sessions import Session, StatementError
 from ackctl.engines.mysql.replica.replication import read_channel
 
 UNSYNCED_OPTIONS = {"sync_binlog": "0", "innodb_flush_log_at_trx_commit": "2"}
 """Both logs still reach the kernel in order, so a crash of the process alone loses nothing."""
-LIMITED_WORKER_COUNT = 8
 MAX_WORKER_COUNT = 1024
-_STOP_TIMEOUT = 2
+STOP_TIMEOUT = 2
 """MySQL's minimum, in seconds. The applier then still finishes its statement, and the agent restarts it."""
 
 
@@ -38,26 +37,34 @@ def _sync_binary_logs(index_path: Path) -> None:
             os.fdatasync(file.fileno())
 
 
-async def set_applier_mode(session: Session, context: InstanceContext, mode: ApplierMode) -> None:
-    """In commit order each worker must wake the next one, which limits the rate more than fsyncs do."""
-    worker_count = int((get_default_options(context) | get_user_options(context))["replica_parallel_workers"])
-    max_count = LIMITED_WORKER_COUNT if mode is ApplierMode.FEW_WORKERS else MAX_WORKER_COUNT
-    # A start clamps the option to the server's range, which excludes 0 on 9.x. SET GLOBAL would fail.
-    worker_count = min(max(worker_count, 1), max_count)
-    values = (worker_count, int(mode is ApplierMode.ORDERED))
-    if await session.read_value(
-        "SELECT (@@global.replica_parallel_workers, @@global.replica_preserve_commit_order) = %s", values
-    ):
-        return
-    if was_running := await _is_applier_running(session):
+async def try_stop_applier(session: Session) -> bool:
+    """Return whether it has stopped. A backup prevents the stop, and after a timeout the stop continues."""
+    user_timeout = await session.read_value("SELECT @@global.rpl_stop_replica_timeout")
+    with contextlib.suppress(StatementError):
         await session.execute(
-            f"SET GLOBAL rpl_stop_replica_timeout = {_STOP_TIMEOUT}; STOP REPLICA SQL_THREAD; "
-            "SET GLOBAL rpl_stop_replica_timeout = DEFAULT"
+            f"SET GLOBAL rpl_stop_replica_timeout = {STOP_TIMEOUT}; STOP REPLICA SQL_THREAD"
         )
-        if await _is_applier_running(session):
-            return
+    await session.execute("SET GLOBAL rpl_stop_replica_timeout = %s", user_timeout)
+    return not await _is_applier_running(session)
+
+
+async def restore_stop_timeout(session: Session) -> None:
+    """Complete an interrupted `try_stop_applier`."""
+    if await session.read_value("SELECT @@global.rpl_stop_replica_timeout") == STOP_TIMEOUT:
+        await session.execute("SET GLOBAL rpl_stop_replica_timeout = DEFAULT")
+
+
+async def restore_commit_order(session: Session, context: InstanceContext) -> None:
+    """An agent of release 0.3 ran an unsynced applier out of order, and with fewer workers."""
+    if await session.read_value("SELECT @@global.replica_preserve_commit_order"):
+        return
+    if (was_running := await _is_applier_running(session)) and not await try_stop_applier(session):
+        return
+    worker_count = int((get_default_options(context) | get_user_options(context))["replica_parallel_workers"])
     await session.execute(
-        "SET GLOBAL replica_parallel_workers = %s, GLOBAL replica_preserve_commit_order = %s", *values
+        "SET GLOBAL replica_parallel_workers = %s, GLOBAL replica_preserve_commit_order = ON",
+        # A start clamps the option to the server's range, which excludes 0 on 9.x. SET GLOBAL would fail.
+        min(max(worker_count, 1), MAX_WORKER_COUNT),
     )
     if was_running:
         await session.execute("START REPLICA SQL_THREAD")

@@ -1,0 +1,30 @@
+"""What the driver and its batch worker send each other: one line of JSON for each message."""
+
+from msgspec import Struct
+
+LOCK_NAME = "ackctl_batches"
+"""The session that applies batches holds this user lock, so that there is one, and the driver finds it."""
+
+
+class Order(Struct, frozen=True, kw_only=True):
+    """The first line of the worker's input. A second one lets it write, and the input's end stops it."""
+
+    runtime_directory: str
+    admin_password: str
+    server_uuid: str
+    server_id: int
+    source_address: str
+    authority_path: str
+    user: str
+    password: str
+
+
+class Report(Struct, frozen=True, kw_only=True):
+    """The first one without `end_cause` shows that the source has the log that the server lacks."""
+
+    received_size: int = 0
+    commit_time: float | None = None
+    """Of the last applied transaction, by the source's clock."""
+    is_idle: bool = False
+    """Every transaction of the source is applied."""
+    end_cause: str | None = None

@@ -1,0 +1,213 @@
+"""Switches a replica between MySQL's applier and the batch worker, which never run at once.
+
+While the worker may write, the server has no replication channel. So no START REPLICA can apply a
+transaction again that gtid_executed does not show yet.
+"""
+
+import asyncio
+import contextlib
+import math
+import sys
+import time
+from dataclasses import dataclass
+
+import msgspec
+import structlog
+from msgspec.structs import replace
+
+from ackctl.engines.interface import InstanceContext, get_wall_time
+from ackctl.engines.mysql.batches import gtid_table
+from ackctl.engines.mysql.batches.messages import LOCK_NAME, Order, Report
+from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS, get_authority_path
+from ackctl.engines.mysql.connection.credentials import (
+    ADMIN_USER,
+    derive_password,
+    derive_replica_password,
+    get_replica_user,
+)
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.replica import replication, unsynced
+from ackctl.engines.mysql.server.events import stop_scheduler
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
+from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.transport.addresses import format_address
+
+WORKER_COMMAND = (sys.executable, "-m", "ackctl.engines.mysql.batches")
+MIN_USEFUL_DURATION = 5.0
+"""Seconds. A shorter run of batches gains less than its two changes of the applier cost."""
+MIN_RETRY_DELAY = 0.5
+MAX_RETRY_DELAY = 300.0
+
+_PRECONDITION_QUERY = f"""
+    SELECT @@server_uuid AS server_uuid, @@server_id AS server_id,
+        @@global.read_only AND @@global.offline_mode AND NOT @@global.rpl_semi_sync_replica_enabled
+        AND NOT EXISTS (SELECT 1 FROM performance_schema.global_variables
+            WHERE variable_name = '{NATIVE_FOREIGN_KEYS}' AND variable_value = 'OFF') AS is_permitted
+"""
+
+
+class _Worker:
+    """The process exits when this one does, because its input ends."""
+
+    def __init__(self, process: asyncio.subprocess.Process, order: Order) -> None:
+        self.order = order
+        self.report: Report | None = None
+        self._process = process
+        self._reader_task = asyncio.create_task(self._read_reports())
+        self.send_line(msgspec.json.encode(order))
+
+    def send_line(self, line: bytes) -> None:
+        assert self._process.stdin is not None
+        if not self._process.stdin.is_closing():
+            self._process.stdin.write(line + b"\n")
+
+    async def _read_reports(self) -> None:
+        assert self._process.stdout is not None
+        with contextlib.suppress(ValueError, msgspec.DecodeError):
+            async for line in self._process.stdout:
+                self.report = msgspec.json.decode(line, type=Report)
+        if self.report is None or self.report.end_cause is None:
+            self.report = Report(end_cause="the batch worker exited")
+
+    def kill(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+
+
+@dataclass(kw_only=True)
+class _Run:
+    """It lasts from before the first change to the server until after the last."""
+
+    source_address: str
+    started_at: float
+    commit_time: float
+    """By the source's clock."""
+
+
+async def finish_batches(session: Session) -> None:
+    """Undo what a run of batches has changed, also one of an earlier agent. Its worker must be gone."""
+    if thread_id := await session.read_value("SELECT IS_USED_LOCK(%s)", LOCK_NAME):
+        await session.end_threads([thread_id])
+    await gtid_table.publish_gtids(session)
+    await unsynced.restore_stop_timeout(session)
+    if await session.read_value("SELECT @@global.read_only AND NOT @@global.super_read_only"):
+        await session.execute("SET GLOBAL super_read_only = ON")
+
+
+class BatchRunner:
+    """Valid for one connection. Each method that takes the control session may be cancelled."""
+
+    def __init__(self, context: InstanceContext) -> None:
+        self._context = context
+        self._worker: _Worker | None = None
+        self._run: _Run | None = None
+        self._retry_delay = MIN_RETRY_DELAY
+        self._retry_at = -math.inf
+        self._lag = 0.0
+        """The last one that MySQL's applier had."""
+
+    async def advance_batches(self, session: Session, *, stores_password: bool) -> None:
+        """Take the next step toward applying batches, or hand over what the worker could not apply."""
+        worker = self._worker
+        if worker is None and self._run is None:
+            if time.monotonic() >= self._retry_at:
+                await self._start_worker(session, stores_password=stores_password)
+        elif worker is None or (worker.report and worker.report.end_cause):
+            is_useful = self._run and time.monotonic() - self._run.started_at >= MIN_USEFUL_DURATION
+            self._retry_delay = MIN_RETRY_DELAY if is_useful else min(2 * self._retry_delay, MAX_RETRY_DELAY)
+            cause = worker and worker.report and worker.report.end_cause
+            structlog.get_logger().info("batches_ended", instance=self._context.instance, cause=cause)
+            await self.resume_native_applier(session, stores_password=stores_password)
+            self._retry_at = time.monotonic() + self._retry_delay
+        elif worker.report and self._run is None:
+            await self._start_run(session, worker)
+
+    async def _start_worker(self, session: Session, *, stores_password: bool) -> None:
+        channel, (server,) = (
+            await replication.read_channel(session),
+            await session.execute(_PRECONDITION_QUERY),
+        )
+        is_permitted = server["is_permitted"] and self._context.unsynced_marker_path.exists()
+        if not (is_permitted and channel and _is_applying(channel)):
+            return
+        user = get_replica_user(self._context, self._context.instance)
+        order = Order(
+            runtime_directory=str(self._context.runtime_directory.absolute()),
+            admin_password=derive_password(self._context, ADMIN_USER),
+            server_uuid=server["server_uuid"],
+            server_id=server["server_id"],
+            source_address=format_address(channel["Source_Host"], channel["Source_Port"]),
+            authority_path=str(self._context.data_directory / get_authority_path(self._context)),
+            user=user,
+            password=derive_replica_password(self._context, user, is_stored=stores_password),
+        )
+        pipe = asyncio.subprocess.PIPE
+        self._worker = _Worker(
+            await asyncio.create_subprocess_exec(*WORKER_COMMAND, stdin=pipe, stdout=pipe), order
+        )
+
+    async def _start_run(self, session: Session, worker: _Worker) -> None:
+        """The worker's open stream shows that the source still has what the relay log holds."""
+        if not await unsynced.try_stop_applier(session):
+            worker.kill()
+            return
+        self._run = _Run(
+            source_address=worker.order.source_address,
+            started_at=time.monotonic(),
+            commit_time=get_wall_time() - self._lag,
+        )
+        await stop_scheduler(session)
+        await session.execute("STOP REPLICA; RESET REPLICA ALL; SET GLOBAL super_read_only = OFF")
+        worker.send_line(b"")
+
+    def kill_worker(self) -> None:
+        if self._worker:
+            self._worker.kill()
+        self._worker = None
+
+    async def stop_batches(self, session: Session) -> str | None:
+        """Call before anything creates a channel. Return the source of the run that this has ended."""
+        self.kill_worker()
+        if (run := self._run) is None:
+            return None
+        await finish_batches(session)
+        self._run = None
+        return run.source_address
+
+    async def resume_native_applier(self, session: Session, *, stores_password: bool) -> None:
+        if address := await self.stop_batches(session):
+            await replication.set_source(
+                session, self._context, address, acking=False, stores_password=stores_password
+            )
+
+    async def amend_status(self, session: Session, status: EngineStatus) -> EngineStatus:
+        """Report the worker as the receiver and the applier."""
+        if (run := self._run) is None:
+            self._lag = status.lag_seconds or self._lag
+            return status
+        report = (self._worker and self._worker.report) or Report()
+        run.commit_time = report.commit_time or run.commit_time
+        unlogged_set = await gtid_table.read_unpublished_set(session)
+        applied_set = status.applied_set | unlogged_set
+        activities = {ActivityKind.RECEIVE: ActivitySample(position=(report.received_size,))}
+        if not report.is_idle:
+            activities[ActivityKind.APPLY] = ActivitySample(position=(report.received_size, len(applied_set)))
+        return replace(
+            status,
+            held_set=applied_set,
+            applied_set=applied_set,
+            purged_set=status.purged_set | unlogged_set,
+            activities=activities,
+            unsafe_settings=tuple(item for item in status.unsafe_settings if item != "super_read_only=0"),
+            source_address=run.source_address,
+            is_source_connected=True,
+            received_position=report.received_size,
+            is_applier_running=True,
+            is_applier_ordered=False,
+            lag_seconds=0.0 if report.is_idle else get_wall_time() - run.commit_time,
+        )
+
+
+def _is_applying(channel: dict[str, str]) -> bool:
+    is_running = channel["Replica_IO_Running"] == channel["Replica_SQL_Running"] == "Yes"
+    return is_running and bool(replication.get_unapplied_set(channel))

@@ -1,0 +1,257 @@
+"""Batches against MySQL's own applier, on each supported series."""
+
+import asyncio
+import os
+import random
+import signal
+from dataclasses import replace
+
+import psutil
+import pytest
+
+from ackctl.engines.interface import ApplierMode, EngineError
+from ackctl.engines.mysql.batches import runner
+from ackctl.engines.mysql.batches.builder import MAX_TRANSACTION_SIZE
+from ackctl.engines.mysql.batches.messages import LOCK_NAME
+from ackctl.lab.tools import install_package
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from tests.support.batches import advance_batches, read_contents, start_backlog
+from tests.support.engine_cluster import EngineCluster, wait_until
+from tests.support.mysql_transactions import SCHEMA, create_transactions
+
+pytestmark = pytest.mark.mysql
+
+SEED = int(os.environ.get("ACKCTL_TEST_SEED", "1"))
+FOREIGN_UUID = "11111111-2222-3333-4444-555555555555"
+INSERT = "INSERT INTO keyless VALUES (9, 0, 'other')"
+LARGE_INSERT = f"REPLACE INTO items VALUES ('large', REPEAT('x', {MAX_TRANSACTION_SIZE}))"
+UNBATCHABLE_SCRIPTS = {
+    "DDL": "ALTER TABLE parents ADD COLUMN extra INT INVISIBLE DEFAULT 3",
+    "DDL with rows": "CREATE TABLE selected SELECT * FROM keyless",
+    "XA": f"XA START 'a'; {INSERT}; XA END 'a'; XA PREPARE 'a'; XA COMMIT 'a'",
+    "XA in one phase": f"XA START 'b'; {INSERT}; XA END 'b'; XA COMMIT 'b' ONE PHASE",
+    "a statement after rows": "SET binlog_format = MIXED, transaction_isolation = 'REPEATABLE-READ'; BEGIN; "
+    f"INSERT INTO keyless VALUES (9, 0, UUID()); {INSERT}; COMMIT",
+    "a tagged GTID": f"SET gtid_next = '{FOREIGN_UUID}:tag:1'; {INSERT}; SET gtid_next = AUTOMATIC",
+    "a large event": f"REPLACE INTO items VALUES ('huge', REPEAT('x', {17 * 1024**2}))",
+    "many events": "INSERT INTO keyless SELECT 8, 0, REPEAT('x', 60000) FROM types, types AS other LIMIT 80",
+    "a large compressed transaction": f"SET binlog_transaction_compression = ON; {LARGE_INSERT}",
+}
+
+
+@pytest.fixture(autouse=True)
+def retry_at_once(monkeypatch):
+    monkeypatch.setattr(runner, "MAX_RETRY_DELAY", 0.0)
+
+
+@pytest.fixture(params=["mysql-8.4", "mysql-9"])
+async def series_cluster(request, tmp_path, template_directory):
+    mysqld_path = install_package(request.param) / "bin" / "mysqld"
+    async with EngineCluster(tmp_path, mysqld_path, template_directory / request.param) as cluster:
+        yield cluster
+
+
+async def commit_scripts(primary, scripts):
+    """Return the GTIDs of the scripts."""
+    initial_set = (await primary.engine.read_status()).applied_set
+    async with primary.open_root_session() as session:
+        for script in ["USE app", *scripts]:
+            await session.execute(script)
+    return (await primary.engine.read_status()).applied_set - initial_set
+
+
+async def finish_catch_up(primary, replica):
+    await replica.engine.set_skips_fsync(skips_fsync=False)
+    status = await replica.wait_until_applied(primary)
+    assert status.applied_set == (await primary.engine.read_status()).applied_set
+    assert status.is_applier_ordered and not (status.unsafe_settings or status.replication_error)
+    return status
+
+
+async def test_batches_leave_the_same_data_as_the_native_applier(series_cluster):
+    primary, native, batched = await series_cluster.start_members(2, ack_count=None)
+    await primary.execute_as_root(SCHEMA)
+    for replica in (native, batched):
+        await replica.attach_to(primary, acking=False)
+        expected_purged_set = (await replica.wait_until_applied(primary)).purged_set
+
+    for index, (name, script) in enumerate(UNBATCHABLE_SCRIPTS.items()):
+        await start_backlog(primary, batched)
+        await primary.execute_as_root("SET GLOBAL binlog_checksum = %s", "NONE" if index == 3 else "CRC32")
+        empty_script = (
+            f"SET gtid_next = '{FOREIGN_UUID}:{2 * index + 1}'; BEGIN; COMMIT; SET gtid_next = AUTOMATIC"
+        )
+        scripts = create_transactions(f"{SEED}:{index}", 60 if index else 600)
+        expected_purged_set |= await commit_scripts(primary, [empty_script, *scripts])
+        await advance_batches(
+            batched, lambda status, expected=expected_purged_set: expected <= status.applied_set
+        )
+        logged_set = await commit_scripts(primary, [script])
+        await advance_batches(batched, lambda status: status.is_applier_ordered)
+        status = await finish_catch_up(primary, batched)
+        assert logged_set and status.purged_set == expected_purged_set, name
+        if not index:
+            await native.wait_until_applied(primary)
+            assert await read_contents(batched) == await read_contents(native)
+
+    await batched.restart_process()
+    restarted = await batched.engine.read_status()
+    assert (restarted.applied_set, restarted.purged_set) == (status.applied_set, status.purged_set)
+    await native.wait_until_applied(primary)
+    contents = await read_contents(batched)
+    assert contents == await read_contents(native)
+    source_contents = await read_contents(primary)
+    assert all(rows and rows == source_contents[name][0] for name, (rows, *_) in contents.items())
+    query = (
+        "SELECT GROUP_CONCAT(id ORDER BY id) FROM app.documents WHERE MATCH (body) AGAINST ('word1 word2')"
+    )
+    assert await batched.execute_as_root(query) == await native.execute_as_root(query)
+
+
+async def test_failed_batch_changes_nothing_and_mysql_reports_the_error(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    assert await primary.write_row("missing")
+    await replica.attach_to(primary, acking=False)
+    await replica.wait_until_applied(primary)
+    await replica.execute_as_root(
+        "SET GLOBAL super_read_only = OFF; SET sql_log_bin = OFF; DELETE FROM app.items; "
+        "SET GLOBAL super_read_only = ON"
+    )
+    await start_backlog(primary, replica)
+    first_set = await commit_scripts(primary, ["INSERT INTO items VALUES ('first', '')"])
+    failed_set = await commit_scripts(
+        primary,
+        ["BEGIN; INSERT INTO items VALUES ('second', ''); DELETE FROM items WHERE name = 'missing'; COMMIT"],
+    )
+
+    status = await advance_batches(replica, lambda status: status.replication_error)
+    assert first_set <= status.applied_set and not failed_set & status.applied_set
+    assert await replica.execute_as_root("SELECT GROUP_CONCAT(name) FROM app.items") == "first"
+    assert not status.unsafe_settings
+
+
+async def test_relay_log_stays_if_the_source_has_purged_it(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await start_backlog(primary, replica)
+    assert await primary.write_row("key")
+    held_set = (await replica.wait_until_held(primary)).held_set
+
+    async def purge_logs():
+        await primary.execute_as_root("FLUSH LOCAL BINARY LOGS; PURGE BINARY LOGS BEFORE '2037-01-01'")
+        return (await primary.engine.read_status()).purged_set
+
+    await wait_until(purge_logs, lambda purged_set: held_set <= purged_set)
+    await replica.engine.set_applier_mode(ApplierMode.BATCHES)
+    (worker,) = list_workers()
+    await advance_batches(replica, lambda _: list_workers() not in ([worker], []))
+    assert (await replica.engine.read_status()).held_set == held_set
+
+
+def list_workers():
+    workers = []
+    for process in psutil.Process().children():
+        try:
+            if process.cmdline()[-1:] == [runner.WORKER_COMMAND[-1]]:
+                workers.append(process)
+        except psutil.NoSuchProcess:
+            continue
+    return workers
+
+
+async def kill_worker(replica):
+    for worker in list_workers():
+        worker.send_signal(signal.SIGKILL)
+
+
+async def kill_statement(replica):
+    if thread_id := await replica.execute_as_root("SELECT IS_USED_LOCK(%s)", LOCK_NAME):
+        await replica.execute_as_root("KILL QUERY %s", thread_id)
+
+
+async def kill_server(replica):
+    await replica.restart_process()
+
+
+async def replace_agent(replica):
+    """The old worker is not stopped, as if it had not noticed the exit of its agent."""
+    old_engine, replica.engine = replica.engine, replica.engine_class(replace(replica.context))
+    await replica.engine.connect()
+    await old_engine.disconnect()
+
+
+async def cancel_transition(replica, statement_count, monkeypatch):
+    """Interrupt the start or the end of a run after `statement_count` of its queries, as a crash would."""
+    execute_batch = runner.Session.execute_batch
+    task, remaining_count = asyncio.current_task(), statement_count
+
+    async def execute_until_crash(session, *arguments):
+        nonlocal remaining_count
+        results = await execute_batch(session, *arguments)
+        remaining_count -= asyncio.current_task() is task
+        if not remaining_count and asyncio.current_task() is task:
+            raise InterruptedError
+        return results
+
+    with monkeypatch.context() as patch:
+        patch.setattr(runner.Session, "execute_batch", execute_until_crash)
+        try:
+            await replica.engine.set_applier_mode(ApplierMode.BATCHES)
+            await replica.engine.set_applier_mode(ApplierMode.ORDERED)
+        except InterruptedError:
+            await replace_agent(replica)
+            return True
+    return False
+
+
+async def test_gtid_set_matches_the_data_after_each_kill(mysql_cluster, monkeypatch):
+    """Each transaction adds one row to a table without a key, so a repeated or lost one changes the count."""
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await primary.execute_as_root(
+        "CREATE TABLE app.ledger (memo VARBINARY(200)); CREATE PROCEDURE app.insert_rows(row_count INT) "
+        "WHILE row_count > 0 DO INSERT INTO app.ledger VALUES (RANDOM_BYTES(200)); "
+        "SET row_count = row_count - 1; END WHILE; SET GLOBAL sync_binlog = 0, innodb_flush_log_at_trx_commit = 0"
+    )
+    await replica.attach_to(primary, acking=False)
+    initial_set, rng = (await replica.wait_until_applied(primary)).applied_set, random.Random(SEED)
+    batched_set = EMPTY_GTID_SET
+
+    async def check_copy():
+        nonlocal batched_set
+        await replica.detach()
+        await replica.execute_as_root("STOP REPLICA; RESET REPLICA ALL")
+        status = await replica.engine.read_status()
+        row_count = await replica.execute_as_root("SELECT COUNT(*) FROM app.ledger")
+        assert (row_count, status.unsafe_settings) == (len(status.applied_set - initial_set), ())
+        assert await replica.execute_as_root("SELECT @@rpl_stop_replica_timeout") > 2
+        batched_set = status.purged_set - initial_set
+        await primary.engine.set_allowed_replicas(frozenset())
+        await start_backlog(primary, replica)
+
+    await start_backlog(primary, replica)
+    for kill in 2 * [kill_worker, kill_statement, kill_server, replace_agent]:
+        await primary.execute_as_root("CALL app.insert_rows(6000)")
+        await advance_batches(replica, lambda status: not status.is_applier_ordered)
+        with pytest.raises(EngineError, match="not configured as replica"):
+            await replica.execute_as_root("START REPLICA")
+        await asyncio.sleep(rng.uniform(0, 0.15))
+        await kill(replica)
+        await check_copy()
+    assert batched_set
+
+    async def is_worker_ready():
+        return replica.engine._connection.batch_runner._worker.report
+
+    is_interrupted, statement_count = True, 0
+    while is_interrupted:
+        statement_count += 1
+        await primary.execute_as_root("CALL app.insert_rows(500)")
+        await replica.wait_until_held(primary)
+        await replica.engine.set_applier_mode(ApplierMode.BATCHES)
+        await wait_until(is_worker_ready)
+        is_interrupted = await cancel_transition(replica, statement_count, monkeypatch)
+        await check_copy()
+    assert statement_count > 10
+
+    await advance_batches(replica, lambda status: status.lag_seconds == 0 and not status.is_applier_ordered)
+    await finish_catch_up(primary, replica)
+    assert await read_contents(replica) == await read_contents(primary)
