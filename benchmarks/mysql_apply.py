@@ -1,142 +1,185 @@
-"""A MySQL replica's apply rate under each variant of its settings, on a backlog of single-row transactions.
+"""The rate at which an unsynced MySQL copy applies one backlog: in batches, and with MySQL's applier.
 
-A variant is a comma-separated list of NAME=VALUE, with the names of BASE_SETTINGS or of global variables.
+Each run starts from the same files, and lasts from the attachment until the last transaction is applied.
+It ends with a comparison of all tables' checksums. The copy and its batch worker have `--cores` cores.
 """
 
 import argparse
 import asyncio
-import contextlib
-import math
+import os
+import shutil
+import sys
+import tempfile
 import time
-from collections import defaultdict
-from unittest import mock
+from dataclasses import dataclass, replace
+from pathlib import Path
 
-import psutil
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import ApplierMode
+from ackctl.engines.mysql.engine import MysqlEngine
+from ackctl.lab.local.mysql import ensure_application_account
+from benchmarks.deployment import CLUSTER
+from benchmarks.engine_cluster import Member
 
-from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.replica import backlog_tuning
-from ackctl.engines.mysql.server.process import PID_FILE_NAME
-from benchmarks.engine_cluster import Member, format_verdict, start_cluster
+WRITER_COUNT = 32
+POLL_INTERVAL = 0.1
+SCHEMA = """
+    CREATE TABLE app.account (run_id BIGINT, key_index INT, write_id BIGINT, balance BIGINT,
+        update_count BIGINT, PRIMARY KEY (run_id, key_index));
+    CREATE TABLE app.entry (run_id BIGINT, write_id BIGINT AUTO_INCREMENT, key_index INT,
+        payload VARBINARY(4000), PRIMARY KEY (write_id), KEY (key_index))
+"""
+INSERT = "INSERT INTO app.entry (run_id, key_index, payload) VALUES (1, @payer, RANDOM_BYTES(200))"
+TRANSFER = """
+    SET @payee = FLOOR(RAND() * {account_count}); START TRANSACTION;
+    INSERT INTO app.entry (run_id, key_index, payload)
+        VALUES (1, @payer, RANDOM_BYTES(LEAST(1024, 1 / (1 / 4000 + RAND() * (1 / 100 - 1 / 4000)))));
+    INSERT INTO app.account
+        VALUES (1, LEAST(@payer, @payee), 0, -1, 1), (1, GREATEST(@payer, @payee), 0, 1, 1)
+        AS new ON DUPLICATE KEY UPDATE write_id = LAST_INSERT_ID(), balance = account.balance + new.balance,
+        update_count = account.update_count + 1;
+    COMMIT
+"""
+"""The statements of the lab's production workload."""
 
-VARIABLE_NAMES = {
-    "workers": "replica_parallel_workers",
-    "binlog": "sync_binlog",
-    "redo": "innodb_flush_log_at_trx_commit",
-    "ordered": "replica_preserve_commit_order",
-    "delay": "binlog_group_commit_sync_delay",
-    "delay_count": "binlog_group_commit_sync_no_delay_count",
-    "log_threads": "innodb_log_writer_threads",
+
+@dataclass(frozen=True)
+class Workload:
+    statements: str
+    transaction_count: int
+    account_count: int = 100_000
+    skew_exponent: int = 3
+    pool_size: int = 2 * 1024**3
+
+
+COLD_DATA = {"account_count": 4_000_000, "skew_exponent": 1, "pool_size": 128 * 1024**2}
+"""Uniform keys on about four times the buffer pool."""
+WORKLOADS = {
+    "insert": Workload(INSERT, 600_000),
+    "production": Workload(TRANSFER, 250_000),
+    "cold_insert": Workload(INSERT, 200_000, **COLD_DATA),
+    "cold_production": Workload(TRANSFER, 80_000, **COLD_DATA),
 }
-BASE_SETTINGS = "workers=64,binlog=1,redo=1,ordered=1,delay=0,delay_count=0,log_threads=1,gtid_only=0,batch=0"
-DEFAULT_VARIANTS = (
-    *(f"workers={count}" for count in (16, 64, 256)),
-    "batch=1",
-    "log_threads=0",
-    "batch=1,log_threads=0",
-    "gtid_only=1",
-    "delay=2000,delay_count=48",
-    *(f"binlog=0,workers={count}" for count in (16, 64)),
-    *(f"binlog=0,redo=2,workers={count}" for count in (4, 8, 16, 64)),
-    *(f"binlog=0,redo=2,workers={count},log_threads=0" for count in (8, 64)),
-    "binlog=0,redo=0,workers=16",
-    *(f"binlog=0,redo=2,workers={count},log_threads=0,ordered=0" for count in (8, 64)),
-)
-SERVER_SETTINGS = (
-    f"SET GLOBAL innodb_buffer_pool_size = {2 * 1024**3}, GLOBAL innodb_redo_log_capacity = {1024**3}, "
-    f"GLOBAL innodb_log_buffer_size = {64 * 1024**2}, GLOBAL innodb_log_spin_cpu_pct_hwm = DEFAULT"
-)
-SCHEMA_STATEMENTS = (
-    "CREATE TABLE app.backlog (id BIGINT AUTO_INCREMENT PRIMARY KEY, account INT, content VARBINARY(200), "
-    "KEY (account))",
-    "CREATE PROCEDURE app.insert_rows(row_count INT) WHILE row_count > 0 DO "
-    "INSERT INTO app.backlog (account, content) VALUES (POW(RAND(), 3) * 100000, RANDOM_BYTES(200)); "
-    "SET row_count = row_count - 1; END WHILE",
-)
-WRITER_COUNT = 64
-WARM_UP_DURATION = 1.0
-SAMPLE_DURATION = 3.0
-BACKLOG_TRANSACTION_COUNT = 300_000
+VARIANTS = {
+    "batches": None,
+    "ordered_64": (64, "ON"),
+    "unordered_8": (8, "OFF"),
+    "unordered_64": (64, "OFF"),
+}
+"""The worker count and the commit order of MySQL's applier. Release 0.3 chose between the last two."""
 
 
-async def count_backlog(primary: Member, replica: Member) -> int:
-    held_set = (await primary.engine.read_status()).held_set
-    return len(held_set - (await replica.engine.read_status()).applied_set)
+def create_member(directory: Path, name: str, pool_size: int) -> Member:
+    member = Member(directory, name, "mysql", 0)
+    options = {"innodb_buffer_pool_size": str(pool_size), "innodb_flush_method": "O_DIRECT"}
+    member.context = replace(member.context, settings=MysqlSettings(options))
+    member.engine = MysqlEngine(member.context)
+    return member
 
 
-async def fill_backlog(primary: Member, replica: Member) -> None:
-    row_count = (BACKLOG_TRANSACTION_COUNT - await count_backlog(primary, replica)) // WRITER_COUNT
-
-    async def insert_rows() -> None:
-        async with primary.open_root_session() as session:
-            await session.execute("CALL app.insert_rows(%s)", row_count)
-
-    await asyncio.gather(*(insert_rows() for _ in range(WRITER_COUNT)))
-    position = (await primary.engine.read_status()).held_set
-    await replica.wait_for_status(lambda status: position <= status.held_set)
+async def execute_as_root(member: Member, statements: str) -> object:
+    async with member.open_root_session() as session:
+        return await session.execute(statements)
 
 
-async def apply_settings(replica: Member, session: Session, settings: dict[str, str]) -> None:
-    """Leave the applier stopped."""
-    gtid_only = int(settings.pop("gtid_only"))
-    if gtid_only != await session.read_value("SELECT gtid_only FROM mysql.slave_master_info"):
-        # The change deletes the relay log, which holds acknowledged writes.
-        await replica.engine.set_source(None, acking=False)
-        await replica.wait_for_position(replica)
-        await session.execute(
-            f"STOP REPLICA; CHANGE REPLICATION SOURCE TO GTID_ONLY = {gtid_only}, "
-            f"REQUIRE_ROW_FORMAT = {gtid_only}"
+async def start_primary(primary: Member) -> None:
+    await primary.start_process()
+    await primary.engine.set_read_only(is_read_only=False)
+    await execute_as_root(primary, "SET GLOBAL sync_binlog = 0, innodb_flush_log_at_trx_commit = 0")
+
+
+async def prepare_backlog(primary: Member, base_directory: Path, workload: Workload) -> None:
+    await primary.engine.initialize(is_first_copy=True)
+    await start_primary(primary)
+    count = workload.account_count
+    await execute_as_root(
+        primary,
+        f"{SCHEMA}; SET sql_log_bin = OFF, cte_max_recursion_depth = {count}; INSERT INTO app.account "
+        f"WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids WHERE id < {count - 1}) "
+        "SELECT 1, id, 0, 0, 0 FROM ids; INSERT INTO app.entry (run_id, key_index, payload) "
+        "SELECT 1, key_index, RANDOM_BYTES(16) FROM app.account; CREATE PROCEDURE app.write_rows(count INT) "
+        f"WHILE count > 0 DO SET count = count - 1, "
+        f"@payer = FLOOR(POW(RAND(), {workload.skew_exponent}) * {count}); "
+        f"{workload.statements.format(account_count=count)}; END WHILE",
+    )
+    print(f"data {sum(path.stat().st_size for path in primary.context.data_directory.glob('app/*')):,} bytes")
+    primary.engine.begin_shutdown()
+    await primary.engine.wait_for_exit()
+    shutil.copytree(primary.context.data_directory, base_directory)
+    await start_primary(primary)
+    call = f"CALL app.write_rows({workload.transaction_count // WRITER_COUNT})"
+    await asyncio.gather(*(execute_as_root(primary, call) for _ in range(WRITER_COUNT)))
+
+
+async def measure_variant(primary: Member, replica: Member, variant: str, is_cached: bool) -> float:
+    """Return the transactions applied in a second."""
+    await replica.start_process()
+    if is_cached:
+        await execute_as_root(replica, "CHECK TABLE app.account, app.entry")
+    if settings := VARIANTS[variant]:
+        await execute_as_root(
+            replica,
+            "SET GLOBAL replica_parallel_workers = {}, replica_preserve_commit_order = {}".format(*settings),
         )
-    await session.execute("STOP REPLICA SQL_THREAD")
-    for name, value in settings.items():
-        await session.execute(f"SET GLOBAL {VARIABLE_NAMES.get(name, name)} = {value}")
+    expected_set = (await primary.engine.read_status()).applied_set
+    backlog_count = len(expected_set - (await replica.engine.read_status()).applied_set)
+    await replica.engine.set_skips_fsync(skips_fsync=True)
+    started_at = time.monotonic()
+    await replica.engine.set_source(primary.address, acking=False)
+    while not expected_set <= (await replica.engine.read_status()).applied_set:
+        if not settings:
+            await replica.engine.set_applier_mode(ApplierMode.BATCHES)
+        await asyncio.sleep(POLL_INTERVAL)
+    rate = backlog_count / (time.monotonic() - started_at)
+    await replica.engine.set_skips_fsync(skips_fsync=False)
+    return rate
 
 
-async def measure_variant(primary: Member, replica: Member, variant: str) -> tuple[float, float]:
-    """Return the transactions applied in a second, and the machine's CPU seconds for each."""
-    settings = dict(item.split("=") for item in f"{BASE_SETTINGS},{variant}".split(","))
-    is_batch = settings.pop("batch") == "1"
-    async with replica.open_root_session() as session:
-        await apply_settings(replica, session, settings)
-        if (await replica.engine.read_status()).source_address is None:
-            await replica.engine.set_source(primary.address, acking=True)
-            await session.execute("STOP REPLICA SQL_THREAD")
-        await fill_backlog(primary, replica)
-        await session.execute("START REPLICA SQL_THREAD")
-        await asyncio.sleep(WARM_UP_DURATION)
-        pid = int((replica.context.runtime_directory / PID_FILE_NAME).read_text())
-        await backlog_tuning.set_worker_policy(session, pid, is_batch=is_batch)
-    initial_set, started_at = (await replica.engine.read_status()).applied_set, time.monotonic()
-    psutil.cpu_percent(percpu=True)
-    await asyncio.sleep(SAMPLE_DURATION)
-    applied_count = len((await replica.engine.read_status()).applied_set - initial_set)
-    rate = applied_count / (time.monotonic() - started_at)
-    return rate, sum(psutil.cpu_percent(percpu=True)) / 100 / max(rate, 1.0)
+async def measure_workload(directory: Path, name: str, options: argparse.Namespace) -> bool:
+    """Return whether all checksums were equal."""
+    workload, base_directory, cores = WORKLOADS[name], directory / "base", sorted(os.sched_getaffinity(0))
+    ensure_application_account(directory)
+    primary = create_member(directory, f"{CLUSTER}-1", 2 * 1024**3)
+    replica = create_member(directory, f"{CLUSTER}-2", workload.pool_size)
+    query, is_equal = "CHECKSUM TABLE app.account, app.entry", True
+    rates: dict[str, list[float]] = {variant: [] for variant in options.variants}
+    try:
+        os.sched_setaffinity(0, cores[options.cores :] or cores)
+        await prepare_backlog(primary, base_directory, workload)
+        os.sched_setaffinity(0, cores[: options.cores])
+        await primary.engine.set_allowed_replicas(frozenset({replica.name}))
+        await primary.engine.set_gate(is_open=True)
+        expected_checksums = await execute_as_root(primary, query)
+        for variant in options.variants * options.rounds:
+            shutil.copytree(base_directory, replica.context.data_directory, dirs_exist_ok=True)
+            os.sync()
+            rates[variant].append(await measure_variant(primary, replica, variant, "cold" not in name))
+            is_equal &= await execute_as_root(replica, query) == expected_checksums
+            await replica.engine.stop()
+            await replica.delete_data()
+    finally:
+        os.sched_setaffinity(0, cores)
+        for member in (primary, replica):
+            await member.engine.stop()
+            member.port_reservation.close()
+    for variant, samples in rates.items():
+        print(f"{name}, {variant}: {', '.join(f'{rate:,.0f}' for rate in samples)} transactions/s")
+    print(f"{name}: checksums {'equal' if is_equal else 'DIFFER'}", flush=True)
+    return is_equal
 
 
-async def measure_rates(variants: list[str], round_count: int) -> None:
-    rates: dict[str, list[float]] = defaultdict(list)
-    async with start_cluster("mysql", replicas=1, ack_count=1, write_rate=20, data_size=0) as cluster:
-        primary, replica = cluster.members
-        async with contextlib.AsyncExitStack() as stack:
-            for member in (replica, primary):
-                session = await stack.enter_async_context(member.open_root_session())
-                await session.execute(SERVER_SETTINGS)
-            for statement in SCHEMA_STATEMENTS:
-                await session.execute(statement)
-        for variant in variants * round_count:
-            rate, cpu_seconds = await measure_variant(primary, replica, variant)
-            rates[variant].append(rate)
-            samples = ", ".join(f"{sample:,.0f}" for sample in rates[variant])
-            print(f"{variant}: {samples} transactions/s; {cpu_seconds * 1e6:.0f} us of CPU each", flush=True)
-        await replica.wait_for_position(primary)
-        print(format_verdict((await cluster.check_history())[1]))
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
+    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS))
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--cores", type=int, default=8)
+    options, results = parser.parse_args(), []
+    for name in options.workloads:
+        with tempfile.TemporaryDirectory() as directory:
+            results.append(asyncio.run(measure_workload(Path(directory), name, options)))
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("variants", nargs="*", default=list(DEFAULT_VARIANTS))
-    parser.add_argument("--rounds", type=int, default=3)
-    options = parser.parse_args()
-    # The driver's own tuning would override the variants.
-    with mock.patch.object(backlog_tuning, "MIN_BACKLOG_COUNT", math.inf):
-        asyncio.run(measure_rates(options.variants, options.rounds))
+    sys.exit(main())

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.replica.worker_tuning import WorkerTuner
+from ackctl.agent.replica.applier_selection import MIN_TRIAL_LAG, ApplierSelector
 from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.engines.sim.engine import SimEngine
 from tests.support.agent_harness import PRIMARY, REPLICA
@@ -59,38 +59,42 @@ async def test_drained_replica_serves_while_it_is_within_its_lag_limit(agent):
     await wait_until(read_service_state, lambda state: state == (True, False))
 
 
-async def test_relaxed_applier_leaves_commit_order_only_for_a_long_lag(agent, monkeypatch):
+async def test_only_an_unsynced_replica_with_a_backlog_applies_batches(agent, monkeypatch):
+    monkeypatch.setattr("ackctl.agent.replica.replica_monitor.MIN_BATCHED_BACKLOG_COUNT", 5)
     await agent.create_cluster(REPLICA)
-    read_status, modes, lag = SimEngine.read_status, [], 0.0
+    await agent.change_role(REPLICA, serving=False)
+    agent.set_faults(REPLICA, stall_applier=True)
+    for _ in range(5):
+        assert await agent.write_key() == "OK"
+    backlog = await agent.wait_until(REPLICA, lambda seen: len(seen.held_set - seen.applied_set) >= 5)
 
-    async def read_lagging_status(engine):
-        status = await read_status(engine)
-        return replace(status, lag_seconds=lag, is_applier_ordered=not (status.skips_fsync and modes))
-
-    async def record_mode(engine, mode):
-        modes.append(mode)
-
-    monkeypatch.setattr(SimEngine, "read_status", read_lagging_status)
-    monkeypatch.setattr(SimEngine, "set_applier_mode", record_mode)
-    await agent.change_role(REPLICA, acking=False, serving=False, skips_fsync=True)
-    for lag, expected_modes in (
-        (5.0, set()),
-        (20.0, {ApplierMode.FEW_WORKERS}),
-        (2.0, {ApplierMode.FEW_WORKERS}),
-    ):
-        await agent.wait_until(REPLICA, lambda seen, lag=lag: abs((seen.lag_seconds or 0) - lag) < 1)
-        assert set(modes) == expected_modes
+    await agent.change_role(REPLICA, acking=False, skips_fsync=True)
+    await agent.wait_until(REPLICA, lambda seen: seen.held_set == seen.applied_set)
+    agent.set_faults(REPLICA, stall_applier=False)
+    await agent.wait_until(REPLICA, lambda seen: backlog.held_set <= seen.applied_set)
+    await agent.change_role(REPLICA, skips_fsync=False)
+    observation = await agent.wait_until(REPLICA, lambda seen: backlog.held_set <= seen.held_set)
+    assert backlog.held_set - backlog.applied_set <= observation.purged_set
+    assert observation.incarnation == backlog.incarnation and not observation.notices
+    assert agent.call_admin(REPLICA, "read_status")["is_applier_ordered"]
 
 
-@pytest.mark.parametrize(("limited_rate", "unlimited_rate"), [(9000, 7000), (1000, 6000), (5000, 6000)])
-def test_tuner_spends_nearly_all_time_at_the_faster_worker_count(limited_rate, unlimited_rate):
-    tuner, applied_count, duration = WorkerTuner(0, 0.0), 0, 3600
+@pytest.mark.parametrize(("batched_rate", "ordered_rate"), [(40_000, 7000), (1000, 6000), (5000, 6000)])
+def test_selector_spends_nearly_all_time_with_the_faster_applier(batched_rate, ordered_rate):
+    selector, applied_count, duration = ApplierSelector(0, 0.0), 0, 3600
     restarted_at, restart_duration = 0, 3
     for now in range(1, duration + 1):
-        if was_limited := tuner.is_limited:
-            applied_count += limited_rate
+        if (mode := selector.mode) is ApplierMode.BATCHES:
+            applied_count += batched_rate
         elif now > restarted_at + restart_duration:
-            applied_count += unlimited_rate
-        tuner.add_sample(applied_count, now)
-        restarted_at = now if tuner.is_limited != was_limited else restarted_at
-    assert applied_count / duration > 0.95 * max(limited_rate, unlimited_rate)
+            applied_count += ordered_rate
+        selector.add_sample(applied_count, MIN_TRIAL_LAG, now)
+        restarted_at = now if selector.mode != mode else restarted_at
+    assert applied_count / duration > 0.95 * max(batched_rate, ordered_rate)
+
+
+def test_selector_starts_no_trial_near_the_end_of_a_catch_up():
+    selector = ApplierSelector(0, 0.0)
+    for now in range(600):
+        selector.add_sample(now, MIN_TRIAL_LAG - 1, now)
+        assert selector.mode is ApplierMode.BATCHES

@@ -62,7 +62,11 @@ async def test_applier_changes_its_mode_although_the_options_have_no_workers(clu
     await replica.start_process()
     await replica.detach()
 
-    for mode in (ApplierMode.MANY_WORKERS, ApplierMode.ORDERED):
-        await replica.engine.set_applier_mode(mode)
-        status = await replica.engine.read_status()
-        assert (status.is_applier_running, status.is_applier_ordered) == (True, mode is ApplierMode.ORDERED)
+    # An agent of release 0.3 left the applier in this state.
+    await replica.execute_as_root(
+        "STOP REPLICA; SET GLOBAL replica_preserve_commit_order = OFF; START REPLICA SQL_THREAD"
+    )
+    assert not (await replica.engine.read_status()).is_applier_ordered
+    await replica.engine.set_applier_mode(ApplierMode.ORDERED)
+    status = await replica.engine.read_status()
+    assert status.is_applier_running and status.is_applier_ordered

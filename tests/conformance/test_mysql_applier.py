@@ -8,10 +8,11 @@ from unittest import mock
 import pytest
 from asyncmy.errors import MySQLError
 
-from ackctl.engines.interface import ApplierMode, EngineError
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.locks import list_applier_blockers
 from ackctl.engines.mysql.replica.no_ops import is_no_op_statement
 from ackctl.engines.mysql.replica.replication import read_channel
+from ackctl.engines.mysql.replica.unsynced import try_stop_applier
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from tests.support.engine_cluster import get_result, wait_until
@@ -171,14 +172,33 @@ async def test_relaxed_settings_are_restored_with_a_running_applier(mysql_cluste
         "SELECT CONCAT_WS(' ', @@sync_binlog, @@innodb_flush_log_at_trx_commit, COUNT(thread_id)) "
         "FROM performance_schema.replication_applier_status_by_worker"
     )
-    for skips_fsync, expected in ((True, "0 2 8"), (False, await replica.execute_as_root(query))):
-        await replica.engine.set_applier_mode(ApplierMode.FEW_WORKERS if skips_fsync else ApplierMode.ORDERED)
+    durable_settings = await replica.execute_as_root(query)
+    # An agent of release 0.3 left the applier in this state.
+    await replica.execute_as_root(
+        "STOP REPLICA SQL_THREAD; SET GLOBAL replica_parallel_workers = 8, "
+        "replica_preserve_commit_order = OFF; START REPLICA SQL_THREAD"
+    )
+    for skips_fsync, expected in ((True, "0 2 8"), (False, durable_settings)):
         await replica.engine.set_skips_fsync(skips_fsync=skips_fsync)
         assert await primary.write_row("key", expected)
         status = await replica.wait_until_applied(primary)
         assert (status.skips_fsync, status.unsafe_settings) == (skips_fsync, ())
         assert await replica.execute_as_root(query) == expected
         assert status.is_applier_ordered != skips_fsync
+
+
+async def test_stop_that_times_out_continues_and_restores_the_timeout(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await replica.execute_as_root("SET GLOBAL rpl_stop_replica_timeout = 77")
+    async with replica.open_root_session() as lock_holder, replica.open_root_session() as session:
+        await lock_holder.execute("LOCK TABLES app.items READ")
+        assert await primary.write_row("key")
+        query = "SELECT COUNT(*) FROM performance_schema.metadata_locks WHERE lock_status = 'PENDING'"
+        await wait_until(lambda: session.read_value(query))
+        assert not await try_stop_applier(session)
+        assert await session.read_value("SELECT @@global.rpl_stop_replica_timeout") == 77
+    await replica.wait_for_status(lambda status: not status.is_applier_running)
 
 
 @pytest.mark.parametrize("end", ["promotion", "agent_restart", "timeout"])
@@ -219,13 +239,16 @@ async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluste
 async def test_restarts_of_the_applier_return_the_memory_of_its_workers(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary, acking=False)
-    sizes = {ApplierMode.ORDERED: [], ApplierMode.FEW_WORKERS: []}
-    for mode in 5 * tuple(sizes):
-        await replica.engine.set_applier_mode(mode)
-        assert await primary.write_row("key", str(len(sizes[mode])) + mode.name)
+    sizes = {32: [], 8: []}
+    for worker_count in 5 * tuple(sizes):
+        await replica.execute_as_root(
+            "STOP REPLICA SQL_THREAD; SET GLOBAL replica_parallel_workers = %s; START REPLICA SQL_THREAD",
+            worker_count,
+        )
+        assert await primary.write_row("key", f"{len(sizes[worker_count])} {worker_count}")
         await replica.wait_until_applied(primary)
-        sizes[mode].append(replica.engine.find_process().memory_info().rss)
-    assert sizes[ApplierMode.FEW_WORKERS][-1] < sizes[ApplierMode.ORDERED][0] - 100 * 1024**2
+        sizes[worker_count].append(replica.engine.find_process().memory_info().rss)
+    assert sizes[8][-1] < sizes[32][0] - 100 * 1024**2
 
 
 async def test_no_ops_are_proved_after_a_crash_and_in_versioned_comments(mysql_cluster):

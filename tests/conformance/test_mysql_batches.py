@@ -209,7 +209,8 @@ async def test_gtid_set_matches_the_data_after_each_kill(mysql_cluster, monkeypa
     await primary.execute_as_root(
         "CREATE TABLE app.ledger (memo VARBINARY(200)); CREATE PROCEDURE app.insert_rows(row_count INT) "
         "WHILE row_count > 0 DO INSERT INTO app.ledger VALUES (RANDOM_BYTES(200)); "
-        "SET row_count = row_count - 1; END WHILE; SET GLOBAL sync_binlog = 0, innodb_flush_log_at_trx_commit = 0"
+        "SET row_count = row_count - 1; END WHILE; "
+        "SET GLOBAL sync_binlog = 0, innodb_flush_log_at_trx_commit = 0"
     )
     await replica.attach_to(primary, acking=False)
     initial_set, rng = (await replica.wait_until_applied(primary)).applied_set, random.Random(SEED)

@@ -173,17 +173,57 @@ def test_plan_warns_if_no_replica_follows_the_primary(lags, apply_rate, is_diver
     )
     while now is not None:
         now = run.advance_cluster(cluster.resources, now)
-    assert ("cannot converge" in " ".join(run.create_plan(cluster.resources).warnings)) == is_diverging
+    assert ("none can follow" in " ".join(run.create_plan(cluster.resources).warnings)) == is_diverging
 
 
-def test_new_replica_that_falls_behind_again_holds_the_raise_and_is_reported():
+@pytest.mark.parametrize(
+    ("changes", "is_raised"),
+    [
+        pytest.param({}, True, id="the primary is faster than its applier"),
+        pytest.param({"apply_rate": 3000}, False, id="it is catching up"),
+        pytest.param({"apply_rate": 0}, False, id="its applier has stopped"),
+        pytest.param({"held_set": GtidSet()}, False, id="its receiver is behind"),
+    ],
+)
+def test_new_replica_that_falls_behind_again_holds_the_raise_unless_it_is_outpaced(changes, is_raised):
     cluster = ClusterWithBacklogs()
     cluster.changes = {"db-1": {"apply_rate": 2000}, "db-5": {"applied_set": GtidSet()}}
     cluster.declare(replicas=4, ack_count=2)
     assert "mark_caught_up" in get_kinds(cluster.run_for(10))
-    cluster.changes["db-4"] = cluster.changes.pop("db-5") | {"lag_seconds": 5, "apply_rate": 1500}
-    assert "raise_ack_count" not in get_kinds(cluster.run_for(10))
-    assert cluster.outcome.reason.code == "catch_up_diverging"
+    cluster.changes["db-4"] = cluster.changes.pop("db-5") | {"lag_seconds": 5, "apply_rate": 1500} | changes
+    assert ("raise_ack_count" in get_kinds(cluster.run_for(10))) == is_raised
+    assert cluster.outcome.reason.code == ("replica_lagging" if is_raised else "catching_up")
+
+
+class ClusterAtPeakLoad(ClusterWithBacklogs):
+    """A replica with fsyncs applies nothing. One without follows the primary if `has_fast_batches`."""
+
+    def __init__(self):
+        self.applied_sets, self.has_fast_batches, self.is_overloaded = {}, False, False
+        super().__init__()
+        self.is_overloaded = True
+
+    def get_observations(self):
+        observations = super().get_observations()
+        for name, item in observations.items() if self.is_overloaded else ():
+            instance = self.record.instances[name]
+            if instance.name == "db-1" or (self.has_fast_batches and instance.skips_fsync):
+                self.applied_sets[name] = item.applied_set
+                observations[name] = replace(item, apply_rate=10_000, lag_seconds=0)
+            elif instance.has_data:
+                applied_set = self.applied_sets.setdefault(name, GtidSet())
+                observations[name] = replace(item, applied_set=applied_set, apply_rate=7000, lag_seconds=9)
+        return observations
+
+
+def test_growth_completes_although_no_replica_with_fsyncs_can_follow_the_primary():
+    cluster = ClusterAtPeakLoad()
+    cluster.declare(replicas=3, ack_count=2)
+    assert get_kinds(cluster.run_for(60)).endswith("relax_syncs")
+    cluster.has_fast_batches = True
+    kinds = get_kinds(cluster.run_for(1))
+    assert kinds == "mark_durable mark_caught_up start_acking raise_ack_count complete_resize"
+    assert cluster.outcome.reason.code == "replica_lagging"
 
 
 def test_cluster_is_not_ready_while_an_agent_refuses_the_readers_of_a_replica():

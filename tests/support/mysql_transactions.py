@@ -61,7 +61,8 @@ SCHEMA = f"""
     CREATE TABLE grandchildren (id INT PRIMARY KEY, parent_id INT,
         FOREIGN KEY (parent_id) REFERENCES children (id) ON DELETE SET NULL);
     CREATE TABLE keyless (name INT, value INT, note TEXT);
-    CREATE TABLE partitioned (id INT, value INT, PRIMARY KEY (id, value)) PARTITION BY HASH (value) PARTITIONS 4;
+    CREATE TABLE partitioned (id INT, value INT, PRIMARY KEY (id, value))
+        PARTITION BY HASH (value) PARTITIONS 4;
     CREATE TABLE documents (id INT PRIMARY KEY, body TEXT, FULLTEXT (body))
 """
 SESSION_SETTINGS = {
@@ -115,7 +116,8 @@ def create_statement(rng):
             f"REPLACE INTO partitioned VALUES ({key}, {value})",
             f"UPDATE IGNORE partitioned SET value = value + 1 WHERE id = {key}",
             f"REPLACE INTO documents VALUES ({key}, 'word{value % 7} common')",
-            f"UPDATE parents JOIN counters ON name = parents.id SET parents.value = {value}, counters.value = 0",
+            f"UPDATE parents JOIN counters ON name = parents.id "
+            f"SET parents.value = {value}, counters.value = 0",
             f"SAVEPOINT first; INSERT INTO audit (name) VALUES ({key}); SAVEPOINT second; "
             "DELETE FROM audit; ROLLBACK TO second",
         ]

@@ -112,6 +112,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """The incarnation has not served clients yet."""
     is_caught_up: bool = False
     """The configured incarnation has applied, in time, a barrier written after it attached."""
+    has_caught_up_unsynced: bool = False
+    """It has applied such a barrier without fsyncs. With them it may be unable to follow the primary."""
     is_timing_recorded: bool = False
     is_unsynced: bool = False
     """An earlier configuration had a relaxed role, and no flush is confirmed since."""

@@ -61,7 +61,13 @@ def allow_replica(record: ClusterRecord, name: str, now: float) -> ClusterRecord
 
 def detach_instance(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
     """Fence the instance and deny it at the primary. Its members stay in `ack_set` until a barrier passes."""
-    record = update_instance(fence_instance(record, name), name, is_caught_up=False, required_barrier=None)
+    record = update_instance(
+        fence_instance(record, name),
+        name,
+        is_caught_up=False,
+        has_caught_up_unsynced=False,
+        required_barrier=None,
+    )
     members = {member for member in record.durability.ack_set if member.instance == name}
     record = update_durability(record, retiring=record.durability.retiring | members)
     role = record.primary_role

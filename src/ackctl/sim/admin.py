@@ -41,9 +41,11 @@ class Admin:
             storage.sync_pending_records()
         return {
             "incarnation": database.incarnation,
-            "held_set": storage.log.held.get_set(),
+            "held_set": (
+                storage.table.applied if storage.unlogged.is_batching else storage.log.held
+            ).get_set(),
             "applied_set": storage.table.applied.get_set(),
-            "purged_set": storage.log.purged_set,
+            "purged_set": storage.log.purged_set | storage.unlogged.get_set(),
             "data_size": storage.bulk_size + storage.snapshot_size,
             "is_gate_open": database.is_gate_open,
             "is_read_only": database.is_read_only,
@@ -74,6 +76,7 @@ class Admin:
             "replication_error": receiver.error,
             "lag_seconds": receiver.get_lag(),
             "is_draining": database.is_draining,
+            "is_applier_ordered": not storage.unlogged.is_batching,
             "is_relaxed": storage.skips_fsync,
             "has_read_lock": database.faults.hold_read_lock,
             "activities": receiver.applier.sample_activity(),
@@ -97,6 +100,12 @@ class Admin:
     def set_relaxed(self, is_relaxed: bool) -> None:
         self._database.storage.skips_fsync = is_relaxed
         self._database.storage.sync_pending_records()
+        if not is_relaxed:
+            self.set_batching(False)
+
+    def set_batching(self, is_batching: bool) -> None:
+        storage = self._database.storage
+        storage.unlogged.set_batching(is_batching=is_batching and storage.skips_fsync)
 
     def set_draining(self, is_draining: bool) -> None:
         self._database.is_draining = is_draining

@@ -12,6 +12,7 @@ from ackctl.sim.switches import Faults
 APPLY_CHUNK_SIZE = 64 * 1024
 LONG_KEY_PREFIX = b"long:"
 UNSYNCED_RATE_FACTOR = 1.5
+BATCHED_RATE_FACTOR = 4.0
 """As measured on MySQL."""
 MAX_BURST_DURATION = 0.05
 """Seconds of unused `apply_rate` that the applier keeps, which covers late timers."""
@@ -84,6 +85,7 @@ class Applier:
     async def _wait_for_duration(self, batch: Batch) -> None:
         options, now = self._options, time.monotonic()
         rate = options.apply_rate * (UNSYNCED_RATE_FACTOR if self._storage.skips_fsync else 1)
+        rate *= BATCHED_RATE_FACTOR if self._storage.unlogged.is_batching else 1
         duration = batch.count / rate if rate else 0.0
         if options.long_transaction_duration:
             self._long_key = next((key for key in batch.keys if key.startswith(LONG_KEY_PREFIX)), None)

@@ -69,6 +69,7 @@ class Receiver:
         """Restart or stop the receiver. The old connection logs and acks nothing after this returns."""
         if address is not None:
             split_address(address)
+        self.storage.unlogged.set_batching(is_batching=False)
         if self._task is not None:
             self._task.cancel()
         if self._connection is not None:

@@ -174,7 +174,8 @@ def open_replica_session(
         return encode_frame(FrameKind.REFUSAL, body=f"the account of {instance} is locked".encode())
     log = source.storage.log
     position = log.find_position(replica_set)
-    if position is None:
-        reason = f"the source has purged required transactions: {log.purged_set - replica_set}"
+    missing_set = (log.purged_set | source.storage.unlogged.get_set()) - replica_set
+    if position is None or missing_set:
+        reason = f"the source has purged required transactions: {missing_set}"
         return encode_frame(FrameKind.FATAL_ERROR, body=reason.encode())
     return ReplicaSession(source, instance, replica_set, position, is_acking=is_acking)

@@ -12,6 +12,7 @@ from ackctl.sim.log import Log, LogReader, Segment, find_first_segment, list_seg
 from ackctl.sim.options import Options
 from ackctl.sim.records import Batch, FormatError
 from ackctl.sim.table import Table
+from ackctl.sim.unlogged import UnloggedTransactions
 
 SNAPSHOT_INTERVAL = 32 * 1024**2
 """Log bytes between snapshots of a small table, which bounds the duration of recovery."""
@@ -62,6 +63,7 @@ class Storage:
         held_set = self.table.applied.get_set()
         self.log = Log(self.directory, segments, end_position, held_set, options.log_retention)
         self.evidence = EvidenceWriter(options, incarnation, held_set)
+        self.unlogged = UnloggedTransactions(self.directory, self.table.applied)
         self.applied_position = self.log.end_position
         self.retains_logs = True
         self.skips_fsync = False

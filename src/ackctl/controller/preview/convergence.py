@@ -1,4 +1,4 @@
-"""Predicts whether a new replica can catch up, from how the present ones follow the primary."""
+"""Predicts whether a new replica will lag, from how the present ones follow the primary."""
 
 from ackctl.protocol.view import ClusterView
 
@@ -7,7 +7,7 @@ RATE_TOLERANCE = 1.1
 
 
 def find_divergence(view: ClusterView) -> str | None:
-    """If any replica keeps up, so does a new one, which is faster while it omits fsyncs."""
+    """A new replica catches up in batches, and then has the same applier as the present ones."""
     observations = [
         observation
         for replica in view.get_attachable_replicas()
@@ -23,7 +23,7 @@ def find_divergence(view: ClusterView) -> str | None:
     if lag <= view.record.spec.max_replica_lag or apply_rate > commit_rate * RATE_TOLERANCE:
         return None
     return (
-        f"catch-up cannot converge at this load, so the time estimate does not hold: the primary commits "
+        f"new replicas will lag after their catch-up, because none can follow: the primary commits "
         f"{commit_rate:.0f} transactions/s, and the replicas apply {apply_rate:.0f}/s with a lag of at least "
         f"{lag:.0f}s; reduce the write load or use faster hosts"
     )

@@ -14,6 +14,7 @@ import psutil
 from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import (
+    ApplierMode,
     ClientSession,
     CloneStatus,
     Engine,
@@ -241,6 +242,11 @@ class SimEngine(Engine):
 
     async def _set_syncs(self, *, skips_fsync: bool) -> None:
         await self._call_method("set_relaxed", is_relaxed=skips_fsync)
+
+    async def set_applier_mode(self, mode: ApplierMode) -> None:
+        # A process of release 0.3 has no batches.
+        if "is_applier_ordered" in await self._call_method("read_status"):
+            await self._call_method("set_batching", is_batching=mode is ApplierMode.BATCHES)
 
     async def list_client_sessions(self) -> list[ClientSession]:
         """Each request is answered at once, so only a simulated backup has a session that lasts."""

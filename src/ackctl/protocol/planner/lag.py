@@ -1,12 +1,13 @@
 """Lagging replicas: who serves readers, what the status says, and which steps may go on without them."""
 
+import math
 from collections.abc import Sequence
 
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.instance.lag_limit import HYSTERESIS_FACTOR, exceeds_lag_limit
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, check_lag
-from ackctl.protocol.reasons import AwaitingConfirmation, CatchUpDiverging, ReplicaLagging, Wait
+from ackctl.protocol.reasons import AwaitingConfirmation, ReplicaLagging, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.view import ClusterView
 
@@ -68,15 +69,29 @@ def explain_lag(view: ClusterView) -> Wait | None:
     return Wait(ReplicaLagging(slowest.name, view.get_lag(slowest), max_lag, cause))
 
 
-def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord]) -> Decision | None:
-    """Rule 6: each replica that the resize adds, and K ackers, have applied a recent barrier."""
-    record, max_lag = view.record, view.record.spec.max_replica_lag
-    added = [replica for replica in replicas if replica.added_generation > record.completed_generation]
-    commit_rate = view.primary_observation.apply_rate if view.primary_observation else 0.0
-    for replica in filter(view.is_lagging, added):
-        if 0 < (apply_rate := view.observations[replica.name].apply_rate) <= commit_rate:
-            return Wait(CatchUpDiverging(replica.name, apply_rate, commit_rate))
-    ackers = list(filter(view.is_ack_eligible, replicas))
-    return check_lag(view, added, len(added), max_lag) or check_lag(
-        view, ackers, record.spec.ack_count, max_lag
+def check_catch_up_lag(view: ClusterView, replica: InstanceRecord) -> Decision | None:
+    """Return None once it has applied a barrier in time, now or before its fsyncs returned."""
+    is_excused = replica.has_caught_up_unsynced and (
+        view.is_outpaced(replica) or not view.is_lagging(replica)
     )
+    return check_lag(view, [replica], 1, math.inf if is_excused else view.record.spec.max_replica_lag)
+
+
+def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord]) -> Decision | None:
+    """Rule 6: each replica that the resize adds, and K ackers, have applied a recent barrier.
+
+    Each of them has caught up before. An ack needs only the receiver, so that suffices for an outpaced one.
+    """
+    record, barrier = view.record, view.get_barrier()
+
+    def check_replicas(group: list[InstanceRecord], required_count: int) -> Decision | None:
+        others = [
+            replica
+            for replica in group
+            if not (barrier and view.is_outpaced(replica) and view.has_received(replica, barrier))
+        ]
+        return check_lag(view, others, required_count - len(group) + len(others), record.spec.max_replica_lag)
+
+    added = [replica for replica in replicas if replica.added_generation > record.completed_generation]
+    ackers = list(filter(view.is_ack_eligible, replicas))
+    return check_replicas(added, len(added)) or check_replicas(ackers, record.spec.ack_count)

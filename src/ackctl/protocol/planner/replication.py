@@ -6,8 +6,8 @@ from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.log.retention import get_position, needs_log
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
-from ackctl.protocol.planner.lag import is_draining, needs_drain
+from ackctl.protocol.planner.decisions import Decision, Decisions
+from ackctl.protocol.planner.lag import check_catch_up_lag, is_draining, needs_drain
 from ackctl.protocol.planner.preparation import plan_warm_up
 from ackctl.protocol.planner.settings import may_serve_clients
 from ackctl.protocol.reasons import CatchingUp, CatchUpDiverging, Wait
@@ -89,9 +89,7 @@ def plan_catch_up(view: ClusterView, primary_observation: Observation) -> Decisi
         if replica.required_barrier is None:
             yield RequestBarrier(replica.name)
         decision = (
-            check_lag(view, [replica], 1, view.record.spec.max_replica_lag)
-            or plan_warm_up(view, replica)
-            or MarkCaughtUp(replica.name)
+            check_catch_up_lag(view, replica) or plan_warm_up(view, replica) or MarkCaughtUp(replica.name)
         )
         yield _explain_divergence(view, evidence, primary_observation, decision)
 

@@ -177,6 +177,14 @@ class ClusterEvidence:
             return True
         return instance.placement.zone != self.primary.placement.zone
 
+    def is_outpaced(self, replica: InstanceRecord) -> bool:
+        """Return whether it lags only because the primary commits faster than its applier can follow."""
+        observation, primary = self.get_evidence(replica), self.get_evidence(self.primary)
+        if observation is None or primary is None or observation.get_apply_detail():
+            return False
+        is_lagging = (observation.lag_seconds or 0.0) > self.record.spec.max_replica_lag
+        return is_lagging and 0 < observation.apply_rate <= primary.apply_rate
+
     def has_confirmed_syncs(self, instance: InstanceRecord) -> bool:
         return not instance.skips_fsync and self.get_evidence(instance) is not None
 

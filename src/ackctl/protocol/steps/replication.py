@@ -174,8 +174,18 @@ class ReadmitReaders(ConfigureReplica, frozen=True):
         return f"{self.instance} serves readers again"
 
 
+class EndUnsyncedCatchUp(ConfigureReplica, frozen=True):
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.update_instance(record, self.instance, has_caught_up_unsynced=True)
+        return ConfigureReplica.apply(self, record, now)
+
+
 class RelaxSyncs(ConfigureReplica, frozen=True):
     is_reported: ClassVar[bool] = True
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.update_instance(record, self.instance, has_caught_up_unsynced=False)
+        return ConfigureReplica.apply(self, record, now)
 
     def describe(self) -> str:
         return f"{self.instance} catches up without fsyncs, and does not count as a copy meanwhile"
@@ -196,7 +206,13 @@ class MarkCaughtUp(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         return record_updates.update_instance(
-            record, self.instance, is_caught_up=True, required_barrier=None, retained_set=None, reuse=None
+            record,
+            self.instance,
+            is_caught_up=True,
+            has_caught_up_unsynced=False,
+            required_barrier=None,
+            retained_set=None,
+            reuse=None,
         )
 
     def describe(self) -> str:

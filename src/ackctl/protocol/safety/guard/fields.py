@@ -91,6 +91,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "clone_stalled_since": STEP,  # Policy
         "needs_settings_check": STEP,  # Policy
         "is_caught_up": STEP,  # Rule 3
+        "has_caught_up_unsynced": STEP,  # Policy
         "is_timing_recorded": STEP,  # Policy
         "is_unsynced": STEP,  # Rule 14
         "required_barrier": STEP,  # Rule 2

@@ -129,7 +129,14 @@ def _check_ack_count(view: ClusterEvidence, after: ClusterRecord) -> None:
         )
         barrier = view.get_barrier()
         caught_up_count = sum(
-            barrier is not None and view.is_acker(replica) and view.has_applied(replica, barrier)
+            barrier is not None
+            and view.is_acker(replica)
+            and (
+                view.has_applied(replica, barrier)
+                or (
+                    replica.is_caught_up and view.is_outpaced(replica) and view.has_received(replica, barrier)
+                )
+            )
             for replica in view.replicas
         )
         require(
