@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import sys
+from collections.abc import Awaitable
 from pathlib import Path
 
 import msgspec
@@ -19,6 +20,7 @@ from ackctl.engines.mysql.batches.builder import (
 )
 from ackctl.engines.mysql.batches.events import FORMAT_DESCRIPTION, TYPE_OFFSET, UnbatchableError
 from ackctl.engines.mysql.batches.messages import LOCK_NAME, Order, Report
+from ackctl.engines.mysql.batches.prefetch import COLD_BATCH_SIZE, Prefetcher
 from ackctl.engines.mysql.batches.stream import EventStream, open_stream
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session, open_connection
@@ -27,7 +29,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 REPORT_INTERVAL = 0.1
 BATCH_TIMEOUT = 3.0
 """Seconds. MySQL's applier takes over a slow or blocked batch, and the status then names the cause."""
-MAX_QUEUED_BATCH_COUNT = 3
+MAX_QUEUED_BATCH_COUNT = 1
 
 _SETUP_STATEMENTS = f"""
     SET SESSION sql_log_bin = OFF, rbr_exec_mode = STRICT, transaction_isolation = 'READ-COMMITTED',
@@ -43,11 +45,16 @@ def send_report(report: Report) -> None:
 
 
 class BatchApplier:
-    def __init__(self, session: Session, stream: EventStream, builder: BatchBuilder) -> None:
+    def __init__(
+        self, session: Session, stream: EventStream, builder: BatchBuilder, prefetcher: Prefetcher
+    ) -> None:
+        self._prefetcher = prefetcher
         self._session = session
         self._stream = stream
         self._builder = builder
-        self._queue: asyncio.Queue[Batch | UnbatchableError] = asyncio.Queue(MAX_QUEUED_BATCH_COUNT)
+        self._queue: asyncio.Queue[tuple[Batch, Awaitable[object]] | UnbatchableError] = asyncio.Queue(
+            MAX_QUEUED_BATCH_COUNT
+        )
         self._pending_count = 0
         """Batches that are queued or being applied."""
         self._commit_time: float | None = None
@@ -72,12 +79,15 @@ class BatchApplier:
     async def _queue_batches(self) -> None:
         while self._builder.batches:
             self._pending_count += 1
-            await self._queue.put(self._builder.batches.popleft())
+            batch = self._builder.batches.popleft()
+            await self._queue.put((batch, await self._prefetcher.start_prefetch(batch)))
+        self._builder.batch_size = COLD_BATCH_SIZE if self._prefetcher.is_active else BATCH_SIZE
 
     async def apply_batches(self) -> None:
         """After any error the end of the session rolls the batch back."""
         description, run_set = b"", EMPTY_GTID_SET
-        while isinstance(batch := await self._queue.get(), Batch):
+        while isinstance(item := await self._queue.get(), tuple):
+            batch, prefetch = item
             if (batch_set := batch.get_gtid_set()) & run_set:
                 raise UnbatchableError(f"the source sent {batch_set & run_set} twice")
             run_set |= batch_set
@@ -87,11 +97,12 @@ class BatchApplier:
                 description = batch.description
                 queries[:0] = [format_binlog_statement(description), "SET gtid_next = AUTOMATIC"]
             async with asyncio.timeout(BATCH_TIMEOUT):
+                await prefetch
                 for query in queries:
                     await self._session.execute(query)
             self._commit_time = batch.commit_time
             self._pending_count -= 1
-        raise batch
+        raise item
 
     async def send_reports(self) -> None:
         while True:
@@ -102,7 +113,11 @@ class BatchApplier:
 
 
 async def run_order(order: Order, may_write: asyncio.Event) -> None:
-    session = Session(await open_connection(Path(order.runtime_directory), ADMIN_USER, order.admin_password))
+    async def open_session() -> Session:
+        return Session(await open_connection(Path(order.runtime_directory), ADMIN_USER, order.admin_password))
+
+    session = await open_session()
+    prefetcher = Prefetcher(await open_session(), open_session)
     (row,) = await session.execute(_SETUP_STATEMENTS)
     if not row["is_locked"] or row["server_uuid"] != order.server_uuid:
         raise UnbatchableError(f"incarnation {order.server_uuid} has ended, or has another batch worker")
@@ -116,7 +131,7 @@ async def run_order(order: Order, may_write: asyncio.Event) -> None:
     await may_write.wait()
     # MySQL's applier has continued until now.
     executed_set = GtidSet.parse(await session.read_value("SELECT @@global.gtid_executed"))
-    applier = BatchApplier(session, stream, BatchBuilder(executed_set, max_size))
+    applier = BatchApplier(session, stream, BatchBuilder(executed_set, max_size), prefetcher)
     async with asyncio.TaskGroup() as task_group:
         task_group.create_task(applier.receive_batches(events))
         task_group.create_task(applier.apply_batches())

@@ -90,6 +90,7 @@ class BatchBuilder:
 
     def __init__(self, executed_set: GtidSet, max_transaction_size: int = MAX_TRANSACTION_SIZE) -> None:
         self.batches: deque[Batch] = deque()
+        self.batch_size = BATCH_SIZE
         self.is_source_idle = False
         """The source has sent a heartbeat after a whole transaction."""
         self._executed_intervals = {
@@ -220,5 +221,5 @@ class BatchBuilder:
         self._is_announced = self._has_begun = False
         batch.commit_time = (commit_time & events.COMMIT_TIME_MASK) / 1e6
         batch.size += self._transaction_size
-        if batch.size >= BATCH_SIZE:
+        if batch.size >= self.batch_size:
             self.end_batch()

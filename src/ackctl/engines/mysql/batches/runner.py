@@ -33,6 +33,7 @@ from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.addresses import format_address
 
 WORKER_COMMAND = (sys.executable, "-m", "ackctl.engines.mysql.batches")
+REPORT_TIMEOUT = 4.0
 MIN_USEFUL_DURATION = 5.0
 """Seconds. A shorter run of batches gains less than its two changes of the applier cost."""
 MIN_RETRY_DELAY = 0.5
@@ -63,11 +64,11 @@ class _Worker:
 
     async def _read_reports(self) -> None:
         assert self._process.stdout is not None
-        with contextlib.suppress(ValueError, msgspec.DecodeError):
-            async for line in self._process.stdout:
+        with contextlib.suppress(ValueError, msgspec.DecodeError, TimeoutError):
+            while line := await asyncio.wait_for(self._process.stdout.readline(), REPORT_TIMEOUT):
                 self.report = msgspec.json.decode(line, type=Report)
         if self.report is None or self.report.end_cause is None:
-            self.report = Report(end_cause="the batch worker exited")
+            self.report = Report(end_cause="the batch worker exited or stopped answering")
 
     def kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):
