@@ -21,7 +21,7 @@ from ackctl.lab.local.mysql import ensure_application_account
 from benchmarks.deployment import CLUSTER
 from benchmarks.engine_cluster import Member
 
-WRITER_COUNT = 32
+WRITER_COUNT = 8
 POLL_INTERVAL = 0.1
 SCHEMA = """
     CREATE TABLE app.account (run_id BIGINT, key_index INT, write_id BIGINT, balance BIGINT,

@@ -1,7 +1,10 @@
 """A replica that catches up without fsyncs."""
 
+from ackctl.agent.replica.replica_monitor import MIN_BATCHED_BACKLOG_COUNT
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
+from ackctl.protocol.gtid import GtidSet
+from ackctl.sim.faults import call_admin
 from tests.support.scenario import TIMEOUT
 
 MARKER_NAME = ".ackctl-unsynced"
@@ -50,3 +53,37 @@ def test_unsynced_copy_survives_a_crash_but_not_a_power_loss(start_scenario):
             scenario.inject(faults.PowerLoss(f"host:{name}")).heal()
         details = scenario.wait_for_events("schedule_replacement")[0].details
         assert (details["instance"], details["cause"]) == (name, "wiped")
+
+
+def test_restarted_replica_applies_its_backlog_in_batches_and_counts_again(start_scenario):
+    with start_scenario(rate=1000.0) as scenario:
+        name = scenario.replicas[0]
+
+        def read_sim_status():
+            return call_admin(scenario.fleet.get_instance(name).runtime_directory, "read_status")
+
+        with scenario.inject(faults.Partition(name, peers=scenario.primary)):
+            scenario.inject(faults.Kill(name))
+            scenario.wait_for_events("register_incarnation")
+            scenario.wait_for_writes(2 * MIN_BATCHED_BACKLOG_COUNT)
+            if scenario.engine == "sim":
+                stall = scenario.inject(faults.StallApplier(name))
+            else:
+                # Batches ignore this delay and end it.
+                scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
+                scenario.run_as_root(name, "CHANGE REPLICATION SOURCE TO SOURCE_DELAY = 86400")
+                scenario.run_as_root(name, "START REPLICA SQL_THREAD")
+        if scenario.engine == "sim":
+            with stall:
+                wait_until(lambda: not read_sim_status()["is_applier_ordered"], "batches", TIMEOUT)
+        scenario.wait_for_events("mark_durable")
+        assert all(item.acking for item in scenario.wait_until_ready().instances if item.name == name)
+        if scenario.engine == "sim":
+            purged_count = sum(
+                last - first + 1 for _, spans in read_sim_status()["purged_set"][0] for first, last in spans
+            )
+        else:
+            purged_count = len(GtidSet.parse(scenario.run_as_root(name, "SELECT @@gtid_purged")[0][0]))
+        assert purged_count >= 2 * MIN_BATCHED_BACKLOG_COUNT
+        assert not scenario.get_events("schedule_replacement") + scenario.get_events("drift")
+        assert not scenario.finish()

@@ -30,7 +30,10 @@ _SESSION_SETTINGS = (
     "SET SESSION transaction_isolation = 'READ-UNCOMMITTED', transaction_read_only = ON, sql_mode = '', "
     "time_zone = '+00:00', eq_range_index_dive_limit = 1, max_execution_time = 1000, wait_timeout = 86400"
 )
-_READ_COUNT_QUERY = "SELECT variable_value FROM performance_schema.global_status WHERE variable_name = 'Innodb_buffer_pool_reads'"
+_READ_COUNT_QUERY = """
+    SELECT variable_value FROM performance_schema.global_status
+    WHERE variable_name = 'Innodb_buffer_pool_reads'
+"""
 
 
 class Prefetcher:
