@@ -74,3 +74,28 @@ The hold now covers only what a recipient lacks. With `--data-gb 2 --clone-mb-pe
 --warm-up-seconds 220 --recovery-share 0.03 --min-recovery-seconds 60`, on a memory file system of a shared 32-core machine, one run grew
 from 2 to 4 replicas with first recoveries of 110 and 118 s and shrank again. It discarded no copy, none of 90,057 writes failed, and the
 largest log was 2.36 GB under a limit of 2.2 GB plus whole files. p99 was 13.9 ms against a baseline of 10.8 ms.
+
+## The limit of the redo archive
+
+A clone archives at most 1,000 files of 1/32 of the redo capacity, which is 62.5 GiB with the default. It fails at its very end.
+
+| Option | Result |
+|---|---|
+| A larger default | Not built. Every server would checkpoint less often, and recover for longer. |
+| 3.2% of the free disk during each clone, so that the disk fills first | Not built. The recipient replays the log since the donor's checkpoint, which could then be 60 GB old. |
+| Four times the redo since the clone's start (chosen) | With a capacity of 8 MiB, a clone finished with 252 MiB of redo in its page copy, and failed without the change. |
+
+A burst in the page copy alone can still exceed it. The retry then expects the redo of the failed clone, and has its pages as a basis.
+
+## The deadlock under XA
+
+The clone also blocks new XA statements while it waits for prepared transactions. The blocked worker polls without a state of
+its own, so the search for `Waiting for clone` missed it. The driver now looks for 2 s without a sent byte, a commit, or CPU time
+and I/O of the workers that are not queued. With four XA sessions, eight growths took 6.5 to 11.7 s, and one met the deadlock.
+
+My first test ran 16 XA sessions beside one clone, and passed without the fix. The test now holds the XA transaction with a table lock.
+
+## Options of an empty recipient
+
+`default_time_zone = "Asia/Tokyo"` needs the time zone tables, and the option of an installed plugin needs `mysql.plugin`. A list of such
+options would never be complete. The empty server instead gets only those that a clone needs: file format, plugins, keys, TLS and paths.

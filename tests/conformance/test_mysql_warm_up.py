@@ -63,3 +63,11 @@ async def test_user_capacities_return_after_an_interrupted_warm_up(mysql_cluster
         monkeypatch.undo()
         await server.engine.connect()
     await wait_for_capacities(server, USER_CAPACITIES)
+
+
+async def test_load_that_outlasts_the_catch_up_is_not_repeated(mysql_cluster, monkeypatch):
+    server = await start_server(mysql_cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr(buffer_pool, "_is_loading", lambda status: True)
+        assert await server.engine.warm_up_cache()
+    assert await server.engine.warm_up_cache() is None

@@ -21,7 +21,7 @@ MIN_MEASURED_RECOVERY_SIZE = 64 * 1024**2
 BOTTLENECK_SHARE = 0.9
 """A clone below this part of its cap was limited by the hosts or the throttle, which a higher cap leaves."""
 MAX_ENCODED_RATE = 500 * 1000**2
-"""Bytes of data per second that one clone thread and its relays handle (journal/send-fewer-bytes.md)."""
+"""Bytes of data per second that one clone thread and its relays handle."""
 DEFAULT_CHANGED_SHARE = 0.5
 """The part of the compressed bytes that a delta sends, until the cluster has measured one."""
 PAGE_SIZE = 16 * 1024

@@ -54,7 +54,7 @@ class BufferPool:
         self._session = session
         self._dump_at = time.monotonic() + MIN_DUMP_INTERVAL
         self._dumped_position: tuple[str, str] | None = None
-        self._is_load_requested = False
+        self._has_final_load = False
         self._may_be_unthrottled = True
         """True at first: the server begins a load at its start, and can have an earlier agent's settings."""
 
@@ -81,17 +81,18 @@ class BufferPool:
         return []
 
     async def load_pages(self) -> str | None:
-        """Load the list once more after the load at the start, whose pages the catch-up can have evicted."""
+        """Load the list once more if the catch-up outlasted the first load, and may have evicted it."""
         async with self._session.acquire() as session:
             status = await self._update_throttle(session)
             if _is_loading(status):
+                self._has_final_load = True
                 return "the load of its buffer pool"
-            if self._is_load_requested or "completed" not in status["load_status"]:
+            if self._has_final_load or "completed" not in status["load_status"]:
                 return None
             self._may_be_unthrottled = True
             await set_load_throttle(session, is_enabled=False)
             await session.execute("SET GLOBAL innodb_buffer_pool_load_now = ON")
-        self._is_load_requested = True
+        self._has_final_load = True
         return "the load of its buffer pool"
 
     async def _update_throttle(self, session: Session) -> dict[str, str]:
