@@ -8,13 +8,17 @@ from ackctl.agent.storage.deletion import DELETION_RATE, DELETION_STEP_SIZE, Del
 from ackctl.config.spec import SimSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.configuration import Configuration, Version
 from ackctl.protocol.disk import DiskPressure, FileSystem
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log.purge import OldestLogFile, decide_purge, should_pause_receiver
-from ackctl.protocol.messages import LogPolicy
+from ackctl.protocol.log.purge import LogFacts, LogHold, decide_purge, should_pause_receiver
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 
 GB = 10**9
+FILE_SET = GtidSet.parse("a:1-5")
+CONFIGURATION = Configuration(
+    cluster="db", instance="db-1", version=Version(1, 1), engine_settings=SimSettings(), cluster_secret=""
+)
 
 
 async def wait_until(predicate):
@@ -59,10 +63,21 @@ def test_pressure_follows_free_space_and_the_share_of_the_instances(free_size, m
     ],
 )
 def test_purge_decision(later_size, age, is_released, later_file_count, pressure, expected):
-    file = OldestLogFile(
-        later_file_count=later_file_count, later_size=later_size, age=age, is_released=is_released
+    log = LogFacts(
+        hold=LogHold("db-1", 100, FILE_SET if is_released else None, Version(1, 1)),
+        pressure=DiskPressure[pressure],
+        later_file_count=later_file_count,
+        later_size=later_size,
+        age=age,
+        expiry=60,
+        wait_duration=60,
     )
-    assert decide_purge(file, 100, 60, DiskPressure[pressure]) == expected
+    assert decide_purge(FILE_SET, log, CONFIGURATION) == expected
+
+
+def test_full_disk_asks_for_a_newer_hold_before_it_ends_one():
+    log = LogFacts(hold=None, pressure=DiskPressure.EXHAUSTED, later_file_count=9, later_size=99)
+    assert decide_purge(FILE_SET, log, CONFIGURATION) == "await_release"
 
 
 @pytest.mark.parametrize(
@@ -130,8 +145,8 @@ async def test_backlog_of_log_files_is_purged_singly_and_only_as_far_as_it_is_re
 
     monkeypatch.setattr(SimEngine, "purge_log", record_purge)
     everything = GtidSet.parse(f"{agent.observations[PRIMARY].incarnation}:1-1000000")
-    await agent.send_message(LogPolicy(PRIMARY, 1, everything))
-    await agent.send_message(LogPolicy(REPLICA, 1, await engine.read_previous_set(files[5])))
+    await agent.send_message(LogHold(PRIMARY, 1, everything, Version(1, 0)))
+    await agent.send_message(LogHold(REPLICA, 1, await engine.read_previous_set(files[5])))
     await wait_until(
         lambda: sum(item.awaits_log_release for item in agent.host.disk.report.instances.values()) == 2
     )
@@ -161,7 +176,7 @@ async def test_sessions_that_prevent_a_purge_end_only_on_an_exhausted_disk(agent
     async def scan_disks():
         refusals.clear()
         for name in (PRIMARY, REPLICA):
-            await agent.send_message(LogPolicy(name, 1, None))
+            await agent.send_message(LogHold(name, 1, None))
         await wait_until(lambda: set(refusals) == {PRIMARY, REPLICA})
 
     monkeypatch.setattr(SimEngine, "purge_log", refuse_purge)

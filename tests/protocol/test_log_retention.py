@@ -29,7 +29,7 @@ def test_clone_holds_only_the_log_that_follows_its_start():
     cluster.resources.put_record(start_clone(create_placed_record("other", "a1 b1")))
     cluster.declare(replicas=3)
     cluster.run_for(5)
-    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == ("a:1-20", False)
+    assert get_release(cluster) == "a:1-20"
     cluster.resources.put_record(create_placed_record("other", "a1 b1"))
     cluster.run_for(0.2)
     later_set = GtidSet.parse("new-db-1:1-100")
@@ -37,12 +37,11 @@ def test_clone_holds_only_the_log_that_follows_its_start():
         name: replace(item, applied_set=later_set) for name, item in cluster.get_observations().items()
     }
     assert str(get_released_set(ClusterView(cluster.record, observations, cluster.now))) == "new-db-1:1"
-    assert not cluster.record.primary_role.retains_logs
 
     # A recovery of the store loses the start of a running clone.
     cluster.record = update_instance(cluster.record, "db-4", clone_base_set=None)
     cluster.run_for(0.1)
-    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == (None, True)
+    assert get_release(cluster) is None
 
 
 class DisconnectingCluster(PlannedCluster):
@@ -57,16 +56,22 @@ def test_hold_for_a_lost_replica_ends_although_no_host_can_replace_it():
     cluster = DisconnectingCluster("a1 b1 c1", replace_after=600)
     cluster.unreachable.add("db-2")
     cluster.run_for(590, interval=1)
-    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == (None, True)
+    assert get_release(cluster) is None
     cluster.run_for(20, interval=1)
     assert cluster.outcome.reason.code == "no_capacity"
-    assert (get_release(cluster), cluster.record.primary_role.retains_logs) == ("a:1-30", False)
+    assert get_release(cluster) == "a:1-30"
 
 
 def test_release_includes_no_ops():
     """Otherwise the first log file that has one would never be purged, nor would any later file."""
     cluster = PlannedCluster()
     cluster.record = replace(cluster.record, no_op_set=GtidSet.parse("a:5"))
+    assert get_release(cluster) == "a:1-20"
+
+
+def test_release_omits_a_no_op_that_a_member_lacks():
+    cluster = PlannedCluster()
+    cluster.record = replace(cluster.record, no_op_set=GtidSet.parse("b:1"))
     assert get_release(cluster) == "a:1-20"
 
 

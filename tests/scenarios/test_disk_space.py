@@ -161,6 +161,25 @@ def test_scarce_disk_space_costs_retained_copies_logs_and_placements_but_no_writ
         assert not scenario.get_events("schedule_replacement") and not scenario.finish()
 
 
+def test_bursts_that_skip_a_level_of_disk_pressure_end_no_hold(start_scenario, engine):
+    settings = {"max_log_size": "1GiB", **SMALL_LOG_FILES[engine]}
+    with start_scenario(host_count=3, rate=20, **settings) as scenario:
+        if engine == "mysql":
+            # InnoDB extends a table of 1 MiB by 8 MiB, which is all the free space of this small disk.
+            scenario.run_as_root(scenario.primary, "ALTER TABLE app.ackctl_entry AUTOEXTEND_SIZE 16M, FORCE")
+        host = scenario.fleet.get_instance(scenario.primary).host
+        log_size = max(4 * MIB, measure_host(scenario, host) // 10)
+        write_log(scenario, log_size)
+        capacity = int(measure_host(scenario, host) / 0.94)
+        with scenario.inject(faults.LimitDisk(host, capacity)):
+            for _ in range(7):
+                write_log(scenario, capacity // 100 + ROW_SIZE)
+                wait_until(lambda: measure_host(scenario, host) < 0.96 * capacity, "a purge", TIMEOUT)
+        scenario.wait_for_events("log_retention_shortened")
+        assert not scenario.get_events("log_hold_ended")
+        assert not scenario.get_events("schedule_replacement") and not scenario.finish()
+
+
 @pytest.mark.mysql
 @pytest.mark.parametrize("engine", ["mysql"])
 def test_receiver_stops_before_the_relay_log_fills_the_disk(start_scenario):

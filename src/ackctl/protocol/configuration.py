@@ -105,7 +105,7 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     write_mode: WriteMode = WriteMode.WRITABLE
     allowed_replicas: frozenset[str] = frozenset()
     retains_logs: bool = False
-    """A replica whose position is unknown needs the log, so only disk pressure purges it."""
+    """Unused. Stored formats 1 and 2 have it, and `LogHold` replaces it."""
     is_donor: bool = False
     """A clone reads from this primary; commits that wait without a quorum would block that clone."""
     passed_barrier: Version = INITIAL_VERSION

@@ -50,9 +50,9 @@ class InstanceDisk(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The age of the end of the oldest log file."""
     relay_log_size: int = 0
     max_log_size: int | None = None
-    """From the last `LogPolicy`."""
+    """From the last `LogHold`."""
     awaits_log_release: bool = False
-    """A log file is due, but the last `LogPolicy` does not release it."""
+    """A log file is due, but the last `LogHold` does not release it."""
     is_stopped: bool = False
     file_system: FileSystem | None = None
     """Set if the data directory is not on the file system of the agent's state."""

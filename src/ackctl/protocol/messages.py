@@ -5,6 +5,7 @@ from msgspec import Struct
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.observation import Observation
 
 PROTOCOL_VERSION = 2
@@ -33,15 +34,6 @@ class Watch(Struct, frozen=True, tag=True):
     gtid_set: GtidSet
 
 
-class LogPolicy(Struct, frozen=True, tag=True):
-    """What `instance` may purge. It is sent only to an agent that reports its disk, and is not stored."""
-
-    instance: str
-    max_size: int
-    released_set: GtidSet | None
-    """No member needs these transactions from a log. None leaves the previous set in effect."""
-
-
 class Report(Struct, frozen=True, tag=True):
     """Each observation replaces the previous one of its instance and stays valid while the stream lives."""
 
@@ -55,4 +47,4 @@ class Report(Struct, frozen=True, tag=True):
     """None if it is unchanged."""
 
 
-ControllerMessage = Subscribe | Configure | Watch | LogPolicy
+ControllerMessage = Subscribe | Configure | Watch | LogHold

@@ -11,12 +11,12 @@ from aiohttp import WSCloseCode, WSMsgType, web
 from ackctl.agent.replica.controller_probe import ControllerProbe
 from ackctl.agent.supervision.host import Host, InvalidMessageError
 from ackctl.protocol.disk import HostDisk
+from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.messages import (
     LEASE_PROBE,
     PROTOCOL_VERSION,
     Configure,
     ControllerMessage,
-    LogPolicy,
     Report,
     Subscribe,
 )
@@ -94,8 +94,8 @@ class ControllerStream:
             if message.configuration.cluster not in self._clusters:
                 self._configured_instances.add(message.configuration.instance)
             self._host.configure_instance(message.configuration)
-        elif isinstance(message, LogPolicy):
-            self._host.disk.set_log_policy(message)
+        elif isinstance(message, LogHold):
+            self._host.disk.set_log_hold(message)
         else:
             self._host.add_watch(message)
 

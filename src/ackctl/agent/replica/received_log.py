@@ -11,7 +11,7 @@ from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log.continuity import needs_restart, update_continuity
+from ackctl.protocol.log.continuity import needs_restart, should_discard_relay_log, update_continuity
 from ackctl.protocol.node.engine_status import EngineStatus
 
 
@@ -44,19 +44,8 @@ class RelayLogRepair:
         self._may_have_copies = True
 
     def is_needed(self, status: EngineStatus) -> bool:
-        """A source is configured only if it holds all that the replica does.
-
-        A replica that cannot reach it keeps its relay log, whose set a failover may need as evidence.
-        """
-        configuration = self._instance.configuration
-        return (
-            status.is_relay_log_damaged
-            and isinstance(configuration.role, ReplicaRole)
-            and configuration.role.source is not None
-            and configuration.incarnation == status.incarnation
-            and (status.is_source_connected or status.source_address is None)
-            and not (self._has_attempted or configuration.is_held or self._instance.is_receiver_paused)
-        )
+        is_possible = not (self._has_attempted or self._instance.is_receiver_paused)
+        return is_possible and should_discard_relay_log(status, self._instance.configuration)
 
     async def discard_log(self, status: EngineStatus) -> None:
         position_file = self._instance.position_file

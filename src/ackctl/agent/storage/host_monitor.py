@@ -14,7 +14,7 @@ from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.instance_monitor import InstanceDiskMonitor
 from ackctl.agent.supervision.instance import Instance
 from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk
-from ackctl.protocol.messages import LogPolicy
+from ackctl.protocol.log.purge import LogHold
 
 POLL_INTERVAL = 0.5
 REPORT_INTERVAL = 5.0
@@ -42,9 +42,9 @@ class HostDiskMonitor:
             del self._monitors[instance.name]
             self._foreign_devices.pop(monitor, None)
 
-    def set_log_policy(self, policy: LogPolicy) -> None:
-        if monitor := self._monitors.get(policy.instance):
-            monitor.set_policy(policy)
+    def set_log_hold(self, hold: LogHold) -> None:
+        if monitor := self._monitors.get(hold.instance):
+            monitor.set_hold(hold)
 
     async def poll_forever(self) -> None:
         while True:

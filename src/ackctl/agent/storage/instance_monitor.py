@@ -15,15 +15,8 @@ from ackctl.config.units import format_size
 from ackctl.engines.interface import EngineError, LogFile, LogInventory
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.disk import DiskPressure, FileSystem, InstanceDisk
-from ackctl.protocol.gtid import EMPTY_GTID_SET
-from ackctl.protocol.log.purge import (
-    OldestLogFile,
-    PurgeDecision,
-    decide_purge,
-    is_purge_due,
-    should_pause_receiver,
-)
-from ackctl.protocol.messages import LogPolicy
+from ackctl.protocol.log import purge
+from ackctl.protocol.log.purge import LogFacts, LogHold, PurgeDecision
 from ackctl.protocol.observation import InstanceState, Observation
 
 BUSY_SCAN_INTERVAL = 1.0
@@ -67,16 +60,16 @@ class InstanceDiskMonitor:
         self.wakeup = asyncio.Event()
         self._instance = instance
         self._disk = disk
-        self._released_set = EMPTY_GTID_SET
+        self._hold: LogHold | None = None
+        self._awaited_since: float | None = None
         self._newest_file: LogFile | None = None
         self._written_size = 0
         self._log_meter, self._data_meter = GrowthMeter(), GrowthMeter()
         self._notice_deadlines: dict[PurgeDecision, float] = {}
 
-    def set_policy(self, policy: LogPolicy) -> None:
-        self.usage = replace(self.usage, max_log_size=policy.max_size)
-        if policy.released_set is not None:
-            self._released_set = policy.released_set
+    def set_hold(self, hold: LogHold) -> None:
+        self._hold = purge.select_hold(self._hold, hold, self._instance.state_file.current.configuration)
+        self.usage = replace(self.usage, max_log_size=self._hold.max_size)
         self.wakeup.set()
 
     async def run(self) -> None:
@@ -112,11 +105,13 @@ class InstanceDiskMonitor:
             inventory = await instance.engine.read_log_inventory()
         self._record_sizes(observation, inventory)
         file_system = await self._disk.read_file_system(self)
-        instance.is_receiver_paused = should_pause_receiver(
+        instance.is_receiver_paused = purge.should_pause_receiver(
             inventory.backlog_size, file_system, is_paused=instance.is_receiver_paused
         )
         decision = await self._purge_files(inventory, file_system)
-        self.usage = replace(self.usage, awaits_log_release=decision is PurgeDecision.AWAIT_RELEASE)
+        is_awaiting = decision in (PurgeDecision.AWAIT_RELEASE, PurgeDecision.PURGE_HELD)
+        self._awaited_since = (self._awaited_since or time.monotonic()) if is_awaiting else None
+        self.usage = replace(self.usage, awaits_log_release=is_awaiting)
         is_busy = self.usage.log_write_rate > BUSY_LOG_RATE or file_system.get_pressure()
         interval = BUSY_SCAN_INTERVAL if is_busy else IDLE_SCAN_INTERVAL
         return max(interval, len(inventory.files) / SCANNED_FILES_PER_SECOND)
@@ -154,10 +149,10 @@ class InstanceDiskMonitor:
             )
             if decision in (PurgeDecision.KEEP, PurgeDecision.AWAIT_RELEASE):
                 return decision
-            # The largest logs go first, so that a busy cluster does not cost a quiet one its history.
-            is_small = 2 * self.usage.log_size < self._disk.get_max_purgeable_size(self)
-            if decision is not PurgeDecision.PURGE and is_small:
-                return PurgeDecision.KEEP
+            if purge.yields_to_larger_log(
+                decision, self.usage.log_size, self._disk.get_max_purgeable_size(self)
+            ):
+                return decision
             try:
                 is_purged = await self._purge_file(file, files[index + 1])
             except EngineError:
@@ -165,7 +160,8 @@ class InstanceDiskMonitor:
                 raise
             if not is_purged:
                 await self._end_log_holders(file_system)
-                break
+                self.is_purge_blocked = True
+                return decision
             self._report_purge(decision, file_system)
             file_system = await self._disk.read_file_system(self)
         self.is_purge_blocked = True
@@ -174,24 +170,22 @@ class InstanceDiskMonitor:
     async def _decide_purge(
         self, inventory: LogInventory, index: int, pressure: DiskPressure
     ) -> PurgeDecision:
-        instance, file, max_size = self._instance, inventory.files[index], self.usage.max_log_size
-        later_size, age = self.usage.log_size - file.size, time.time() - file.modified_at
-        if pressure < DiskPressure.HIGH and not is_purge_due(later_size, age, max_size, inventory.expiry):
+        instance, file, now = self._instance, inventory.files[index], time.monotonic()
+        log = LogFacts(
+            hold=self._hold,
+            pressure=pressure,
+            later_file_count=len(inventory.files) - index - 1,
+            later_size=self.usage.log_size - file.size,
+            age=time.time() - file.modified_at,
+            expiry=inventory.expiry,
+            wait_duration=now - (self._awaited_since or now),
+        )
+        if not (log.is_due or log.is_space_needed):
             return PurgeDecision.KEEP
         async with asyncio.timeout(OPERATION_TIMEOUT):
             end_set = await instance.engine.read_previous_set(inventory.files[index + 1])
             file_set = end_set - await instance.engine.read_previous_set(file)
-        configuration = instance.configuration
-        if file_set & configuration.errant_set:
-            return PurgeDecision.KEEP  # The export reads them from the log.
-        is_held = isinstance(configuration.role, PrimaryRole) and configuration.role.retains_logs
-        oldest_file = OldestLogFile(
-            later_file_count=len(inventory.files) - index - 1,
-            later_size=later_size,
-            age=age,
-            is_released=file_set <= self._released_set and not is_held,
-        )
-        return decide_purge(oldest_file, max_size, inventory.expiry, pressure)
+        return purge.decide_purge(file_set, log, instance.configuration)
 
     async def _purge_file(self, file: LogFile, next_file: LogFile) -> bool:
         """Return False if the engine keeps the file for a connected reader."""
@@ -209,9 +203,8 @@ class InstanceDiskMonitor:
         return True
 
     async def _end_log_holders(self, file_system: FileSystem) -> None:
-        """A backup ends only where a full disk would stop writes."""
         instance = self._instance
-        if file_system.get_pressure() is not DiskPressure.EXHAUSTED:
+        if not purge.should_end_log_holders(file_system):
             return
         is_primary = isinstance(instance.configuration.role, PrimaryRole)
         async with asyncio.timeout(OPERATION_TIMEOUT):

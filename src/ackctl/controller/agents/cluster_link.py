@@ -5,8 +5,8 @@ from collections.abc import Mapping
 
 from ackctl.controller.agents.host_stream import HostStream
 from ackctl.protocol.configuration import INITIAL_VERSION
-from ackctl.protocol.log.retention import get_released_set
-from ackctl.protocol.messages import Configure, LogPolicy, Watch
+from ackctl.protocol.log.retention import create_log_hold
+from ackctl.protocol.messages import Configure, Watch
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.identity import attach_manifest, is_same_instance
@@ -90,14 +90,11 @@ class ClusterLink:
 
     def send_log_policies(self, view: ClusterView) -> bool:
         """Answer the instances that await a release or have another size limit. Return whether any did."""
-        max_size, has_sent = view.record.spec.get_max_log_size(), False
+        has_sent = False
         for instance in view.instances:
             stream = self._streams.get(instance.placement.host)
             usage = stream.disk.instances.get(instance.name) if stream and stream.disk else None
-            if stream is None or usage is None or view.get_live_observation(instance) is None:
-                continue
-            released_set = get_released_set(view) if usage.awaits_log_release else None
-            if released_set is not None or usage.max_log_size != max_size:
-                stream.send_message(instance.name, LogPolicy(instance.name, max_size, released_set))
+            if stream and usage and (hold := create_log_hold(view, instance, usage)):
+                stream.send_message(instance.name, hold)
                 has_sent = True
         return has_sent

@@ -8,7 +8,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from ackctl.protocol.disk import DiskPressure, HostDisk
+from ackctl.protocol.disk import HostDisk
+from ackctl.protocol.log import eviction
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 
 
@@ -149,28 +150,11 @@ class SpaceLedger:
         return archive_size <= max(0, file_system.free_size - file_system.get_reserve() // 4)
 
     def should_evict(self, instance: InstanceRecord) -> bool:
-        """Low pressure costs only the largest stopped copy of a host, and higher pressure all of them."""
-        disk = self.disks.get(instance.placement.host)
-        if disk is None or (usage := disk.instances.get(instance.name)) is None:
-            return False
-        if usage.file_system:
-            return usage.file_system.get_pressure() >= DiskPressure.LOW
-        if self._is_in_way_of_clone(instance, disk):
-            return True
-        pressure = disk.file_system.get_pressure(disk.deleting_size)
-        is_largest = all(
-            (other.total_size, name) <= (usage.total_size, instance.name)
-            for name, other in disk.instances.items()
-            if other.is_stopped and not other.file_system
-        )
-        return pressure >= (DiskPressure.LOW if is_largest else DiskPressure.HIGH)
-
-    def _is_in_way_of_clone(self, copy: InstanceRecord, disk: HostDisk) -> bool:
-        """Return whether the host lacks room for both `copy` and the clone of which it is the basis."""
-        summary, host = self._clusters.get(copy.configuration.cluster), copy.placement.host
+        summary, host = self._clusters.get(instance.configuration.cluster), instance.placement.host
         instances = summary.instances if summary else ()
         has_recipient = any(item.placement.host == host and not item.has_data for item in instances)
-        return has_recipient and (self.get_available_size(host) or 0) + disk.deleting_size < 0
+        clone_shortage = -(self.get_available_size(host) or 0) if has_recipient else 0
+        return eviction.should_evict(self.disks.get(host), instance.name, clone_shortage)
 
     def _estimate_clone(self, summary: ClusterSummary) -> CloneSpace:
         data_size = log_rate = 0

@@ -224,7 +224,6 @@ class ServerImport:
             spec.ack_count,
             spec.commit_timeout,
             allowed_replicas=frozenset(instances[host] for host in replica_hosts),
-            retains_logs=True,
         )
         return roles
 

@@ -1,7 +1,7 @@
 """The modelled controllers and their streams. Every decision comes from the real planner and guard."""
 
 from ackctl.controller.capacity.zones import count_members
-from ackctl.lab.model import agent, durations, safety
+from ackctl.lab.model import agent, disk, durations, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
     CONFIGURATIONS_HELD,
@@ -11,6 +11,7 @@ from ackctl.lab.model.state import (
     World,
 )
 from ackctl.protocol import planner
+from ackctl.protocol.log import eviction
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.protocol.recovery import identity
@@ -59,7 +60,8 @@ class ModelResources:
         return "is in a full zone" if zone_sizes[copy.placement.zone] > zone_sizes[best.zone] else None
 
     def should_evict(self, instance: InstanceRecord) -> bool:
-        return False
+        node = self._world.nodes[instance.name]
+        return eviction.should_evict(disk.get_host_disk(self._world, node), instance.name)
 
     def get_mysqld_version(self, host: str) -> str:
         return ""
@@ -115,8 +117,10 @@ def run_planner(world: World, controller_index: int) -> planner.Progress | None:
     if progress.outcome.until is not None and progress.outcome.until <= now:
         raise ViolationError("liveness", f"the planner waits until {progress.outcome.until}, at now={now}")
     safety.record_reported_exposure(world, controller.observations)
-    for step in progress.steps if world.is_full_size else ():
-        durations.check_step_keeps_work(step, controller.observations)
+    for step in progress.steps:
+        disk.check_step(world, step, controller.observations, now)
+        if world.is_full_size:
+            durations.check_step_keeps_work(step, controller.observations)
     if progress.steps:
         store_record(world, progress.record)
     controller.outcome = progress.outcome

@@ -2,7 +2,7 @@
 
 import functools
 
-from ackctl.lab.model import agent, controller, database
+from ackctl.lab.model import agent, controller, database, disk
 from ackctl.lab.model.state import Action, World, convert_to_gtid_set, copy_world
 from ackctl.protocol.configuration import Configuration, PrimaryRole, ReplicaRole, Version
 from ackctl.protocol.observation import Observation
@@ -26,15 +26,19 @@ _TRACED_FIELDS = (
 
 def list_system_actions(world: World, controller_index: int = 0) -> tuple[Action, ...]:
     """Return the actions of the databases, the agents and one controller, in the order of a fair round."""
-    return _create_system_actions(tuple(world.nodes), controller_index)
+    return _create_system_actions(tuple(world.nodes), controller_index, world.log_file_size > 0)
 
 
 @functools.cache
-def _create_system_actions(names: tuple[str, ...], controller_index: int) -> tuple[Action, ...]:
+def _create_system_actions(
+    names: tuple[str, ...], controller_index: int, purges_logs: bool
+) -> tuple[Action, ...]:
     return (
         *((function, (name,)) for function in _NODE_FUNCTIONS for name in names),
         *((controller.send_report, (name, controller_index)) for name in names),
         (controller.run_planner, (controller_index,)),
+        *((disk.send_log_hold, (name, controller_index)) for name in names if purges_logs),
+        *((disk.purge_log_files, (name,)) for name in names if purges_logs),
     )
 
 

@@ -14,7 +14,7 @@ def add_condition(world: World, name: str, condition: str) -> bool:
     node.has_lease &= condition not in (AGENT_DOWN, PAUSED)
     if condition == AGENT_DOWN:
         # The next agent confirms the configuration again and writes a new barrier for the same version.
-        node.confirmed_version, node.barrier = None, 0
+        node.confirmed_version, node.barrier, node.log_hold = None, 0, None
     world.has_faults = True
     node.has_had_fault = True
     return True
@@ -207,9 +207,9 @@ def release_stuck_commits(world: World, name: str) -> bool:
 
 
 def purge_log(world: World, name: str) -> bool:
+    """An administrator purges the whole log, whatever the hold."""
     node = world.nodes[name]
-    is_retained = isinstance(node.role, PrimaryRole) and node.role.retains_logs
-    if is_retained or node.purged == node.applied or not database.is_running(node):
+    if node.purged == node.applied or not database.is_running(node):
         return False
     node.purged, world.has_faults = node.applied, True
     return True

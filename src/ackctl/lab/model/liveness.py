@@ -3,11 +3,12 @@
 import functools
 
 from ackctl.config.spec import ClusterSpec
-from ackctl.lab.model import commands, controller, database, faults, restore
+from ackctl.lab.model import commands, controller, database, disk, faults, restore
 from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.lab.model.state import Controller, ViolationError, World, combine_writes, copy_world
 from ackctl.protocol.commands import create_record
 from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.disk import DiskPressure
 from ackctl.protocol.lifecycle_reasons import NoRestartTarget, NoSpareAcker
 from ackctl.protocol.reasons import (
     Blocked,
@@ -63,6 +64,9 @@ def check_completion(execution: Execution) -> str:
     """End all faults, run the cluster, and return how it ends."""
     world = execution.world
     execution.run_actions([(faults.heal_node, (name,)) for name in world.nodes])
+    execution.run_actions(
+        [(disk.set_disk_pressure, (name, DiskPressure.NONE)) for name in _list_full_disks(world)]
+    )
     if not world.has_capacity:
         execution.run_action((faults.toggle_capacity, ()))
     if (world.store or world.is_recovered or world.foreign_entry) and not _complete_recovery(execution):
@@ -105,6 +109,11 @@ def check_completion(execution: Execution) -> str:
         raise ViolationError("liveness", f"{type(outcome).__name__}: {outcome.reason.describe()}")
     _check_ready_cluster(execution)
     return ending
+
+
+def _list_full_disks(world: World) -> list[str]:
+    """Lower pressure may last for ever."""
+    return [name for name, node in world.nodes.items() if node.disk_pressure >= DiskPressure.CRITICAL]
 
 
 def _complete_recovery(execution: Execution) -> bool:

@@ -4,9 +4,11 @@ import random
 from collections.abc import Callable
 
 from ackctl.config.spec import MAX_REPLICA_COUNT
-from ackctl.lab.model import commands, controller, database, faults, liveness, restore, state
+from ackctl.lab.model import commands, controller, database, disk, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution, TracedExecution, list_system_actions
 from ackctl.lab.model.state import Action
+from ackctl.protocol.disk import DiskPressure
+from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord
 
@@ -15,6 +17,8 @@ REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 RESTORE_REPLICA_COUNT_WEIGHTS = (50, 40, 10, 0, 0, 0, 0, 0)
 FIRST_FULL_SIZE_SEED = 10**9
 """Schedules from this seed on have the durations in `model.durations`."""
+PURGING_SEED_INTERVAL = 5
+"""In the schedules whose seed is a multiple of this, agents purge their logs and disks fill up."""
 ROUND_DURATION = 0.002
 PERMANENT_CONDITIONS = (
     state.PAUSED,
@@ -54,6 +58,11 @@ class RandomSchedule:
         if seed >= FIRST_FULL_SIZE_SEED:
             self.world.is_full_size = True
             self.world.long_transaction = 1 << (self.world.transaction_count + generator.randrange(8))
+        if seed % PURGING_SEED_INTERVAL == 0:
+            self.world.log_file_size = self.world.record.spec.get_max_log_size() // generator.choice(
+                (1, 3, 100)
+            )
+        self._sent_holds: list[LogHold] = []
         self._stored_records: list[ClusterRecord] = []
         self._sent_observations: list[Observation] = []
 
@@ -151,6 +160,8 @@ class RandomSchedule:
             self.execution.run_action((restore.review_hosts, ()))
         if world.has_faults and draw() < 0.2:
             self.execution.run_action((controller.wait_for_timer, ()))
+        if world.log_file_size and world.record.instances and draw() < 0.25:
+            self.execution.run_action(self._choose_disk_event())
         if draw() < 0.3:
             self._archive_messages()
 
@@ -201,6 +212,15 @@ class RandomSchedule:
         if self._random.random() < 0.2:
             return faults.restore_old_disk, (self._choose_name(), self._random.choice((1, 2, 5, 100)))
         return self._random.choice(faults.NODE_FAULTS), (self._choose_name(),)
+
+    def _choose_disk_event(self) -> Action:
+        generator, name = self._random, self._choose_name()
+        self._sent_holds += filter(None, [self.world.nodes[name].log_hold])
+        if self._sent_holds and generator.random() < 0.2:
+            return disk.deliver_log_hold, (generator.choice(self._sent_holds),)
+        if self.world.nodes[name].is_unsynced:
+            return disk.apply_in_batches, (name,)
+        return disk.set_disk_pressure, (name, *generator.choices(list(DiskPressure), (4, 2, 3, 1, 1)))
 
     def _choose_primary_failure(self) -> Action:
         primary = self.world.record.primary

@@ -13,8 +13,10 @@ from typing import Any, Final, NamedTuple
 from msgspec import Struct
 
 from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Role, Version
+from ackctl.protocol.disk import DiskPressure
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.node.gate_policy import Closed, Open
 from ackctl.protocol.observation import CloneProgress, Exposure, Observation
 from ackctl.protocol.reasons import Blocked, Wait
@@ -99,6 +101,8 @@ class Node(Struct):
     observed_commits: int = 0
     """The commits with acks that the agent has reported since the last reboot."""
     lost_commits: int = 0
+    log_hold: LogHold | None = None
+    awaits_log_release: bool = False
     fingerprint: tuple[int, bool] | None = None
     """`held` and `is_corrupt` when the instance was stopped."""
     clone: CloneProgress | None = None
@@ -108,6 +112,7 @@ class Node(Struct):
     held: int = 0
     applied: int = 0
     purged: int = 0
+    disk_pressure: DiskPressure = DiskPressure.NONE
     is_corrupt: bool = False
     """The rows differ from what the GTID sets imply."""
     is_unsynced: bool = False
@@ -188,6 +193,8 @@ class World(Struct):
     """An instance of another cluster with the same name."""
     now: float = START_TIME
     is_full_size: bool = False
+    log_file_size: int = 0
+    """With 0, no agent purges its log."""
     long_transaction: int = 0
     markers: int = 0
     has_capacity: bool = True
@@ -207,6 +214,8 @@ class World(Struct):
     failure_count: int = 0
     """The number of incarnations that have crashed, diverged, or been abandoned or deposed by a failover."""
     has_faults: bool = False
+    has_ended_hold: bool = False
+    """A hold was computed while a member was lost or defective."""
     has_errant_write: bool = False
     is_checkpoint_replicated: bool = False
     is_recovered: bool = False

@@ -9,8 +9,9 @@ position reveals it, unless the snapshot is newer than that observation.
 from msgspec import Struct
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import ReplicaRole, Role
+from ackctl.protocol.configuration import Configuration, ReplicaRole, Role
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.node.engine_status import EngineStatus
 
 MAX_PREDECESSOR_COUNT = 8
 MAX_UNOBSERVED_DURATION = 30.0
@@ -63,3 +64,18 @@ def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
 def needs_restart(continuity: LogContinuity, role: Role) -> bool:
     """Without a source the loss stays, and a confirmed fence would make the incarnation count in rule 9."""
     return bool(continuity.discarded_set) and not (isinstance(role, ReplicaRole) and role.source)
+
+
+def should_discard_relay_log(status: EngineStatus, configuration: Configuration) -> bool:
+    """A source is configured only if it holds all that the replica does.
+
+    A replica that cannot reach it keeps its damaged relay log, whose set a failover may need as evidence.
+    """
+    return (
+        status.is_relay_log_damaged
+        and isinstance(configuration.role, ReplicaRole)
+        and configuration.role.source is not None
+        and configuration.incarnation == status.incarnation
+        and (status.is_source_connected or status.source_address is None)
+        and not configuration.is_held
+    )

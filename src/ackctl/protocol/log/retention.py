@@ -7,13 +7,16 @@ rule depends on it: a purge can cost a clone, but never a transaction.
 import functools
 import operator
 
+from ackctl.protocol.disk import InstanceDisk
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log.purge import LogHold
+from ackctl.protocol.log.replication import get_applied_position
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.reuse import list_retained_copies, may_reuse_win
 from ackctl.protocol.view import ClusterView
 
 
-def needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
+def _needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
     """The hold of an unhealthy instance ends after `replace_after`, also if no host can replace it."""
     if instance.is_leaving or instance.is_defective or not (instance.has_data or instance.clone_order):
         return False
@@ -25,10 +28,10 @@ def needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
     return since is None or view.now < since + view.record.spec.replace_after
 
 
-def get_position(view: ClusterView, instance: InstanceRecord) -> GtidSet | None:
+def _get_position(view: ClusterView, instance: InstanceRecord) -> GtidSet | None:
     """Return transactions that the instance has applied, or will have when it first starts."""
     if observation := view.get_live_observation(instance):
-        return observation.applied_set
+        return get_applied_position(observation)
     return instance.clone_base_set if instance.clone_order else instance.retained_set
 
 
@@ -43,13 +46,23 @@ def get_released_set(view: ClusterView) -> GtidSet | None:
         if copy.retained_set is not None and may_reuse_win(view, copy)
     ]
     for instance in view.instances:
-        position = get_position(view, instance)
-        if needs_log(view, instance):
+        position = _get_position(view, instance)
+        if _needs_log(view, instance):
             if position is None:
                 return None
             positions.append(position)
         elif position is not None and instance.is_leaving and not instance.is_defective:
             # It is about to become a retained copy, and agents keep a release.
             positions.append(position)
-    # Positions omit the no-ops, but the log files that an agent compares with this set have them.
-    return functools.reduce(operator.and_, positions) | view.record.no_op_set if positions else None
+    return functools.reduce(operator.and_, positions) if positions else None
+
+
+def create_log_hold(view: ClusterView, instance: InstanceRecord, usage: InstanceDisk) -> LogHold | None:
+    """Return the answer to an instance that awaits a release or has another size limit."""
+    max_size = view.record.spec.get_max_log_size()
+    is_outdated = usage.max_log_size != max_size
+    if not (is_outdated or usage.awaits_log_release) or view.get_live_observation(instance) is None:
+        return None
+    released_set = get_released_set(view) if usage.awaits_log_release else None
+    is_needed = is_outdated or released_set is not None
+    return LogHold(instance.name, max_size, released_set, view.record.version) if is_needed else None

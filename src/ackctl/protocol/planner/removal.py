@@ -1,17 +1,17 @@
 """Rules 5 and 10: detach an instance, prove that the others hold its transactions, stop it, delete it."""
 
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from ackctl.protocol.configuration import Lifecycle, PreparationKind
+from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.log.replication import get_applied_position
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import plan_reader_drain
 from ackctl.protocol.planner.rejoin import plan_lost_commits
 from ackctl.protocol.planner.settings import is_withheld_from_clients
-from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
+from ackctl.protocol.planner.surplus import choose_surplus_replica
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import AwaitingBarrier, AwaitingConfirmation, CatchingUp, RemovalHeld, Wait
 from ackctl.protocol.record import InstanceRecord
@@ -28,13 +28,12 @@ from ackctl.protocol.steps import (
     Step,
     StopInstance,
 )
-from ackctl.protocol.versions import is_older
 from ackctl.protocol.view import ClusterView
 
 
 def plan_surplus_discard(view: ClusterView) -> Decisions:
     """Drop a surplus instance that has no data before a clone starts for it."""
-    if (surplus := _choose_surplus_replica(view)) is None or surplus.has_data:
+    if (surplus := choose_surplus_replica(view)) is None or surplus.has_data:
         return
     # Without a quorum, a running clone can be the only other copy, and is the fastest repair.
     is_clone_started = surplus.clone_order is not None or view.is_in_first_recovery(surplus)
@@ -51,7 +50,7 @@ def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
             view, replica
         )
         yield _plan_detachment(view, replica) if has_successor else Wait(RemovalHeld(replica.name))
-    if surplus := _choose_surplus_replica(view):
+    if surplus := choose_surplus_replica(view):
         yield _plan_detachment(view, surplus)
     if primary.replacement_cause and not view.record.switchover:
         has_target = any(not target.replacement_cause for target in get_switchover_targets(view))
@@ -72,14 +71,15 @@ def _get_retained_set(view: ClusterView, replica: InstanceRecord) -> GtidSet | N
         return None
     if (observation := view.get_live_observation(replica)) is None:
         return replica.retained_set
-    return None if observation.is_applier_failed or observation.is_log_failed else observation.applied_set
+    is_failed = observation.is_applier_failed or observation.is_log_failed
+    return None if is_failed else get_applied_position(observation)
 
 
 def get_removal_candidates(view: ClusterView) -> set[str]:
     """Return the replicas that `plan_removals` removes once it is safe."""
     if view.record.is_paused:
         return set()
-    surplus = _choose_surplus_replica(view)
+    surplus = choose_surplus_replica(view)
     return {replica.name for replica in view.replicas if replica.replacement_cause or replica is surplus}
 
 
@@ -87,43 +87,6 @@ def _is_host_request_met(view: ClusterView, instance: InstanceRecord) -> bool:
     return instance.replacement_host is None or any(
         other.placement.host == instance.replacement_host and (other is view.primary or view.is_ready(other))
         for other in view.instances
-    )
-
-
-def _choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
-    """Choose the least useful replica: least data, least healthy, in the fullest zone, newest."""
-    retained = view.get_retained_instances()
-    if len(retained) <= get_desired_size(view):
-        return None
-    zone_sizes = Counter(instance.placement.zone for instance in retained)
-    eligible_count = sum(item is not view.primary and view.is_ack_eligible(item) for item in retained)
-    switchover_target = view.record.switchover.target if view.record.switchover else None
-
-    def get_retention_priority(replica: InstanceRecord) -> tuple[int | bool, ...]:
-        observation = view.observations.get(replica.name)
-        return (
-            replica.placement.host in get_requested_hosts(view),
-            replica.has_data,
-            view.is_in_first_recovery(replica),
-            replica.clone_order is not None,
-            observation.clone.copied_bytes
-            if observation and observation.clone and not replica.has_data
-            else 0,
-            replica.is_caught_up and view.is_healthy(replica),
-            not is_withheld_from_clients(view, replica),
-            view.is_ack_eligible(replica) and eligible_count <= view.record.spec.ack_count,
-            replica.name == switchover_target,
-            not is_older(view, replica, view.primary),
-            replica.configuration.is_held,
-            not replica.get_preparation(PreparationKind.STOP),
-            not view.is_lagging(replica),
-            view.is_ack_eligible(replica),
-            -zone_sizes[replica.placement.zone],
-        )
-
-    return min(
-        (instance for instance in reversed(retained) if instance is not view.primary),
-        key=get_retention_priority,
     )
 
 

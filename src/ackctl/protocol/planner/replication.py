@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.log.replication import can_replicate_from, get_received_position
-from ackctl.protocol.log.retention import get_position, needs_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.lag import check_catch_up_lag, is_draining, needs_drain
@@ -122,11 +121,6 @@ def plan_settings(
     desired_role = replace(
         role,
         commit_timeout=record.spec.commit_timeout,
-        retains_logs=any(
-            not replica.is_caught_up or view.is_past_grace_period(replica)
-            for replica in view.replicas
-            if needs_log(view, replica) and get_position(view, replica) is None
-        ),
         is_donor=primary.name in view.get_donor_names(),
         passed_barrier=passed_barrier,
         no_op_set=record.no_op_set,

@@ -339,7 +339,7 @@ class _Recovery:
                 record = record_updates.update_instance(record, acker.name, is_caught_up=is_caught_up)
             # The planner makes a read-only primary writable, by rule 12.
             write_mode = WriteMode.WRITABLE if role.write_mode is WriteMode.GATED else role.write_mode
-            role = replace(role, allowed_replicas=frozenset(ackers), write_mode=write_mode, retains_logs=True)
+            role = replace(role, allowed_replicas=frozenset(ackers), write_mode=write_mode)
             record = record_updates.configure_instance(record, primary.instance, role=role)
             ack_count, passed_barrier = role.ack_count, role.passed_barrier
         else:

@@ -23,7 +23,6 @@ def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> Cluste
         commit_timeout=record.spec.commit_timeout,
         write_mode=WriteMode.READ_ONLY if ack_count > confirmed_ack_count else WriteMode.WRITABLE,
         allowed_replicas=frozenset(member.instance for member in record.durability.active_members),
-        retains_logs=True,
         passed_barrier=record.durability.passed_barrier,
     )
     record = record_updates.configure_instance(record, name, role=role, tail_order=None)

@@ -231,7 +231,6 @@ class ConfigurePrimary(Step, frozen=True):
             record,
             now,
             commit_timeout=self.role.commit_timeout,
-            retains_logs=self.role.retains_logs,
             is_donor=self.role.is_donor,
             no_op_set=self.role.no_op_set,
             passed_barrier=self.role.passed_barrier,

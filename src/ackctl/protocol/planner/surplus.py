@@ -1,0 +1,81 @@
+"""Which replica a shrink removes."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from ackctl.protocol.configuration import PreparationKind
+from ackctl.protocol.planner.settings import is_withheld_from_clients
+from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.versions import is_older
+from ackctl.protocol.view import ClusterView
+
+
+class RetentionRank(NamedTuple):
+    """The replica with the lowest rank leaves. Each field breaks the ties of the earlier ones."""
+
+    is_on_requested_host: bool
+    """An operator has chosen its host for a successor, and its removal would start that replacement again."""
+    has_data: bool
+    """A copy costs hours, and an instance without one nothing."""
+    is_in_first_recovery: bool
+    """Its copy is complete."""
+    is_cloning: bool
+    """It has its budgets and a donor."""
+    copied_size: int
+    """The clone that has copied least wastes least."""
+    is_ready: bool
+    """Only a healthy replica that has caught up can ack and serve."""
+    may_serve: bool
+    """A replica with other settings than the primary serves no client."""
+    is_needed_as_acker: bool
+    """Without it, fewer than K replicas would be eligible to ack, and its removal would never be safe."""
+    is_switchover_target: bool
+    """The switchover would be rolled back."""
+    has_current_version: bool
+    """A replica that is older than the primary may be unable to follow it."""
+    is_held: bool
+    """An operator's job runs on it."""
+    has_readers: bool
+    """A drain has begun on the other one, and a changed choice would move its readers twice."""
+    is_within_lag_limit: bool
+    """A lagging replica delays a failover and serves no reads."""
+    is_ack_eligible: bool
+    """It is a spare acker."""
+    negated_zone_size: int
+    """The fullest zone gives up a replica, so that the loss of a zone costs least."""
+
+
+def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
+    """Of replicas with equal ranks, the newest leaves."""
+    retained = view.get_retained_instances()
+    if len(retained) <= get_desired_size(view):
+        return None
+    replicas = [instance for instance in reversed(retained) if instance is not view.primary]
+    zone_sizes = Counter(instance.placement.zone for instance in retained)
+    has_spare_acker = sum(map(view.is_ack_eligible, replicas)) > view.record.spec.ack_count
+    requested_hosts, switchover = get_requested_hosts(view), view.record.switchover
+
+    def get_rank(replica: InstanceRecord) -> RetentionRank:
+        observation = view.observations.get(replica.name)
+        clone = observation.clone if observation and not replica.has_data else None
+        is_ack_eligible = view.is_ack_eligible(replica)
+        return RetentionRank(
+            is_on_requested_host=replica.placement.host in requested_hosts,
+            has_data=replica.has_data,
+            is_in_first_recovery=view.is_in_first_recovery(replica),
+            is_cloning=replica.clone_order is not None,
+            copied_size=clone.copied_bytes if clone else 0,
+            is_ready=replica.is_caught_up and view.is_healthy(replica),
+            may_serve=not is_withheld_from_clients(view, replica),
+            is_needed_as_acker=is_ack_eligible and not has_spare_acker,
+            is_switchover_target=switchover is not None and replica.name == switchover.target,
+            has_current_version=not is_older(view, replica, view.primary),
+            is_held=replica.configuration.is_held,
+            has_readers=not replica.get_preparation(PreparationKind.STOP),
+            is_within_lag_limit=not view.is_lagging(replica),
+            is_ack_eligible=is_ack_eligible,
+            negated_zone_size=-zone_sizes[replica.placement.zone],
+        )
+
+    return min(replicas, key=get_rank)
