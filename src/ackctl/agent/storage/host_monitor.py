@@ -64,6 +64,8 @@ class HostDiskMonitor:
             for name, monitor in list(self._monitors.items())
         }
         file_system = await self._measure_file_system(self._directory, None)
+        # The space of a deleted copy is free or counts as `deleting_size`, and must not count twice.
+        usages = {name: usage for name, usage in usages.items() if self._has_files(name)}
         previous, report = self.report, HostDisk(file_system, self._pacer.pending_size, usages)
         is_recent = time.monotonic() < self._reported_at + REPORT_INTERVAL
         if previous and is_recent and _get_urgent_values(previous) == _get_urgent_values(report):
@@ -74,6 +76,10 @@ class HostDiskMonitor:
         if previous and previous.get_max_pressure() < report.get_max_pressure():
             for monitor in self._monitors.values():
                 monitor.wakeup.set()
+
+    def _has_files(self, name: str) -> bool:
+        monitor = self._monitors.get(name)
+        return monitor is not None and (not monitor.usage.is_stopped or monitor.data_directory.exists())
 
     async def read_file_system(self, monitor: InstanceDiskMonitor) -> FileSystem:
         """Under pressure the result is exact, so that no more is purged than the disk requires."""
