@@ -25,6 +25,8 @@ class AgentSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     mysqld_path: str = "mysqld"
     mysql_bootstrap_file: str | None = None
     """SQL that runs once on the first copy of each new MySQL cluster, one statement per line."""
+    keyring_directory: str | None = None
+    """Holds the keys of each new encrypted instance. The default is that instance's own directory."""
     peer_host_map: dict[str, str] = {}
     """Rewrites the host of outbound replication, clone and agent connections, for networks with NAT."""
     heartbeat_interval: Annotated[float, Meta(gt=0)] = 5.0

@@ -7,6 +7,13 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 MAX_REPLICA_COUNT = 8
 DEFAULT_MAX_LOG_SIZE = 1024**4
 
+ENCRYPTION_OPTION_NAMES = (
+    "default_table_encryption",
+    "innodb_redo_log_encrypt",
+    "innodb_undo_log_encrypt",
+    "binlog_encryption",
+)
+
 EngineName = Literal["sim", "mysql"]
 
 
@@ -40,6 +47,12 @@ class SimSettings(Struct, frozen=True, tag="sim", tag_field="engine", forbid_unk
 
 class MysqlSettings(Struct, frozen=True, tag="mysql", tag_field="engine", forbid_unknown_fields=True):
     options: Annotated[dict[str, str], Meta(description="Additional server options.")] = {}
+    encryption: Annotated[
+        bool | UnsetType, Meta(description="Encrypts new tables, and the redo, undo, binary and relay logs.")
+    ] = UNSET
+
+    def get_server_options(self) -> dict[str, str]:
+        return self.options | dict.fromkeys(ENCRYPTION_OPTION_NAMES if self.encryption else (), "ON")
 
 
 EngineSettings = SimSettings | MysqlSettings

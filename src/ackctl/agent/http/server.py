@@ -17,6 +17,7 @@ from ackctl.agent.supervision.host import Host
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.takeover.routes import ImportRoutes
 from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest
+from ackctl.agent.transfer.donor_keys import MASTER_KEYS_PATH, serve_master_keys
 from ackctl.agent.transfer.throttle import VERDICT_PATH, get_local_verdict
 from ackctl.engines.interface import get_wall_time
 from ackctl.engines.mysql.configuration.options import OPTION_CHECK_PATH
@@ -110,6 +111,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_get(CLOCK_PATH, routes.read_clock)
     application.router.add_get(VERDICT_PATH, routes.read_latency_verdict)
     application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)
+    application.router.add_post(MASTER_KEYS_PATH, functools.partial(serve_master_keys, host.instances))
     LeaseServer(host.leases.answer_request).add_routes(application)
     ImportRoutes(host).add_routes(application)
     await host.start_supervisors()

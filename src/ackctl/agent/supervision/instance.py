@@ -212,7 +212,8 @@ class Instance:
 
     async def delete_engine_files(self) -> None:
         self.position_file.delete()
-        for directory in (self.engine.context.data_directory, self.engine.context.runtime_directory):
+        context = self.engine.context
+        for directory in (context.data_directory, context.runtime_directory, context.keyring_path.parent):
             if directory.exists():
                 await self.host.deletion_pacer.delete_directory(directory)
 
@@ -314,6 +315,7 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
         cluster_secret=state.configuration.cluster_secret,
         stores_password=state.configuration.stores_password,
         mysqld_path=settings.mysqld_path,
+        keyring_root=Path(settings.keyring_directory) if settings.keyring_directory else None,
         mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,
     )
 

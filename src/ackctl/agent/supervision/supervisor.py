@@ -14,6 +14,7 @@ from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOU
 from ackctl.agent.supervision.provisioning import provision_instance
 from ackctl.agent.takeover.release import observe_released_instance
 from ackctl.agent.timing import Backoff
+from ackctl.agent.transfer.donor_keys import fetch_donor_keys
 from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
@@ -119,6 +120,7 @@ class Supervisor:
         await cut_tail(instance)
         self._deferral_deadline = None
         await instance.prepare_engine()
+        await fetch_donor_keys(instance)
         await instance.engine.start()
         instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
         await self._monitor_process()

@@ -25,9 +25,10 @@ async def check_changed_options(cache: StoreCache, agents: AgentClient, request:
     checks = []
     for name, spec in request.clusters.items():
         record = cluster.record if (cluster := cache.get_existing_cluster(name)) else None
-        previous_options = record.spec.mysql.options if record else {}
-        if spec.engine == "mysql" and spec.mysql.options.items() - previous_options.items():
-            checks.append(checker.find_problem(name, spec.mysql.options, record))
+        previous_options = record.spec.mysql.get_server_options() if record else {}
+        options = spec.mysql.get_server_options()
+        if spec.engine == "mysql" and options.items() - previous_options.items():
+            checks.append(checker.find_problem(name, options, record))
     if problems := [problem for problem in await asyncio.gather(*checks) if problem]:
         raise ValidationError(*problems)
 

@@ -38,6 +38,7 @@ from ackctl.engines.mysql.connection.credentials import (
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession
+from ackctl.engines.mysql.encryption import cloned_keys, keyring
 from ackctl.engines.mysql.log import export, log_tail, logs
 from ackctl.engines.mysql.primary import ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
@@ -111,6 +112,8 @@ class MysqlEngine(Engine):
         if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
             return
         try:
+            await self._process.prepare_keyring()
+            cloned_keys.mark_first_recovery(self.context)
             files.renew_server_uuid(self.context)
             is_empty_recipient = initialization.write_start_options(self.context)
             # An empty recipient has no clients, and shuts itself down after its clone.
@@ -161,6 +164,7 @@ class MysqlEngine(Engine):
             await session.end_threads(
                 await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
             )
+            await cloned_keys.wait_for_checkpoint(session, self.context)
             if self.context.unsynced_marker_path.exists():
                 await finish_batches(session)
             await replication.discard_cloned_channel(session, self.context)
@@ -207,8 +211,8 @@ class MysqlEngine(Engine):
             raise
 
     def _has_shared_keyring(self) -> bool:
-        has_plugin = "early_plugin_load" in files.get_user_options(self.context)
-        return has_plugin or donor.has_global_keyring_manifest(self._process.find_program())
+        options = files.get_user_options(replace(self.context, settings=self._declared_settings))
+        return keyring.has_keyring_for_new_instance(self._process.find_program(), options)
 
     def _prepare_external_restart(self) -> None:
         """The former service of an imported server can start it too, with the same UUID and error log."""
@@ -276,6 +280,8 @@ class MysqlEngine(Engine):
         commit_reader = connection.maintenance.commit_reader
         commit_reader.is_primary = not status.is_read_only
         connection.maintenance.backlog_tuner.add_status(status)
+        if error := self._process.read_data_error():
+            status = msgspec.structs.replace(status, is_log_failed=True, replication_error=error)
         return msgspec.structs.replace(
             status,
             settings=settings,
@@ -492,7 +498,7 @@ class MysqlEngine(Engine):
 
     async def are_markers(self, gtid_set: GtidSet) -> bool:
         async with self._connection.logs.acquire() as session:
-            return await are_markers(session, gtid_set)
+            return await are_markers(session, gtid_set, self.context.keyring_path)
 
     async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
         connection = self._connection
@@ -529,14 +535,24 @@ class MysqlEngine(Engine):
 
     async def find_log_tail(self, order: CutTail) -> LogTail | None:
         log_paths = await asyncio.to_thread(export.list_log_files, self._get_log_base("log_bin"))
-        return await asyncio.to_thread(log_tail.find_log_tail, log_paths[-1], order) if log_paths else None
+        if not log_paths:
+            return None
+        return await asyncio.to_thread(
+            log_tail.find_log_tail, log_paths[-1], self.context.keyring_path, order
+        )
 
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
         program = export.find_mysqlbinlog(self._process.find_program())
         binary_log_base, relay_log_base = map(self._get_log_base, ("log_bin", "relay_log"))
         try:
             await asyncio.to_thread(
-                export.export_transactions, program, binary_log_base, relay_log_base, gtid_set, output_path
+                export.export_transactions,
+                program,
+                binary_log_base,
+                relay_log_base,
+                self.context.keyring_path,
+                gtid_set,
+                output_path,
             )
         except OSError as error:
             raise EngineError(f"cannot export {gtid_set} to output_path={output_path}: {error}") from error

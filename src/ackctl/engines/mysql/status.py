@@ -156,7 +156,9 @@ class StatusReader:
         self.thread_cache = ReplicaThreadCache()
         self._stuck_read_detector = StuckReadDetector()
         self._applier_reader = ApplierReader()
-        self._no_op_reader = NoOpReader(read_earlier_uuids(context), context.runtime_directory)
+        self._no_op_reader = NoOpReader(
+            read_earlier_uuids(context), context.runtime_directory, context.keyring_path
+        )
 
     async def read_status(self, session: Session, *, keeps_readers: bool = False) -> EngineStatus:
         if time.monotonic() >= self._data_size_expiry:

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.config.spec import ClusterSpec, MysqlSettings
+from ackctl.config.spec import ClusterSpec
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.transport.files import create_private_file
 from ackctl.transport.tokens import ensure_token
@@ -31,6 +31,5 @@ def ensure_application_account(directory: Path) -> MysqlAccount:
 def reduce_footprint(spec: ClusterSpec) -> ClusterSpec:
     if spec.engine != "mysql":
         return spec
-    return msgspec.structs.replace(
-        spec, mysql=MysqlSettings({**SMALL_FOOTPRINT_OPTIONS, **spec.mysql.options})
-    )
+    settings = msgspec.structs.replace(spec.mysql, options=SMALL_FOOTPRINT_OPTIONS | spec.mysql.options)
+    return msgspec.structs.replace(spec, mysql=settings)

@@ -23,7 +23,7 @@ class HealthState(Enum):
     START_FAILED = "its start has failed"
     START_STALLED = "its start makes no progress"
     NOT_RUNNING = "it is not running"
-    LOG_FAILED = "it cannot write its log"
+    LOG_FAILED = "it cannot write its log or read its data"
     CONFIGURATION_FAILED = "its agent cannot apply its configuration"
     ACKS_FAILED = f"it has failed as an acker {len(ACK_RETRY_DELAYS) + 1} times; restart it to retry"
     APPLIER_FAILED = "its applier makes no progress"
@@ -67,7 +67,7 @@ def assess_health(cluster: ClusterEvidence, instance: InstanceRecord) -> Health:
     if state is not InstanceState.RUNNING:
         return Health(HealthState.NOT_RUNNING, f"{state} ({error})" if error else state)
     if observation.is_log_failed:
-        return Health(HealthState.LOG_FAILED)
+        return Health(HealthState.LOG_FAILED, error)
     if instance is cluster.primary or instance.is_leaving:
         return HEALTHY
     return _assess_replica(cluster, instance, observation)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Mapping
-from pathlib import Path
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
@@ -12,6 +11,7 @@ from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.encryption.monitor import ENCRYPTION_FLAG
 from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 
 POLL_INTERVAL = 2.0
@@ -21,13 +21,12 @@ MAX_SCAN_SHARE = 0.002
 MAX_SCAN_INTERVAL = 60.0
 MIN_PACKET_SIZE = 2 * 1024**2
 
-_ENCRYPTION_FLAG = 1 << 13
 _OBSTACLE_QUERIES = f"""
     SELECT @@global.max_allowed_packet AS packet_size;
     SELECT name AS name, path AS path FROM information_schema.innodb_tablespaces_brief
         WHERE path LIKE '/%.ibd' AND LEFT(path, CHAR_LENGTH(@@datadir)) != @@datadir LIMIT 1;
     SELECT name AS name FROM information_schema.innodb_tablespaces_brief
-        WHERE CAST(flag AS UNSIGNED) & {_ENCRYPTION_FLAG} LIMIT 1
+        WHERE CAST(flag AS UNSIGNED) & {ENCRYPTION_FLAG} LIMIT 1
 """
 _DONOR_OPTIONS = {"innodb_redo_log_capacity", "clone_donor_timeout_after_network_failure"}
 
@@ -44,15 +43,9 @@ async def find_clone_precondition_error(session: Session, *, has_shared_keyring:
     if encrypted and not has_shared_keyring:
         return (
             f"tablespace {encrypted[0]['name']} is encrypted, and a new instance has no keyring; "
-            "load one in the global manifest mysqld.my on every host"
+            "set mysql.encryption = true"
         )
     return None
-
-
-def has_global_keyring_manifest(program: str) -> bool:
-    """A manifest that only refers to the one in the data directory gives a new instance no keyring."""
-    path = Path(program).with_name("mysqld.my")
-    return path.exists() and b"component_keyring" in path.read_bytes()
 
 
 async def ensure_relay_privilege(session: Session) -> None:

@@ -17,6 +17,7 @@ from ackctl.engines.mysql.configuration.options import (
     REPLICATION_OPTIONS,
     SERVER_ID_OFFSET,
     UNLIMITED_CONNECTIONS,
+    is_option_enabled,
     is_option_permitted,
     normalize_option_name,
     validate_mysql_options,
@@ -30,6 +31,7 @@ from ackctl.engines.mysql.connection.credentials import (
     derive_password,
     get_instance_number,
 )
+from ackctl.engines.mysql.encryption.keyring import get_linked_options
 from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.files import sync_directory, write_private_file
@@ -142,9 +144,16 @@ def get_user_options(context: InstanceContext) -> dict[str, str]:
         validate_mysql_options(context.settings.options)
     except ValueError as error:
         raise EngineError(str(error)) from None
-    options = {normalize_option_name(name): value for name, value in context.settings.options.items()}
+    declared_options = context.settings.get_server_options()
+    options = {normalize_option_name(name): value for name, value in declared_options.items()}
     imported_server = load_imported_server(context.runtime_directory)
     return imported_server.add_own_options(options) if imported_server else options
+
+
+def get_server_options(context: InstanceContext) -> dict[str, str]:
+    """Return the user's options, with those that only this imported server has."""
+    imported_server = load_imported_server(context.runtime_directory)
+    return get_user_options(context) | (imported_server.options if imported_server else {})
 
 
 def get_default_options(context: InstanceContext) -> dict[str, str]:
@@ -193,6 +202,7 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
         # mysqld resolves this against datadir. An absolute path could exceed the limit of sun_path.
         "socket": os.path.relpath((directory / SOCKET_NAME).resolve(), context.data_directory.resolve()),
         **fixed_options,
+        **get_linked_options(context),
     }
     write_option_file(directory / OPTION_FILE_NAME, "mysqld", options)
 
@@ -259,7 +269,7 @@ def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
         for match in _OPTION_LINE_PATTERN.finditer((directory / OPTION_FILE_NAME).read_text())
     }
     # Only the empty recipient of a clone reads clone_max_concurrency.
-    fixed_names = {"clone_max_concurrency", *_get_fixed_options(context)}
+    fixed_names = {"clone_max_concurrency", *_get_fixed_options(context), *get_linked_options(context)}
     options = get_user_options(context)
     defaults = get_default_options(context) | {
         "ssl_cert": str(directory / CERTIFICATE_NAME),
@@ -304,6 +314,9 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
         f"ALTER USER {ROOT_USER}@localhost IDENTIFIED BY '{derive_password(context, ROOT_USER)}'",
         *list_account_statements(context),
     ]
+    if is_first_copy and is_option_enabled(get_user_options(context), "default_table_encryption"):
+        # An initialization ignores the option. The histograms in the tablespace mysql hold values of rows.
+        statements += ["SET default_table_encryption = ON", "ALTER TABLESPACE mysql ENCRYPTION = 'Y'"]
     if is_first_copy:
         statements += [
             *MARKER_TABLE_STATEMENTS,

@@ -9,6 +9,7 @@ from pathlib import Path
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.options import normalize_option_name, validate_mysql_options
 from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.encryption.keyring import find_keyring_conflict
 
 _EXTENSION_VARIABLE_QUERY = """
     SELECT variable_name AS name FROM performance_schema.global_variables;
@@ -35,6 +36,8 @@ def find_option_error(program: str, options: Mapping[str, str], known_names: Col
     except ValueError as error:
         return str(error)
     options = {normalize_option_name(name): value for name, value in options.items()}
+    if conflict := find_keyring_conflict(program, options):
+        return conflict
     options = {f"loose_{name}" if name in known_names else name: value for name, value in options.items()}
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, files.OPTION_FILE_NAME)

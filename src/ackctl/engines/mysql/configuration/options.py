@@ -5,6 +5,8 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
+from ackctl.config.spec import ENCRYPTION_OPTION_NAMES
+
 DURABILITY_OPTIONS = {
     "rpl_semi_sync_source_timeout": str(2**64 - 1),
     "rpl_semi_sync_source_wait_no_replica": "ON",
@@ -96,7 +98,6 @@ _REASONS_BY_PATTERN = {
             "replica_exec_mode|server_id|server_id_bits|innodb_force_recovery|innodb_read_only",
         ]
     ): "each copy must hold exactly the transactions that its GTID set names",
-    "binlog_encryption": "mysqlbinlog could not export errant transactions",
     "relay_log_space_limit": "a replica that reaches the limit stops acking while it appears connected",
     (
         "basedir|datadir|port|bind_address|networking|socket|pid_file|log_error|log_error_services|user"
@@ -153,6 +154,14 @@ def validate_mysql_options(options: Mapping[str, str]) -> None:
     names = set(map(normalize_option_name, options))
     if 0 < len(missing_names := [name for name in TLS_OPTION_NAMES if name not in names]) < 3:
         raise ValueError(f"mysql.options lacks {', '.join(missing_names)}; set all three TLS options or none")
+
+
+def is_option_enabled(options: Mapping[str, str], name: str) -> bool:
+    return options.get(name, options.get(f"loose_{name}", "OFF")).upper() in ("ON", "TRUE", "1", "")
+
+
+def needs_keyring(options: Mapping[str, str]) -> bool:
+    return any(is_option_enabled(options, name) for name in ENCRYPTION_OPTION_NAMES)
 
 
 def is_option_permitted(name: str) -> bool:

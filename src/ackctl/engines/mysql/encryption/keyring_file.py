@@ -11,6 +11,10 @@ Entries = dict[tuple[str, str], dict[str, object]]
 """The file's elements, by owner and key ID."""
 
 
+class DamagedKeyringError(EngineError):
+    pass
+
+
 def _parse_entries(content: bytes) -> Entries:
     elements = json.loads(content)["elements"] if content else []
     return {(element["user"], element["data_id"]): element for element in elements}
@@ -28,7 +32,7 @@ def read_entries(path: Path) -> Entries:
         except (ValueError, KeyError, TypeError) as error:
             cause = error
     if cause:
-        raise EngineError(f"the keyring {path} is damaged: {cause!r}")
+        raise DamagedKeyringError(f"the keyring {path} is damaged: {cause!r}")
     return {}
 
 

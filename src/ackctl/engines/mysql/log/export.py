@@ -1,16 +1,22 @@
 """Exports transactions as the SQL that `mysqlbinlog` prints, which `mysql` can replay."""
 
+import contextlib
 import os
 import re
 import shutil
 import subprocess
-import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import BinaryIO
+from subprocess import PIPE
+from typing import IO
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.encryption.export_files import create_export
+from ackctl.engines.mysql.encryption.log_files import open_log
 from ackctl.protocol.gtid import GtidSet
 
+_MAGIC_SIZE = 4
 _GTID_PATTERN = re.compile(rb"SET @@SESSION\.GTID_NEXT= '([^']+:[0-9]+)'")
 
 
@@ -25,19 +31,53 @@ def list_log_files(base_path: Path) -> list[Path]:
     return sorted(base_path.parent.glob(f"{base_path.name}.[0-9]*"), key=lambda path: int(path.suffix[1:]))
 
 
+def _feed_logs(log_paths: list[Path], keyring_path: Path, pipe: IO[bytes]) -> str:
+    """Write the logs as one, and return the error text if one cannot be read."""
+    try:
+        with contextlib.suppress(BrokenPipeError), pipe:
+            for index, path in enumerate(log_paths):
+                with open_log(path, keyring_path) as log:
+                    log.seek(_MAGIC_SIZE if index else 0)
+                    shutil.copyfileobj(log, pipe)
+    except (EngineError, OSError) as error:
+        return f"{error}\n"
+    return ""
+
+
 def _decode_logs(
-    program: str, log_paths: list[Path], gtid_set: GtidSet, output: BinaryIO
+    program: str,
+    log_paths: list[Path],
+    keyring_path: Path,
+    gtid_set: GtidSet,
+    write_line: Callable[[bytes], object],
 ) -> tuple[GtidSet, str]:
-    """Return the transactions written to `output`, and the error text if mysqlbinlog failed."""
-    command = [program, "--no-defaults", "--verbose", f"--include-gtids={gtid_set}", *map(str, log_paths)]
-    result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True, check=False)
-    output.seek(0)
-    gtids = [match[1].decode() for line in output if (match := _GTID_PATTERN.match(line))]
-    return GtidSet.parse(",".join(gtids)), result.stderr if result.returncode else ""
+    """Return the transactions passed to `write_line`, and the error text if mysqlbinlog failed."""
+    command = [program, "--no-defaults", "--verbose", f"--include-gtids={gtid_set}", "-"]
+    # mysqlbinlog buffers a large event in a temporary file, which must not reach a disk in clear text.
+    environment = os.environ | ({"TMPDIR": "/dev/shm"} if keyring_path.exists() else {})
+    with (
+        ThreadPoolExecutor() as executor,
+        subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, env=environment) as child,
+    ):
+        assert child.stdin and child.stdout and child.stderr
+        read_error = executor.submit(_feed_logs, log_paths, keyring_path, child.stdin)
+        error_output = executor.submit(child.stderr.read)
+        gtids = []
+        for line in child.stdout:
+            write_line(line)
+            if match := _GTID_PATTERN.match(line):
+                gtids.append(match[1].decode())
+        error = read_error.result() + (error_output.result().decode(errors="replace") if child.wait() else "")
+    return GtidSet.parse(",".join(gtids)), error
 
 
 def export_transactions(
-    program: str, binary_log_base: Path, relay_log_base: Path, gtid_set: GtidSet, output_path: Path
+    program: str,
+    binary_log_base: Path,
+    relay_log_base: Path,
+    keyring_path: Path,
+    gtid_set: GtidSet,
+    output_path: Path,
 ) -> None:
     """Search the binary logs from the newest to the oldest, and then the relay logs."""
     # A transaction can span relay log files, so those are decoded together.
@@ -45,25 +85,21 @@ def export_transactions(
     relay_log_paths = list_log_files(relay_log_base)
     batches += [relay_log_paths] if relay_log_paths else []
     missing_set, errors = gtid_set, ""
-    with tempfile.TemporaryDirectory(dir=output_path.parent) as part_directory:
-        part_paths: list[Path] = []
-        for batch in batches:
-            if not missing_set:
-                break
-            part_path = Path(part_directory, batch[0].name)
-            with part_path.open("w+b") as part:
-                found_set, error = _decode_logs(program, batch, missing_set, part)
-            missing_set -= found_set
-            errors += error
-            if found_set:
-                part_paths.insert(len(part_paths) if batch is relay_log_paths else 0, part_path)
-        # A crash can leave a truncated last event, which matters only if a transaction is missing.
-        if missing_set and errors:
-            raise EngineError(f"mysqlbinlog could not export {missing_set}: {errors.strip()}")
-        with output_path.open("wb") as output:
-            output.write(f"# Requested: {gtid_set}\n# No longer in any log: {missing_set}\n".encode())
-            for part_path in part_paths:
-                with part_path.open("rb") as part:
-                    shutil.copyfileobj(part, output)
-            output.flush()
-            os.fsync(output.fileno())
+    parts: list[tuple[list[Path], GtidSet]] = []
+    for batch in batches:
+        if not missing_set:
+            break
+        found_set, error = _decode_logs(program, batch, keyring_path, missing_set, lambda _: None)
+        missing_set -= found_set
+        errors += error
+        if found_set:
+            parts.insert(len(parts) if batch is relay_log_paths else 0, (batch, found_set))
+    # A crash can leave a truncated last event, which matters only if a transaction is missing.
+    if missing_set and errors:
+        raise EngineError(f"mysqlbinlog could not export {missing_set}: {errors.strip()}")
+    with create_export(output_path, keyring_path) as write_output:
+        write_output(f"# Requested: {gtid_set}\n# No longer in any log: {missing_set}\n".encode())
+        for batch, found_set in parts:
+            written_set, error = _decode_logs(program, batch, keyring_path, found_set, write_output)
+            if written_set != found_set:
+                raise EngineError(f"mysqlbinlog could not export {found_set - written_set}: {error.strip()}")

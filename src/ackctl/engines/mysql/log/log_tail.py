@@ -17,10 +17,9 @@ from typing import BinaryIO
 import zstandard
 
 from ackctl.engines.interface import EngineError, LogTail
+from ackctl.engines.mysql.encryption.log_files import get_header_size, open_log
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import CutTail
-
-READ_BUFFER_SIZE = 1024**2
 
 _MAGIC = b"\xfebin"
 _EVENT_HEADER = struct.Struct("<4xB4xI6x")
@@ -45,13 +44,13 @@ _ROW_TRANSACTION_STATEMENTS = (b"BEGIN", b"SAVEPOINT ")
 _DESCRIPTIONS_BY_STATEMENT = {b"XA ": "an XA transaction", b"COMMIT": "a non-transactional or empty change"}
 
 
-def find_log_tail(log_path: Path, order: CutTail) -> LogTail | None:
+def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail | None:
     """The tail has a `cut_error` unless it consists of row changes in transactional tables."""
     scan = _TailScan(order)
-    with log_path.open("rb", buffering=READ_BUFFER_SIZE) as log:
+    with open_log(log_path, keyring_path) as log:
         header = log.read(_FILE_FLAGS_OFFSET + 1)
         if not header.startswith(_MAGIC):
-            raise EngineError(f"{log_path} is encrypted or damaged")
+            raise EngineError(f"{log_path} is damaged")
         for offset, event_type, size in _iterate_events(log):
             scan.add_event(log, offset, event_type, size)
     if scan.last_number < scan.first_number:
@@ -63,7 +62,7 @@ def find_log_tail(log_path: Path, order: CutTail) -> LogTail | None:
         scan.create_prefix(scan.committed_number),
         scan.cut_error and f"the tail of {log_path} {scan.cut_error}",
         path=str(log_path),
-        offset=scan.offset,
+        offset=get_header_size(log_path) + scan.offset,
     )
 
 

@@ -51,10 +51,12 @@ class MarkerWriter:
         return gtid_set
 
 
-async def are_markers(session: Session, gtid_set: GtidSet) -> bool:
+async def are_markers(session: Session, gtid_set: GtidSet, keyring_path: Path) -> bool:
     index_path = Path(await session.read_value("SELECT @@log_bin_index"))
     for gtid in gtid_set.iterate_gtids():
-        events = await read_events_after_gtid(session, index_path, gtid, 2 * len(_MARKER_EVENT_TYPES))
+        events = await read_events_after_gtid(
+            session, index_path, keyring_path, gtid, 2 * len(_MARKER_EVENT_TYPES)
+        )
         events = [event for event in events if event["Event_type"] not in _OPTIONAL_EVENT_TYPES]
         if [event["Event_type"] for event in events[: len(_MARKER_EVENT_TYPES)]] != _MARKER_EVENT_TYPES:
             return False

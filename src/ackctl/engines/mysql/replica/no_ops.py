@@ -11,6 +11,7 @@ from pathlib import Path
 from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Row, Session
+from ackctl.engines.mysql.encryption.log_files import open_log
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.transport.files import write_private_file
 
@@ -36,7 +37,8 @@ def is_no_op_statement(statement: str) -> bool:
 class NoOpReader:
     """Finds the no-ops that a replica has logged under its own UUIDs. Valid for one run of the server."""
 
-    def __init__(self, earlier_uuids: list[str], runtime_directory: Path) -> None:
+    def __init__(self, earlier_uuids: list[str], runtime_directory: Path, keyring_path: Path) -> None:
+        self._keyring_path = keyring_path
         self.no_op_set = EMPTY_GTID_SET
         self._examined_numbers = dict.fromkeys(earlier_uuids, 0)
         self._cache_path = runtime_directory / CACHE_FILE_NAME
@@ -55,7 +57,9 @@ class NoOpReader:
             last_number = intervals[-1][1]
             for number in range(last_number, self._examined_numbers[origin], -1):
                 gtid = (origin, number)
-                if gtid not in self._cached_set and not await _is_no_op(session, index_path, gtid):
+                if gtid not in self._cached_set and not await _is_no_op(
+                    session, index_path, self._keyring_path, gtid
+                ):
                     break
                 self.no_op_set |= GtidSet.from_intervals([(origin, number, number)])
             self._examined_numbers[origin] = last_number
@@ -66,33 +70,34 @@ class NoOpReader:
                 await asyncio.to_thread(write_private_file, self._cache_path, str(self._cached_set))
 
 
-async def _is_no_op(session: Session, index_path: Path, gtid: tuple[str, int]) -> bool:
-    events = await read_events_after_gtid(session, index_path, gtid, 1)
+async def _is_no_op(session: Session, index_path: Path, keyring_path: Path, gtid: tuple[str, int]) -> bool:
+    events = await read_events_after_gtid(session, index_path, keyring_path, gtid, 1)
     return any(event["Event_type"] == "Query" and is_no_op_statement(event["Info"]) for event in events)
 
 
 async def read_events_after_gtid(
-    session: Session, index_path: Path, gtid: tuple[str, int], event_count: int
+    session: Session, index_path: Path, keyring_path: Path, gtid: tuple[str, int], event_count: int
 ) -> list[Row]:
     paths = [index_path.parent / line for line in index_path.read_text().splitlines()]
     while len(paths) > 1:
         middle = len(paths) // 2
         (previous_gtids,) = await session.execute("SHOW BINLOG EVENTS IN %s LIMIT 1, 1", paths[middle].name)
         paths = paths[:middle] if gtid in GtidSet.parse(previous_gtids["Info"]) else paths[middle:]
-    if (position := await asyncio.to_thread(_find_transaction, paths[0], gtid)) is None:
+    if (position := await asyncio.to_thread(_find_transaction, paths[0], keyring_path, gtid)) is None:
         return []
     return await session.execute(
         "SHOW BINLOG EVENTS IN %s FROM %s LIMIT %s", paths[0].name, position, event_count
     )
 
 
-def _find_transaction(log_path: Path, gtid: tuple[str, int]) -> int | None:
+def _find_transaction(log_path: Path, keyring_path: Path, gtid: tuple[str, int]) -> int | None:
     """Return the position after its GTID event. The search starts at the end, where a recent one is."""
     pattern = uuid.UUID(gtid[0]).bytes + gtid[1].to_bytes(8, "little")
     prefix_size = _GTID_EVENT_PREFIX.size
-    with log_path.open("rb") as file:
-        for start in reversed(range(0, os.fstat(file.fileno()).st_size, SEARCH_CHUNK_SIZE)):
-            chunk = os.pread(file.fileno(), SEARCH_CHUNK_SIZE + prefix_size + len(pattern), start)
+    with open_log(log_path, keyring_path) as file:
+        for start in reversed(range(0, file.seek(0, os.SEEK_END), SEARCH_CHUNK_SIZE)):
+            file.seek(start)
+            chunk = file.read(SEARCH_CHUNK_SIZE + prefix_size + len(pattern))
             if (offset := chunk.rfind(pattern) - prefix_size) >= 0:
                 event_type, size, end_position = _GTID_EVENT_PREFIX.unpack_from(chunk, offset)
                 position = start + offset + int(size)

@@ -72,6 +72,7 @@ async def initialize_directory(
         elif entry := next((path for path in directory.iterdir() if path.name != "lost+found"), None):
             raise EngineError(f"cannot initialize data_directory={directory}: it contains {entry.name}")
         marker_path.touch()
+        await process.prepare_keyring()
         if not is_first_copy:
             (directory / RECIPIENT_MARKER_NAME).touch()
             context = _create_recipient_context(context)

@@ -13,6 +13,7 @@ from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.effective_settings import SettingsReader
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session
+from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
 from ackctl.engines.mysql.primary import allow_list
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.unmanaged_copies import CopyDetector
@@ -51,6 +52,7 @@ class Maintenance:
         self.buffer_pool = BufferPool(session)
         self.backlog_tuner = BacklogTuner(context, session, process.find_process)
         self.commit_reader = commit_reader
+        self.keyring_monitor = KeyringMonitor(context, session)
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
     async def start_tasks(self, control: SerialSession) -> None:
@@ -74,6 +76,8 @@ class Maintenance:
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
                 ("unmanaged_copy", self._find_copies),
                 ("shutdown_guard", self._check_shutdown_guard),
+                ("keyring", lambda: self.keyring_monitor.save_keys(control)),
+                ("encryption", self.keyring_monitor.find_clear_tablespaces),
                 ("commit_histogram", self.commit_reader.update_histogram),
             )
         }
@@ -103,6 +107,7 @@ class Maintenance:
         if settings != self._settings_reader.settings:
             context = replace(self._context, settings=settings)
             self._settings_reader = SettingsReader(context)
+            self.keyring_monitor.settings = settings
             self.events.declare_scheduler(is_on=is_scheduler_declared_on(context))
 
     async def read_settings(self, session: Session) -> SettingsReport:

@@ -15,8 +15,14 @@ import psutil
 from asyncmy.constants import ER
 
 from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
-from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME, OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.configuration.files import (
+    ERROR_LOG_NAME,
+    OPTION_FILE_NAME,
+    SOCKET_NAME,
+    get_server_options,
+)
 from ackctl.engines.mysql.connection.sessions import StatementError
+from ackctl.engines.mysql.encryption.keyring import get_linked_program, prepare_keyring
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -34,6 +40,8 @@ _SHUTDOWN_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-0(13172|11086|1
 _ABORT_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-010119\]")
 """A failed start waits for the exit of the signal thread."""
 _STORAGE_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
+_DATA_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[\w+\] \[MY-0(?:12226|12351)\] \[InnoDB\] (.*)")
+"""A tablespace's master key or file is missing. The server starts, and serves its other tables."""
 _READY_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010931\]")
 
 
@@ -60,6 +68,7 @@ class ServerProcess:
         self._has_logged_shutdown = False
         self._is_ready = False
         self._storage_error: str | None = None
+        self._data_error: str | None = None
         self._login_refusal: str | None = None
         self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
@@ -69,8 +78,12 @@ class ServerProcess:
             return self._imported_server.program
         return resolve_program(self._context.mysqld_path)
 
+    async def prepare_keyring(self) -> None:
+        options = get_server_options(self._context)
+        await asyncio.to_thread(prepare_keyring, self._context, self.find_program(), options)
+
     def get_command(self) -> list[str]:
-        return [self.find_program(), self._option_file_argument]
+        return [get_linked_program(self._context) or self.find_program(), self._option_file_argument]
 
     def spawn(self, *arguments: str, is_guarded: bool = False) -> "subprocess.Popen[bytes]":
         command = [*self.get_command(), *arguments]
@@ -81,7 +94,7 @@ class ServerProcess:
         self._error_log_offset = 0
         self.guard.remove_files()
         self._has_logged_shutdown = self._is_ready = False
-        self._storage_error = self._login_refusal = None
+        self._storage_error = self._data_error = self._login_refusal = None
         # mysqld refuses to start if the PID in a stale lock file has been reused.
         Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
         with self._error_log_path.open("ab") as error_log:
@@ -144,10 +157,15 @@ class ServerProcess:
                 ]
                 if starts:
                     self._error_log_offset, self._has_logged_shutdown = starts[-1], False
+                    self._data_error = None
 
     def read_storage_error(self) -> str | None:
         self._read_shutdown_flag()
         return self._storage_error
+
+    def read_data_error(self) -> str | None:
+        self._read_shutdown_flag()
+        return self._data_error
 
     def read_errors(self) -> str:
         """Return the first errors of the last run, which name the cause of a failed start."""
@@ -218,6 +236,8 @@ class ServerProcess:
             if _ABORT_PATTERN.search(new_text):
                 self.guard.permit_shutdown()
             self._is_ready |= _READY_PATTERN.search(new_text) is not None
+            if match := _DATA_ERROR_PATTERN.search(new_text):
+                self._data_error = f"a tablespace is unreadable: {match[1].decode(errors='replace')}"
             if self._storage_error is None and (match := _STORAGE_ERROR_PATTERN.search(new_text)):
                 self._storage_error = match[1].decode(errors="replace")
         # The statement SHUTDOWN is logged before its signal is sent.

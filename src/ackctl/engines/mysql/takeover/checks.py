@@ -36,7 +36,6 @@ _REQUIRED_VALUES = {
     "log_bin": "ON",
     "log_replica_updates": "ON",
     "binlog_format": "ROW",
-    "binlog_encryption": "OFF",
     "relay_log_space_limit": "0",
     "replica_skip_errors": "OFF",
     "replica_exec_mode": "STRICT",

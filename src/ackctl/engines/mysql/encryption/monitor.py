@@ -1,0 +1,127 @@
+"""Keeps each key of a running server on disk, in the instance's own keyring."""
+
+import asyncio
+import contextlib
+import os
+import time
+from pathlib import Path
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.clients.locks import require_no_backup_lock
+from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.encryption import keyring_file
+from ackctl.engines.mysql.encryption.installation import FILE_COMPONENT
+from ackctl.engines.mysql.encryption.keyring import ensure_keyring_directory
+from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.transport.files import sync_directory
+
+MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL = 2.0, 60.0
+MAX_SCAN_SHARE = 0.002
+"""The part of the time that the search for clear tablespaces may take. It reads a row for each one."""
+ENCRYPTION_FLAG = 1 << 13
+
+_STATUS_QUERY = (
+    "SELECT status_key AS name, status_value AS value FROM performance_schema.keyring_component_status"
+)
+_KEY_QUERY = "SELECT COALESCE(key_owner, '') AS owner, key_id AS id FROM performance_schema.keyring_keys"
+_CLEAR_TABLESPACE_QUERY = f"""
+    SELECT name AS name FROM information_schema.innodb_tablespaces_brief
+        WHERE NOT CAST(flag AS UNSIGNED) & {ENCRYPTION_FLAG} AND path LIKE '%.ibd'
+        AND name NOT IN ('ackctl/markers', 'sys/sys_config') ORDER BY name
+"""
+_LISTED_KEY_ID_LENGTH = 64
+"""performance_schema truncates a longer ID."""
+
+
+class KeyringMonitor:
+    """Valid for one run of a server. One that the agent has not started yet can use a shared file."""
+
+    def __init__(self, context: InstanceContext, session: SerialSession) -> None:
+        self.settings = context.settings
+        self._context = context
+        self._session = session
+        self._is_inspected = False
+        self._server_path: Path | None = None
+        self._saved_identity: tuple[int, int] | None = None
+        self._next_scan_at = 0.0
+        self._clear_names: list[str] = []
+
+    async def save_keys(self, control: SerialSession) -> list[str]:
+        if not self._is_inspected:
+            await self._inspect_component()
+        if (path := self._server_path) is None or (identity := _read_identity(path)) == self._saved_identity:
+            return []
+        if await self._has_unsaved_keys(path):
+            async with control.acquire() as session:
+                await _rewrite_keyring(session, path)
+            # The rewrite must not cause another one.
+            identity = _read_identity(path)
+            await asyncio.to_thread(self._save_entries, path)
+        self._saved_identity = identity
+        return []
+
+    async def _inspect_component(self) -> None:
+        async with self._session.acquire() as session:
+            status = {row["name"]: row["value"] for row in await session.execute(_STATUS_QUERY)}
+        if (status.get("Component_name"), status.get("Component_status")) == (FILE_COMPONENT, "Active"):
+            await asyncio.to_thread(ensure_keyring_directory, self._context, Path(status["Data_file"]))
+            self._server_path = self._context.data_directory / status["Data_file"]
+        self._is_inspected = True
+
+    async def _has_unsaved_keys(self, path: Path) -> bool:
+        """A key that exists before and after the read of the file was not being created or removed."""
+        async with self._session.acquire() as session:
+            earlier_keys = await _list_keys(session)
+            saved_entries = await asyncio.to_thread(self._save_entries, path)
+            saved_keys = {(owner, key_id[:_LISTED_KEY_ID_LENGTH]) for owner, key_id in saved_entries}
+            return bool((earlier_keys & await _list_keys(session)) - saved_keys)
+
+    def _save_entries(self, server_path: Path) -> keyring_file.Entries:
+        own_path = self._context.keyring_path
+        entries = {}
+        with contextlib.suppress(keyring_file.DamagedKeyringError):
+            entries = keyring_file.read_entries(server_path)
+        if server_path.resolve() != own_path.resolve():
+            keyring_file.add_entries(own_path, entries)
+            return keyring_file.read_entries(own_path)
+        if entries:
+            with own_path.open("rb") as file:
+                os.fsync(file.fileno())
+            sync_directory(own_path.parent)
+        return entries
+
+    async def find_clear_tablespaces(self) -> list[str]:
+        if not (isinstance(self.settings, MysqlSettings) and self.settings.encryption):
+            return []
+        if (started_at := time.monotonic()) >= self._next_scan_at:
+            async with self._session.acquire() as session:
+                self._clear_names = [row["name"] for row in await session.execute(_CLEAR_TABLESPACE_QUERY)]
+            interval = (time.monotonic() - started_at) / MAX_SCAN_SHARE
+            self._next_scan_at = started_at + min(max(interval, MIN_SCAN_INTERVAL), MAX_SCAN_INTERVAL)
+        return [
+            f"tablespace {name} is not encrypted; alter it with ENCRYPTION = 'Y' on the primary"
+            for name in self._clear_names[:1]
+        ]
+
+
+def _read_identity(path: Path) -> tuple[int, int]:
+    with contextlib.suppress(FileNotFoundError):
+        status = path.stat()
+        return status.st_ctime_ns, status.st_size
+    return 0, 0
+
+
+async def _list_keys(session: Session) -> set[tuple[str, str]]:
+    return {(row["owner"], row["id"]) for row in await session.execute(_KEY_QUERY)}
+
+
+async def _rewrite_keyring(session: Session, path: Path) -> None:
+    """A new master key makes the server write all its keys. Those of other servers are then added again."""
+    other_entries = {}
+    with contextlib.suppress(keyring_file.DamagedKeyringError):
+        other_entries = await asyncio.to_thread(keyring_file.read_entries, path)
+    await require_no_backup_lock(session)
+    async with suspend_super_read_only(session):
+        await session.execute("ALTER INSTANCE ROTATE INNODB MASTER KEY")
+    await asyncio.to_thread(keyring_file.add_entries, path, other_entries)
