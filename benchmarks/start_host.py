@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from ackctl.lab.local.mysql import ensure_application_account, get_bootstrap_path
 from ackctl.lab.tools import find_program
-from ackctl.transport.certificates import create_authority, issue_certificate
+from ackctl.transport.authority import create_authority, issue_certificate
 from ackctl.transport.files import write_private_file
 
 SECRET_VARIABLE = "ACKCTL_BENCHMARK_SECRET"

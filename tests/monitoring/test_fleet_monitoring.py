@@ -25,7 +25,7 @@ from ackctl.lab.local.nodes import ACKCTL_COMMAND
 from ackctl.lab.waiting import wait_until
 from ackctl.store import StoreSettings
 from ackctl.transport.addresses import parse_address
-from ackctl.transport.certificates import create_authority, issue_certificate
+from ackctl.transport.authority import create_authority, issue_certificate
 from ackctl.transport.client import create_session
 from ackctl.transport.settings import SecuritySettings
 from benchmarks.clients.applications import run_threads

@@ -9,7 +9,7 @@ from pathlib import Path
 from ackctl.lab.tools import find_program
 from ackctl.lab.waiting import wait_until
 from ackctl.store import StoreSettings
-from ackctl.transport.certificates import create_authority, issue_certificate
+from ackctl.transport.authority import create_authority, issue_certificate
 
 
 def choose_free_ports(port_count: int) -> list[int]:

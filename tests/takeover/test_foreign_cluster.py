@@ -12,7 +12,7 @@ from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
-from ackctl.transport.certificates import create_authority, issue_certificate
+from ackctl.transport.authority import create_authority, issue_certificate
 from tests.support.adoption import read_findings, run_adopt
 from tests.support.foreign_cluster import (
     APP_PASSWORD,

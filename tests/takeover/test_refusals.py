@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from ackctl.lab.waiting import wait_until
-from ackctl.transport.certificates import create_authority, issue_certificate
+from ackctl.transport.authority import create_authority, issue_certificate
 from tests.support.adoption import read_findings, run_adopt
 from tests.support.foreign_cluster import (
     TIMEOUT,

@@ -12,7 +12,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from ackctl.transport.addresses import parse_address, require_tls_beyond_loopback
-from ackctl.transport.certificates import create_authority, issue_certificate
+from ackctl.transport.authority import create_authority, issue_certificate
 from ackctl.transport.client import create_session, get_base_url
 from ackctl.transport.server import create_application, get_caller, start_server
 from ackctl.transport.settings import SecuritySettings, SettingsError, load_settings

@@ -30,8 +30,9 @@ from ackctl.api.types import (
 )
 from ackctl.transport.addresses import parse_address, require_tls_beyond_loopback
 from ackctl.transport.headers import create_headers
+from ackctl.transport.reloading import FileBackedValue
 from ackctl.transport.settings import SecuritySettings, SettingsError, load_settings
-from ackctl.transport.tls import create_client_context
+from ackctl.transport.tls import create_context
 
 CONFIG_VARIABLE = "ACKCTL_CONFIG"
 PROBE_TIMEOUT = 1.0
@@ -79,8 +80,15 @@ class Client:
         for address in settings.controllers:
             require_tls_beyond_loopback(address, tls)
         self._settings = settings
-        self._headers = create_headers(settings.security) | {"Content-Type": "application/json"}
-        self._ssl_context = create_client_context(tls) if tls else None
+        # A command that waits for a resize can outlast a rotation.
+        self._credentials = FileBackedValue(
+            (settings.security.token_file, *(msgspec.structs.astuple(tls) if tls else ())),
+            lambda: (
+                create_headers(settings.security) | {"Content-Type": "application/json"},
+                create_context(ssl.PROTOCOL_TLS_CLIENT, tls) if tls else None,
+            ),
+            is_logged=False,
+        )
         self._preferred_index = 0
 
     def call(
@@ -144,9 +152,10 @@ class Client:
         self, address: str, route: Route[RequestT, ResponseT], request: RequestT, timeout: float
     ) -> tuple[int, bytes]:
         host, port = parse_address(address)
+        headers, ssl_context = self._credentials.get_value()
         connection = (
-            http.client.HTTPSConnection(host, port, timeout=PROBE_TIMEOUT, context=self._ssl_context)
-            if self._ssl_context
+            http.client.HTTPSConnection(host, port, timeout=PROBE_TIMEOUT, context=ssl_context)
+            if ssl_context
             else http.client.HTTPConnection(host, port, timeout=PROBE_TIMEOUT)
         )
         try:
@@ -158,9 +167,9 @@ class Client:
                 connection.connect()
             connection.sock.settimeout(timeout)
             if route.method == "GET":
-                connection.request("GET", f"{route.path}?{_encode_query(request)}", headers=self._headers)
+                connection.request("GET", f"{route.path}?{_encode_query(request)}", headers=headers)
             else:
-                connection.request("POST", route.path, msgspec.json.encode(request), self._headers)
+                connection.request("POST", route.path, msgspec.json.encode(request), headers)
             response = connection.getresponse()
             return response.status, response.read()
         finally:

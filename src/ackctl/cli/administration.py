@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import timedelta
 from pathlib import Path
 
 import click
@@ -15,14 +14,6 @@ from ackctl.store.interface import StoreError
 
 _controller_config_option = click.option(
     "--config", type=PATH, required=True, metavar="FILE", help="Controller settings."
-)
-_authority_option = click.option(
-    "--dir",
-    "directory",
-    type=PATH,
-    required=True,
-    metavar="DIR",
-    help="The directory of the certificate authority.",
 )
 
 
@@ -80,42 +71,6 @@ def print_completion_script(context: click.Context, shell: str) -> None:
     from click.shell_completion import shell_complete
 
     shell_complete(context.find_root().command, {}, "ackctl", "_ACKCTL_COMPLETE", f"{shell}_source")
-
-
-@click.group("certificates")
-def certificates_group() -> None:
-    """Create the certificates for mutual TLS."""
-
-
-@certificates_group.command("init")
-@_authority_option
-def initialize_authority(directory: Path) -> None:
-    """Create a certificate authority: ca.pem and ca.key."""
-    from ackctl.transport.certificates import create_authority
-
-    click.echo(f"created {create_authority(directory)}; keep ca.key off the database hosts")
-
-
-@certificates_group.command("issue")
-@click.argument("name")
-@_authority_option
-@click.option(
-    "--host", "hosts", multiple=True, metavar="HOST", help="A server's DNS name or IP address. Repeatable."
-)
-@click.option(
-    "--days", type=click.IntRange(1, 3650), default=825, show_default=True, help="The validity period."
-)
-def create_certificate(name: str, directory: Path, hosts: tuple[str, ...], days: int) -> None:
-    """Create NAME.pem and NAME.key, and print their settings.
-
-    NAME is the holder's identity in the event log. Without --host the certificate is for a client only.
-    """
-    from ackctl.transport.certificates import issue_certificate
-
-    tls = issue_certificate(directory, name, hosts, timedelta(days=days))
-    click.echo("[security.tls]")
-    for key, value in msgspec.structs.asdict(tls).items():
-        click.echo(f"{key} = {render.format_json(value)}")
 
 
 @click.group("store")

@@ -49,7 +49,7 @@ _SECTIONS = {
         "controller": "administration.start_controller",
         "agent": "administration.start_agent",
         "haproxy": "haproxy.follow_backends",
-        "certificates": "administration.certificates_group",
+        "certificates": "certificates.certificates_group",
         "store": "administration.store_group",
         "schema": "administration.print_schema",
         "completion": "administration.print_completion_script",

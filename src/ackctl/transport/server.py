@@ -1,6 +1,8 @@
 """An authenticated aiohttp server."""
 
+import asyncio
 import hmac
+import ssl
 from collections.abc import Collection
 from enum import StrEnum
 
@@ -10,9 +12,10 @@ from msgspec import Struct
 
 from ackctl.transport.addresses import format_address, parse_address, require_tls_beyond_loopback
 from ackctl.transport.headers import USER_HEADER
+from ackctl.transport.reloading import RECHECK_INTERVAL, FileBackedValue
+from ackctl.transport.reloading_tls import ReloadingContext
 from ackctl.transport.settings import SecuritySettings, SettingsError
-from ackctl.transport.tls import create_server_context
-from ackctl.transport.tokens import ensure_token
+from ackctl.transport.tokens import ensure_token, read_tokens
 
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
 MAX_USER_LENGTH = 64
@@ -30,8 +33,13 @@ class Role(StrEnum):
 
 class Caller(Struct, frozen=True):
     identity: str
-    """The client certificate's common name. Without TLS, "local:" and the unverified user name."""
+    """The certificate's common name. Without TLS, the token's name, or "local:" and the user's."""
     role: Role
+
+
+class _Grant(Struct, frozen=True):
+    role: Role
+    holder: str | None
 
 
 class RunningServer(Struct, frozen=True):
@@ -61,15 +69,11 @@ def create_application(
     Missing token files are generated. The read-only role is refused on every method that can change
     state, and on WebSocket upgrades.
     """
-    roles = {ensure_token(security.token_file): Role.OPERATOR}
-    if security.read_only_token_file is not None:
-        roles[ensure_token(security.read_only_token_file)] = Role.READ_ONLY
-        if len(roles) == 1:
-            raise SettingsError(
-                f"token_file={security.token_file} and "
-                f"read_only_token_file={security.read_only_token_file} hold the same token"
-            )
-    middleware = _create_authentication_middleware(roles, frozenset(public_paths))
+    paths = list(filter(None, (security.token_file, security.read_only_token_file)))
+    for path in paths:
+        ensure_token(path)
+    grants = FileBackedValue(paths, lambda: _read_grants(security))
+    middleware = _create_authentication_middleware(grants, frozenset(public_paths))
     return web.Application(middlewares=[middleware], client_max_size=max_request_bytes)
 
 
@@ -79,7 +83,7 @@ async def start_server(
     """Listen on address. A handler is cancelled when its client disconnects."""
     require_tls_beyond_loopback(address, security.tls)
     host, port = parse_address(address)
-    ssl_context = create_server_context(security.tls) if security.tls else None
+    ssl_context = ReloadingContext(ssl.PROTOCOL_TLS_SERVER, security.tls) if security.tls else None
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.5, handler_cancellation=True)
     await runner.setup()
     try:
@@ -90,20 +94,48 @@ async def start_server(
     return RunningServer(format_address(host, runner.addresses[0][1]), runner)
 
 
-def _create_authentication_middleware(roles: dict[str, Role], public_paths: frozenset[str]) -> Middleware:
+def _read_grants(security: SecuritySettings) -> dict[str, _Grant]:
+    grants = {token: _Grant(Role.OPERATOR, name) for token, name in read_tokens(security.token_file).items()}
+    if security.read_only_token_file is not None:
+        names = read_tokens(security.read_only_token_file)
+        if names.keys() & grants.keys():
+            raise SettingsError(
+                f"token_file={security.token_file} and "
+                f"read_only_token_file={security.read_only_token_file} hold the same token"
+            )
+        grants |= {token: _Grant(Role.READ_ONLY, name) for token, name in names.items()}
+    return grants
+
+
+async def _abort_when_withdrawn(request: web.Request, grants: FileBackedValue[dict[str, _Grant]]) -> None:
+    while (grant := _find_grant(request, grants.get_value())) and grant.role is Role.OPERATOR:
+        await asyncio.sleep(RECHECK_INTERVAL)
+    if request.transport:
+        request.transport.abort()
+
+
+def _create_authentication_middleware(
+    grants: FileBackedValue[dict[str, _Grant]], public_paths: frozenset[str]
+) -> Middleware:
     @web.middleware
     async def authenticate_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.path in public_paths:
             return await handler(request)
-        role = _find_role(request.headers.get(hdrs.AUTHORIZATION, ""), roles)
-        if role is None:
+        if (grant := _find_grant(request, grants.get_value())) is None:
             return _create_unauthorized_response(request)
+        role = grant.role
         is_read = request.method in READ_ONLY_METHODS and hdrs.UPGRADE not in request.headers
         if role is Role.READ_ONLY and not is_read:
             message = f"{request.method} {request.path} requires role=operator; the caller has role={role}"
             return web.json_response({"error": message}, status=403)
-        request[_CALLER_KEY] = Caller(_get_identity(request), role)
-        return await handler(request)
+        request[_CALLER_KEY] = Caller(_get_identity(request, grant), role)
+        if hdrs.UPGRADE not in request.headers:
+            return await handler(request)
+        watcher = asyncio.create_task(_abort_when_withdrawn(request, grants))
+        try:
+            return await handler(request)
+        finally:
+            watcher.cancel()
 
     return authenticate_request
 
@@ -121,7 +153,8 @@ def _create_unauthorized_response(request: web.Request) -> web.Response:
     )
 
 
-def _find_role(authorization: str, roles: dict[str, Role]) -> Role | None:
+def _find_grant(request: web.Request, grants: dict[str, _Grant]) -> _Grant | None:
+    authorization = request.headers.get(hdrs.AUTHORIZATION, "")
     scheme, _, presented_token = authorization.partition(" ")
     is_basic = scheme.lower() == "basic"
     if is_basic:
@@ -131,16 +164,16 @@ def _find_role(authorization: str, roles: dict[str, Role]) -> Role | None:
             return None
     elif scheme.lower() != "bearer":
         return None
-    for token, role in roles.items():
+    for token, grant in grants.items():
         if hmac.compare_digest(token.encode(), presented_token.encode(errors="replace")):
             # A browser adds basic credentials to cross-site requests too, so they never permit a change.
-            return Role.READ_ONLY if is_basic else role
+            return _Grant(Role.READ_ONLY, grant.holder) if is_basic else grant
     return None
 
 
-def _get_identity(request: web.Request) -> str:
+def _get_identity(request: web.Request, grant: _Grant) -> str:
     certificate = request.get_extra_info("peercert")
     if certificate is None:
-        return f"local:{request.headers.get(USER_HEADER, 'unknown')[:MAX_USER_LENGTH]}"
+        return grant.holder or f"local:{request.headers.get(USER_HEADER, 'unknown')[:MAX_USER_LENGTH]}"
     subject = dict(attribute for name in certificate["subject"] for attribute in name)
     return str(subject.get("commonName", f"serial:{certificate['serialNumber']}"))

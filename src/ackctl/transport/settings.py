@@ -16,7 +16,7 @@ class SettingsError(Exception):
 
 
 class TlsSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """PEM files for mutual TLS. Each side verifies the other against ca_file."""
+    """PEM files for mutual TLS. Each side verifies the other against ca_file, and its revocation lists."""
 
     ca_file: str
     certificate_file: str
@@ -27,9 +27,9 @@ class SecuritySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """The credentials of one server or one client."""
 
     token_file: str
-    """A server grants the operator role for this token. A client sends it."""
+    """A server grants the operator role for each token in it. A client sends the first."""
     read_only_token_file: str | None = None
-    """Servers only: this token permits GET and HEAD requests."""
+    """Servers only: these tokens permit GET and HEAD requests."""
     tls: TlsSettings | None = None
     """Required for every address other than loopback."""
 

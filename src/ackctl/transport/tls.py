@@ -5,15 +5,7 @@ import ssl
 from ackctl.transport.settings import SettingsError, TlsSettings
 
 
-def create_server_context(tls: TlsSettings) -> ssl.SSLContext:
-    return _create_context(ssl.PROTOCOL_TLS_SERVER, tls)
-
-
-def create_client_context(tls: TlsSettings) -> ssl.SSLContext:
-    return _create_context(ssl.PROTOCOL_TLS_CLIENT, tls)
-
-
-def _create_context(protocol: int, tls: TlsSettings) -> ssl.SSLContext:
+def create_context(protocol: int, tls: TlsSettings) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     context.verify_mode = ssl.CERT_REQUIRED
@@ -25,4 +17,6 @@ def _create_context(protocol: int, tls: TlsSettings) -> ssl.SSLContext:
             f"cannot load ca_file={tls.ca_file}, certificate_file={tls.certificate_file} "
             f"and key_file={tls.key_file}: {error}"
         ) from error
+    if context.cert_store_stats()["crl"]:
+        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     return context

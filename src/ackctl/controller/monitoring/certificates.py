@@ -1,29 +1,32 @@
 """When the certificates that a controller depends on expire."""
 
+import functools
 from collections.abc import Mapping
 from pathlib import Path
 
-from cryptography import x509
-
 from ackctl.controller.agents.host_stream import HostStream
 from ackctl.controller.settings import ControllerSettings
+from ackctl.transport.authority import TrustBundle
+from ackctl.transport.reloading import FileBackedValue
+
+
+def _read_expiry(path: str) -> float:
+    return min(item.not_valid_after_utc for item in TrustBundle.read_file(Path(path)).authorities).timestamp()
 
 
 class CertificateMonitor:
-    """It reads the files once, because a process keeps using the certificates that it started with."""
-
     def __init__(self, settings: ControllerSettings, streams: Mapping[str, HostStream]) -> None:
         self._streams = streams
-        self._file_expiries: dict[str, float] = {}
         agent_security = settings.agent_security or settings.security
-        for tls in filter(None, (settings.security.tls, agent_security.tls, settings.store.tls)):
-            for path in (tls.ca_file, tls.certificate_file):
-                certificates = x509.load_pem_x509_certificates(Path(path).read_bytes())
-                self._file_expiries[path] = min(item.not_valid_after_utc for item in certificates).timestamp()
+        self._file_expiries = {
+            path: FileBackedValue([path], functools.partial(_read_expiry, path))
+            for tls in filter(None, (settings.security.tls, agent_security.tls, settings.store.tls))
+            for path in (tls.ca_file, tls.certificate_file)
+        }
 
     def get_expiry_times(self) -> dict[str, float]:
         """Return the times by file, and by `agent:HOST` for the certificate that an agent last presented."""
-        return self._file_expiries | {
+        return {path: expiry.get_value() for path, expiry in self._file_expiries.items()} | {
             f"agent:{host}": stream.certificate_expires_at
             for host, stream in self._streams.items()
             if stream.certificate_expires_at is not None
