@@ -10,6 +10,7 @@ from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner import advance_record, tracking
 from tests.support.planned_cluster import PlannedCluster
 
+CLOSED_GATE, DISCONNECTED = {"is_gate_open": False}, {"is_source_connected": False}
 LOST_AGENT = {"is_source_agent_lost": True}
 STALLED_RECEIVER = {"activities": {ActivityKind.RECEIVE: Activity(ActivityState.STALLED)}}
 STALLED_LOG = {"is_log_failed": True, "activities": {ActivityKind.LOG_WRITE: Activity(ActivityState.STALLED)}}
@@ -32,6 +33,9 @@ CASES = {
     "the log stalls": (1, 0, (STALLED_LOG, {}, {}), FAILOVER),
     "the floor needs the stalled primary": (2, 299, (STALLED_LOG, {}, {}), set()),
     "the needed primary stays stalled": (2, 301, (STALLED_LOG, {}, {}), FAILOVER),
+    "the replicas reconnect": (1, 4, (CLOSED_GATE, DISCONNECTED, DISCONNECTED), set()),
+    "only the replicas have lost the primary": (1, 5, (CLOSED_GATE, DISCONNECTED, DISCONNECTED), FAILOVER),
+    "the floor needs the isolated primary": (2, 60, (CLOSED_GATE, DISCONNECTED, DISCONNECTED), set()),
     "one acker is late": (1, 0, (report_late("db-2"), {}, {}), DEGRADATION),
     "every acker is late": (1, 60, (report_late("db-2", "db-3"), {}, {}), set()),
     "an acker exits and the primary reports nothing": (1, 2, ({}, {"state": InstanceState.DOWN}, {}), set()),
@@ -48,6 +52,9 @@ def test_reports_lead_to_the_expected_steps(ack_floor, duration, changes, expect
     }
     record, kinds = cluster.record, set()
     for now in (100, 100 + duration):
+        if primary := observations.get("db-1"):
+            version = record.instances["db-1"].configuration.version
+            observations["db-1"] = replace(primary, accepted_version=version, confirmed_version=version)
         progress = advance_record(record, observations, now, RecordingResources(cluster.resources, now))
         assert not progress.refusals
         record, kinds = progress.record, kinds | {step.kind for step in progress.steps}

@@ -21,6 +21,7 @@ from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.record import (
     Decommission,
+    Degradation,
     Failover,
     Member,
     Recovering,
@@ -115,7 +116,14 @@ RECORD_REFUSALS = [
     Refusal("completed_generation=7", [steps.CompleteResize(7)]),
     Refusal("only a command gives db-2", [set_instance("db-2", request=RequestedRemoval())]),
 ]
+DENIAL, CLOSED_GATE = [steps.StopAcking("db-4", "test")], {"is_gate_open": False}
+DEGRADE = steps.DegradeAckCount(1)
 ACK_COUNT_REFUSALS = [
+    Refusal("count as denied, but may ack", [DEGRADE, set_durability(retiring=frozenset())], DENIAL),
+    Refusal("previous_ack_count=3 exceeds 2", [set_durability(degradation=Degradation(3, frozenset()))]),
+    Refusal("behind a closed gate", [DEGRADE], DENIAL),
+    Refusal("behind a closed gate", [DEGRADE], DENIAL, {"db-1": CLOSED_GATE | UNCONFIRMED}),
+    Refusal("behind a closed gate", [*DENIAL, DEGRADE], reports={"db-1": CLOSED_GATE}),
     Refusal("min_ack_count=2 is outside 1 to ack_count=1", [set_record(ack_count=1)]),
     Refusal("db-1 has ack_count=1, not 2", [configure_primary(ack_count=1)]),
     Refusal("ack_count=1 is below ack_floor=2", [steps.LowerAckCount(1)], [set_spec(ack_floor=2)]),
@@ -171,6 +179,10 @@ ACKER_REFUSALS = [
     Refusal("joins ack_set without", [steps.StartAcking(get_member("db-4"))], REMOVAL, {"db-4": None}),
 ]
 PROMOTION_REFUSALS = [
+    Refusal("only a failover proves unacknowledged_set", [set_durability(unacknowledged_set=HISTORY)]),
+    Refusal(
+        "no quorum proves unacknowledged_set", [replace(PROMOTE, unacknowledged_set=HISTORY)], SWITCHOVER
+    ),
     Refusal("the primary db-1 has an order to cut its log", [CUT_ALL], FAILOVER),
     Refusal("no failover by rule 9 deposes it", [PROMOTE, CUT_ALL], SWITCHOVER),
     Refusal("does not end at the successor's checkpoint", [PROMOTE, CUT_ALL], FAILOVER),
@@ -206,7 +218,7 @@ PROMOTION_REFUSALS = [
     ),
     Refusal("an exposed cluster", [PROMOTE], [set_durability(is_exposed=True), *FAILOVER], {"db-1": None}),
     Refusal(
-        "covered_count=1 of the fenced ackers is below quorum_size=2",
+        "the covered members ['db-2'] are no quorum",
         [PROMOTE],
         FAILOVER,
         {"db-3": None, "db-4": {"held_set": LONGER_HISTORY}},

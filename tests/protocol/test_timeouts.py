@@ -47,7 +47,9 @@ def evaluate_inequalities(t):
         "an acker fails no sooner than a receiver reconnects": t.replication <= t.failure_grace_period,
         "a replica fails before it is replaced": t.failure_grace_period < t.urgent_replacement,
         "the replicas are judged before an agent is given up": t.failure_grace_period < t.agent_return,
+        "a lower K is tried before a failover": t.failure_grace_period < t.primary_isolation,
         "an ordinary failover is never reported as blocked": t.fence + t.grant < t.failover,
+        "a failover outlasts the stop of a connecting receiver": t.fence + t.replication < t.failover,
         "an operator sees the wait for a primary's host": t.failover < t.host_return,
         "a switchover outlasts its wait for running writes": t.running_write < t.switchover,
     }

@@ -132,14 +132,24 @@ def test_failover_ends_the_locks_that_block_every_candidate(start_scenario):
         outage.heal()
 
 
-@pytest.mark.parametrize("fault_type", [faults.StallApplier, faults.HoldReadLock])
-def test_failover_does_not_wait_for_the_blocked_replica_that_received_most(start_scenario, fault_type):
+@pytest.mark.parametrize(
+    ("fault_type", "controller_fault_type"),
+    [
+        (faults.StallApplier, faults.Kill),
+        (faults.HoldReadLock, faults.Kill),
+        (faults.StallApplier, faults.Pause),
+    ],
+)
+def test_failover_does_not_wait_for_the_blocked_replica_that_received_most(
+    start_scenario, fault_type, controller_fault_type
+):
     with start_scenario(replicas=3, ack_count=2) as scenario:
         advanced, *ready = scenario.replicas
         with scenario.inject(fault_type(advanced)):
             scenario.wait_for_writes(200)
             # A controller would lower K, and `advanced` alone would then hold acknowledged writes.
-            with scenario.inject(faults.Kill("controllers")):
+            # A paused one reads the lost primary's last reports when it resumes.
+            with scenario.inject(controller_fault_type("controllers")):
                 partition = scenario.inject(faults.Partition(tuple(ready), peers=scenario.primary))
                 assert scenario.write(scenario.primary) != SUCCESS
                 outage = scenario.inject(faults.Destroy(scenario.primary))

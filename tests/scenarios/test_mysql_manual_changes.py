@@ -26,7 +26,10 @@ def test_replica_that_has_filtered_rows_is_rebuilt(start_scenario):
         assert not scenario.finish()
 
 
-def test_failover_does_not_count_a_replica_that_has_discarded_its_relay_log(start_scenario):
+@pytest.mark.parametrize("is_primary_paused", [False, True])
+def test_failover_does_not_count_a_replica_that_has_discarded_its_relay_log(
+    start_scenario, is_primary_paused
+):
     with start_scenario(replicas=2, ack_floor=1, host_count=3) as scenario:
         primary, (acker, other) = scenario.primary, scenario.replicas
         scenario.fleet.run_command("hold", CLUSTER, acker, "--for", "1h", "--wait")
@@ -35,10 +38,12 @@ def test_failover_does_not_count_a_replica_that_has_discarded_its_relay_log(star
             scenario.run_as_root(other, "STOP REPLICA IO_THREAD")
             scenario.wait_for_writes(400)
             with scenario.inject(faults.Pause("controllers")):
-                outage = scenario.inject(faults.Pause(f"agent:{primary}"))
-                scenario.inject(faults.Kill(primary))
-                # The checker samples the acker's set after a success, so the set must outlast the last one.
-                assert_throughout(1, lambda: scenario.run_as_root(acker, "SHOW REPLICA STATUS"))
+                if is_primary_paused:
+                    outage = scenario.inject(faults.Pause((f"agent:{primary}", primary)))
+                else:
+                    outage = scenario.inject(faults.Pause(f"agent:{primary}"))
+                    scenario.inject(faults.Kill(primary))
+                    assert_throughout(1, lambda: scenario.run_as_root(acker, "SHOW REPLICA STATUS"))
                 scenario.run_as_root(acker, "STOP REPLICA; RESET REPLICA")
         scenario.wait_for_events("start_failover")
         scenario.wait_for_status(lambda status: status.state == "blocked" or status.primary in (acker, other))

@@ -12,7 +12,7 @@ from ackctl.lab.model import agent, safety
 from ackctl.protocol import record_updates, steps
 from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET
-from ackctl.protocol.planner import acks, failover, removal, replication, switchover
+from ackctl.protocol.planner import acks, election, removal, replication, switchover
 from ackctl.protocol.safety import guard
 from ackctl.protocol.steps import promotion
 from ackctl.protocol.view import ClusterView
@@ -95,7 +95,7 @@ def rule_7_keep_min_ack_count(original, step, record, now):
     return replace(original(step, record, now), durability=record.durability)
 
 
-@register_mutant(acks, "_plan_degradation")
+@register_mutant(acks, "_needs_degradation")
 def rule_7_ignore_floor(original, view, *arguments):
     view = copy.copy(view)
     view.record = replace(view.record, spec=replace(view.record.spec, ack_floor=1))
@@ -107,29 +107,29 @@ def rule_8_admit_every_replica(original, world, node, role):
     original(world, node, replace(role, allowed_replicas=frozenset(world.nodes)))
 
 
-@register_mutant(failover._Election, "decide")
-def rule_9_fence_one_member_too_few(original, election):
-    election.durability = replace(election.durability, min_ack_count=election.durability.min_ack_count + 1)
-    return original(election)
+@register_mutant(election._Election, "decide")
+def rule_9_fence_one_member_too_few(original, self):
+    self.durability = replace(self.durability, min_ack_count=self.durability.min_ack_count + 1)
+    return original(self)
 
 
-@register_mutant(failover._Election, "_get_holders")
-def rule_9_promote_any_member(original, election, instances, required_set):
-    return original(election, instances, EMPTY_GTID_SET)[:1]
+@register_mutant(election._Election, "_get_holders")
+def rule_9_promote_any_member(original, self, instances, required_set):
+    return original(self, instances, EMPTY_GTID_SET)[:1]
 
 
-@register_mutant(failover._Election, "decide")
-def rule_9_read_sets_without_fencing(original, election):
-    view = election.view
+@register_mutant(election._Election, "decide")
+def rule_9_read_sets_without_fencing(original, self):
+    view = self.view
     for replica in view.replicas:
         if replica.configuration.role == FENCED_ROLE and (observation := view.get_live_observation(replica)):
-            election.fenced[replica.name] = observation
-    election.fenced_ackers = [
+            self.fenced[replica.name] = observation
+    self.fenced_ackers = [
         replica
         for replica in view.replicas
-        if replica.member in election.durability.ack_set and replica.name in election.fenced
+        if replica.member in self.durability.ack_set and replica.name in self.fenced
     ]
-    return original(election)
+    return original(self)
 
 
 @register_mutant(removal, "_plan_with_proof")

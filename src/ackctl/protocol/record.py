@@ -1,5 +1,6 @@
 """The stored state of one cluster. Every change replaces the whole record by compare-and-swap."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -123,6 +124,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     ack_failure_count: int = 0
     """How often the configured incarnation has failed as an acker since it last confirmed that it acks."""
     ack_failed_at: float | None = None
+    isolation_count: int = 0
+    """How often too few replicas could replicate from it as the primary, since a barrier last passed."""
     request: RequestedReplacement | RequestedRemoval | None = None
     """An operator's intent. Only commands set or withdraw it."""
     detected_cause: ReplacementCause | None = None
@@ -197,7 +200,14 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
         return not self.is_removed and not self.is_defective
 
 
-class Durability(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Degradation(Struct, frozen=True, forbid_unknown_fields=True):
+    """An acknowledged transaction that reached fewer than `previous_ack_count` members needed no `denied`."""
+
+    previous_ack_count: int
+    denied: frozenset[Member]
+
+
+class Durability(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """Every acknowledged transaction is in `checkpoint`, or reached `min_ack_count` members of `ack_set`."""
 
     ack_set: frozenset[Member] = frozenset()
@@ -208,6 +218,22 @@ class Durability(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     passed_barrier: Version = INITIAL_VERSION
     is_exposed: bool = False
     """The invariant may not hold: until a barrier passes, only the primary's log is known complete."""
+    degradation: Degradation | None = None
+    """Set from a fall of `min_ack_count` after failures until a barrier passes (rule 7)."""
+    unacknowledged_set: GtidSet = EMPTY_GTID_SET
+    """The part of `checkpoint` that no client saw succeed, from a failover until a barrier passes."""
+
+    @property
+    def required_set(self) -> GtidSet:
+        """What a successor must hold in any case."""
+        return self.checkpoint - self.unacknowledged_set
+
+    def is_quorum(self, members: Iterable[Member | None]) -> bool:
+        """Rule 9: return whether the other members of `ack_set` are too few to have completed a commit."""
+        others, degradation = self.ack_set.difference(members), self.degradation
+        if degradation and len(others) < degradation.previous_ack_count:
+            others -= degradation.denied
+        return len(others) < self.min_ack_count
 
     @property
     def active_members(self) -> frozenset[Member]:
@@ -219,13 +245,15 @@ class Durability(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return {member.instance for member in self.ack_set}
 
 
-class Failover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Failover(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     started_at: float
     cause: str
     is_ordered: bool = False
     accepts_data_loss: bool = False
     is_primary_running: bool = False
     """The replicas were still receiving from the primary."""
+    target: str | None = None
+    """The primary is healthy, but more replicas can replicate from this instance."""
 
 
 class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -72,6 +72,8 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     """A replica may be disconnected or unreachable for this long before it counts as failed."""
     agent_return: float = 9.0
     """The wait for the agent of a primary that still replicates. A restart of the agent takes 1 to 3 s."""
+    primary_isolation: float = 5.0
+    """A primary that the controller reaches is replaced once its replicas are disconnected for this long."""
     fence: float = 1.0
     """The wait for reachable replicas beyond the quorum. One that is passed over may need a rebuild."""
     failover: float = 5.0

@@ -120,7 +120,15 @@ class ClusterView(ClusterEvidence):
     def count_available_ackers(self) -> int:
         """Count the working ackers that are connected. The primary's count can include a silent one."""
         primary = self.primary_observation
-        return min(primary.connected_acker_count, self.working_acker_count) if primary else 0
+        connected_count = sum(
+            self.is_acker(replica)
+            and not self.has_acker_failed(replica)
+            and (
+                (observation := self.get_live_observation(replica)) is None or observation.is_source_connected
+            )
+            for replica in self.replicas
+        )
+        return min(primary.connected_acker_count, connected_count) if primary else 0
 
     def is_ready(self, replica: InstanceRecord) -> bool:
         """Return whether the replica is healthy and caught up, and acks if it is eligible to."""

@@ -119,7 +119,7 @@ class ModeledAgents:
         if incarnation == configuration.restarted_incarnation:
             incarnation = f"restarted-{incarnation}"
         held_set = EMPTY_GTID_SET if instance.is_defective else history
-        return replace(
+        observation = replace(
             observation,
             state=InstanceState.RUNNING,
             confirmed_version=configuration.version,
@@ -131,6 +131,16 @@ class ModeledAgents:
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,
         )
+        if observed and observed.incarnation == incarnation and self._uses_observed_logs(record):
+            return _copy_log(observed, observation)
+        return observation
+
+    def _uses_observed_logs(self, record: ClusterRecord) -> bool:
+        """An election depends on the real logs. While a primary takes writes, their reports are outdated."""
+        initial = self._initial_record
+        primary = self._observed.get(initial.primary.instance) if initial.primary else None
+        is_writing = primary is not None and primary.is_gate_open
+        return initial.failover is not None and record.term == initial.term and not is_writing
 
     def _predict_settings(self, name: str, incarnation: str) -> SettingsReport | None:
         """Return None, which differs from no other report, if a start or new options may change them."""
@@ -190,6 +200,22 @@ class ModeledAgents:
             self._chain_ids.add(chain.chain_id)
             self.link_size += durations.link_size
         return durations.estimate_clone(progress if progress and progress.attempt == order.attempt else None)
+
+
+def _copy_log(observed: Observation, modeled: Observation) -> Observation:
+    """A working applier is assumed to finish its backlog at once."""
+    return replace(
+        modeled,
+        held_set=observed.held_set,
+        applied_set=observed.applied_set if observed.is_applier_failed else observed.held_set,
+        purged_set=observed.purged_set,
+        no_op_set=observed.no_op_set,
+        data_size=observed.data_size,
+        continued_incarnations=observed.continued_incarnations,
+        exposure=observed.exposure,
+        is_applier_failed=observed.is_applier_failed,
+        is_log_failed=observed.is_log_failed,
+    )
 
 
 def _connect_replicas(record: ClusterRecord, observations: dict[str, Observation]) -> None:

@@ -136,9 +136,7 @@ class ClusterRun:
                 return steps.ReuseInstance(name, reason.describe()).describe()
             case steps.DeleteInstance(instance=name):
                 return f"prove the removal again and delete the data of {name}"
-            case steps.PromoteWithDataLoss(member=member, missing_instances=names):
-                return f"promote {member.instance}; writes that only {', '.join(names)} received are LOST"
-            case steps.Promote(member=member):
+            case steps.Promote(member=member) if not isinstance(step, steps.PromoteWithDataLoss):
                 return f"promote {member.instance}"
         return step.describe()
 

@@ -89,6 +89,9 @@ class MysqlSampler:
             self.incarnations.append(Incarnation(self._location.name, uuid, started_at=started))
             self._sampled_at, self._held_set = self._absent_at, EMPTY_GTID_SET
         incarnation = self.incarnations[-1]
+        previous = self._state if incarnation.receipts else None
+        if previous and not previous.held_set <= state.held_set:
+            incarnation.discard_intervals.append((self._sampled_at, finished))
         new_set = state.held_set - self._held_set
         incarnation.receipts.extend(Receipt(self._sampled_at, *span) for span in new_set.iterate_intervals())
         changes = incarnation.ack_count_changes

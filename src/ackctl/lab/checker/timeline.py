@@ -101,8 +101,7 @@ class Timeline:
 
     def _compute_receipt_times(self, incarnation: Incarnation) -> Times:
         times = self._match_receipts(incarnation.receipts)
-        if incarnation.unobserved_interval:
-            start, end = incarnation.unobserved_interval
+        for start, end in filter(None, (incarnation.unobserved_interval, *incarnation.discard_intervals)):
             is_possible = (self.writes["sent"] <= end) & (self.finished >= start)
             times[is_possible] = np.minimum(times[is_possible], start)
         return times

@@ -114,12 +114,14 @@ def check_invariant(world: World, writes: tuple[Write, ...]) -> None:
     if durability.is_exposed:
         return
     for transaction, _ in writes:
-        member_count = sum(
-            bool(world.received.get(member.incarnation, 0) & transaction) for member in durability.ack_set
-        )
-        if (
-            member_count < durability.min_ack_count
-            and get_gtid(world, transaction) not in durability.checkpoint
+        members = {
+            item for item in durability.ack_set if world.received.get(item.incarnation, 0) & transaction
+        }
+        if (degradation := durability.degradation) and len(members) < degradation.previous_ack_count:
+            members -= degradation.denied
+        member_count, gtid = len(members), get_gtid(world, transaction)
+        if member_count < durability.min_ack_count and (
+            gtid not in durability.checkpoint or gtid in durability.unacknowledged_set
         ):
             raise ViolationError(
                 "invariant",

@@ -55,9 +55,11 @@ def plan_ackers(view: ClusterView) -> Decisions:
     is_rejoining = view.now < rejoin_deadline
     if is_rejoining:
         yield Timer(rejoin_deadline)
-    yield from _plan_degradation(
-        view, view.working_acker_count + (len(joining_replicas) if is_rejoining else 0)
-    )
+    new_replicas = [item for item in joining_replicas if item.member not in record.durability.retiring]
+    acker_count = view.working_acker_count + (len(new_replicas) if is_rejoining else 0)
+    if _needs_degradation(view, acker_count):
+        yield from _plan_degradation(view, acker_count)
+        joining_replicas = new_replicas  # A readmission would undo the denial that the degradation awaits.
 
     # Without a quorum no barrier commits, so a replica cannot catch up first; nor can it delay any write.
     is_urgent = is_rejoining or not view.has_ack_quorum()
@@ -83,8 +85,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
             yield ClearAckFailures(replica.name)
         # An acker that has yet to connect does not count, or two failed ones would displace each other.
         if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
-            cause = "it does not ack in time" if replica.name in view.late_acker_names else "it has failed"
-            yield StopAcking(replica.name, view.get_health(replica).describe() or cause, has_failed=True)
+            yield _stop_failed_acker(view, replica)
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
         elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
@@ -117,22 +118,34 @@ def _is_stalled_and_lost(view: ClusterView, replica: InstanceRecord) -> bool:
     return is_stalled and replica.replacement_cause is ReplacementCause.LOST
 
 
-def _plan_degradation(view: ClusterView, acker_count: int) -> Decisions:
-    """A lower K needs more ackers for a failover, so the primary itself must report that commits fail.
+def _stop_failed_acker(view: ClusterView, replica: InstanceRecord) -> StopAcking:
+    cause = "it does not ack in time" if replica.name in view.late_acker_names else "it has failed"
+    return StopAcking(replica.name, view.get_health(replica).describe() or cause, has_failed=True)
+
+
+def _needs_degradation(view: ClusterView, acker_count: int) -> bool:
+    """A lower K needs more ackers for a failover, so K falls only if that ends a reported outage.
 
     The last report of a primary that has stopped answering shows an open gate, and so lowers nothing.
     """
-    record = view.record
-    if view.primary_observation is None or view.primary_observation.is_gate_open:
-        return
-    reachable_count = max(acker_count, record.spec.ack_floor)
-    if record.established_ack_count and reachable_count < record.ack_count:
-        yield DegradeAckCount(reachable_count, acker_count)
+    record, primary = view.record, view.primary_observation
+    is_outage = primary is not None and not primary.is_gate_open and record.established_ack_count > 0
+    return is_outage and record.spec.ack_floor <= acker_count < record.ack_count
+
+
+def _plan_degradation(view: ClusterView, acker_count: int) -> Decisions:
+    """Deny the failed ackers first. A failover then needs none of them, whether or not K has fallen."""
+    for replica in view.replicas:
+        if view.is_acker(replica) and view.has_acker_failed(replica):
+            yield _stop_failed_acker(view, replica)
+    if not view.record.durability.retiring or view.get_evidence(view.primary):
+        yield DegradeAckCount(acker_count)
 
 
 def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     record, spec = view.record, view.record.spec
-    if spec.ack_count < record.ack_count and not record.is_paused:
+    is_degrading = record.durability.retiring and _needs_degradation(view, view.working_acker_count)
+    if spec.ack_count < record.ack_count and not (record.is_paused or is_degrading):
         yield LowerAckCount(spec.ack_count)
     ready_ackers = view.get_ready_ackers()
     late_ackers = [replica for replica in ready_ackers if _is_late(view, replica)]

@@ -1,8 +1,10 @@
 """Chooses, among the candidates that rule 9 permits, the one with which writes resume first."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
+from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.versions import is_older
@@ -14,36 +16,54 @@ NEWER_SERIES_PENALTY = 2 * REBUILD_PENALTY
 """An older replica may be unable to follow a newer primary, and its host cannot clone one."""
 
 
-def select_quorum(
-    view: ClusterView, ackers: Sequence[InstanceRecord], fenced: Mapping[str, Observation], quorum_size: int
-) -> list[InstanceRecord]:
-    """Any quorum holds every acknowledged write, and the least advanced one permits the most candidates."""
+class Rank(NamedTuple):
+    """The lowest rank wins."""
 
-    def count_transactions(acker: InstanceRecord) -> int:
-        return len(fenced[acker.name].held_set - view.get_errant_set(fenced[acker.name]))
-
-    return sorted(ackers, key=count_transactions)[: max(quorum_size, 0)]
+    cost: float
+    """Seconds without writes, and the penalties."""
+    negated_held_count: int
+    """Fewer transactions are rolled back."""
+    is_replica: bool
+    """Clients keep their address if a restarted primary resumes."""
+    is_leaving: bool
+    """Its removal would need a switchover."""
+    negated_applied_count: int
 
 
 def choose_candidate(
-    view: ClusterView, candidates: Sequence[InstanceRecord], fenced: Mapping[str, Observation], elapsed: float
+    view: ClusterView,
+    candidates: Sequence[InstanceRecord],
+    observations: Mapping[str, Observation],
+    elapsed: float,
 ) -> InstanceRecord:
-    """`fenced` has the evidence of each fenced instance, and `elapsed` is the duration of the failover."""
+    """`observations` has the instances that can follow, and `elapsed` is the duration of the failover."""
 
-    def get_rank(candidate: InstanceRecord) -> tuple[float, int, bool, bool, int]:
-        evidence = fenced[candidate.name]
-        return (
-            -_estimate_apply_time(evidence, elapsed)
-            - _estimate_rebuild_cost(view, candidate, fenced)
-            - NEWER_SERIES_PENALTY
-            * any(is_older(view, other, candidate) for other in view.get_retained_instances()),
-            len(evidence.held_set),
-            candidate is view.primary,
-            not candidate.is_leaving and not candidate.replacement_cause,
-            len(evidence.applied_set),
+    def get_rank(candidate: InstanceRecord) -> Rank:
+        observation = observations[candidate.name]
+        is_newer = any(is_older(view, other, candidate) for other in view.get_retained_instances())
+        return Rank(
+            cost=_estimate_apply_time(observation, elapsed)
+            + _estimate_rebuild_cost(view, candidate, observations)
+            + NEWER_SERIES_PENALTY * is_newer,
+            negated_held_count=-len(observation.held_set),
+            is_replica=candidate is not view.primary,
+            is_leaving=candidate.is_leaving or candidate.replacement_cause is not None,
+            negated_applied_count=-len(observation.applied_set),
         )
 
-    return max(candidates, key=get_rank)
+    return min(candidates, key=get_rank)
+
+
+def can_follow(replica: Observation, successor: Observation) -> bool:
+    """A replica needs a rebuild if it is ahead of the new primary, or behind that primary's log."""
+    position = get_received_position(replica)
+    return replica.held_set <= successor.held_set and can_replicate_from(position, successor)
+
+
+def meets_floor(view: ClusterView, primary: InstanceRecord, replicas: Iterable[InstanceRecord]) -> bool:
+    """Return whether `primary` could take writes with `replicas` alone."""
+    spec, zone = view.record.spec, primary.placement.zone
+    return sum(not spec.cross_zone_acks or item.placement.zone != zone for item in replicas) >= spec.ack_floor
 
 
 def _estimate_apply_time(evidence: Observation, elapsed: float) -> float:
@@ -57,21 +77,22 @@ def _estimate_apply_time(evidence: Observation, elapsed: float) -> float:
 
 
 def _estimate_rebuild_cost(
-    view: ClusterView, candidate: InstanceRecord, fenced: Mapping[str, Observation]
+    view: ClusterView, candidate: InstanceRecord, observations: Mapping[str, Observation]
 ) -> float:
-    """An instance that is ahead of the new primary is errant. Below the floor, writes wait for a clone."""
-    evidence, spec = fenced[candidate.name], view.record.spec
+    """Below the floor, writes wait for a clone, unless a follower's log permits a second promotion."""
+    successor = observations[candidate.name]
     others = [
         other
         for other in view.instances
-        if other is not candidate and other.name in fenced and not other.is_defective
+        if other is not candidate and other.name in observations and not other.is_defective
     ]
-    followers = [other for other in others if fenced[other.name].held_set <= evidence.held_set]
+    followers = [other for other in others if can_follow(observations[other.name], successor)]
     if len(followers) == len(others):
         return 0.0
-    acker_count = sum(
-        not spec.cross_zone_acks or follower.placement.zone != candidate.placement.zone
-        for follower in followers
+    sources = [successor, *(observations[follower.name] for follower in followers)]
+    usable_replicas = (
+        other for other in others if any(can_follow(observations[other.name], source) for source in sources)
     )
-    clone_time = evidence.data_size / spec.max_clone_rate if acker_count < spec.ack_floor else 0.0
+    needs_clone = not meets_floor(view, candidate, usable_replicas)
+    clone_time = successor.data_size / view.record.spec.max_clone_rate if needs_clone else 0.0
     return REBUILD_PENALTY * (len(others) - len(followers)) + clone_time

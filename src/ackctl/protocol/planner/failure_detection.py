@@ -77,9 +77,8 @@ def can_failover_restore_writes(view: ClusterView) -> bool:
     """Return whether the replicas alone can meet rule 9, and then `ack_floor`."""
     durability = view.record.durability
     replicas = [replica for replica in view.get_attachable_replicas() if view.get_live_observation(replica)]
-    acker_count = sum(replica.member in durability.ack_set for replica in replicas)
     return (
         not durability.is_exposed
-        and acker_count > len(durability.ack_set) - durability.min_ack_count
+        and durability.is_quorum(replica.member for replica in replicas)
         and len(replicas) > view.record.spec.ack_floor
     )

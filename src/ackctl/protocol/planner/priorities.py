@@ -13,6 +13,7 @@ from ackctl.protocol.planner import (
     decommission,
     failover,
     failure_detection,
+    isolation,
     preparation,
     removal,
     replication,
@@ -110,6 +111,10 @@ def _explain_convergence(context: Context) -> Decisions:
 
 PRIORITIES = (
     Operation("refused writes matter most, also in the status", _plan_write_start),
+    Operation(
+        "another primary restores writes sooner than any repair below",
+        lambda c: isolation.plan_isolated_primary(c.view, c.primary, c.observation),
+    ),
     Operation(
         "a replica that cannot follow must not be attached or counted as an acker",
         lambda c: replication.plan_purged_replicas(c.view, c.observation),

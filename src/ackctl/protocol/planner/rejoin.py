@@ -24,8 +24,9 @@ MAX_MARKER_COUNT = 256
 
 def choose_primary_fence(view: ClusterView, primary: Observation) -> FenceInstance:
     """An ordinary fence releases the waiting commits, which is harmless if the replicas receive them."""
+    target = view.record.failover.target if view.record.failover else None
     is_isolated = not (primary.is_gate_open or primary.is_log_failed) and not any(
-        view.has_received(replica, primary.held_set) for replica in view.replicas
+        view.has_received(item, primary.held_set) for item in view.replicas if target in (None, item.name)
     )
     step_type = FenceIsolatedPrimary if is_isolated and can_failover_restore_writes(view) else FenceInstance
     return step_type(primary.instance)

@@ -160,6 +160,24 @@ class ClusterEvidence:
             return errant_set - self.primary_observation.held_set
         return errant_set
 
+    def has_deposed_history(self, instance: InstanceRecord) -> bool:
+        """Return whether the fenced instance is errant only by the tail of the primary that was just deposed.
+
+        That tail is as valid as the one with which a restarted primary resumes, unless its successor has
+        committed. It has not if the instance holds all that a quorum holds.
+        """
+        record, evidence = self.record, self.get_fenced_evidence(instance)
+        if (
+            evidence is None
+            or record.primary is None
+            or instance.detected_cause is not ReplacementCause.ERRANT
+        ):
+            return False
+        if record.durability.passed_barrier != record.term or record.durability.is_exposed:
+            return False
+        origins = dict(record.durability.checkpoint.entries).keys() - {record.primary.incarnation}
+        return dict((evidence.held_set | instance.configuration.errant_set).entries).keys() <= origins
+
     def _is_history_unknown(self) -> bool:
         """A recovery without a manifest found no running primary, so the checkpoint may be incomplete.
 

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Version
-from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import Exposure
-from ackctl.protocol.record import ClusterRecord, Member
+from ackctl.protocol.record import ClusterRecord, Degradation, Member
 from ackctl.protocol.steps.base import Step
 
 
@@ -19,8 +19,12 @@ class StartAcking(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         durability = record.durability
+        degradation = durability.degradation
         record = record_updates.update_durability(
-            record, ack_set=durability.ack_set | {self.member}, retiring=durability.retiring - {self.member}
+            record,
+            ack_set=durability.ack_set | {self.member},
+            retiring=durability.retiring - {self.member},
+            degradation=degradation and replace(degradation, denied=degradation.denied - {self.member}),
         )
         record = record_updates.update_instance(record, self.member.instance, unhealthy_since=None)
         return record_updates.allow_replica(record, self.member.instance, now)
@@ -97,10 +101,17 @@ class LowerAckCount(Step, frozen=True):
 
 
 class DegradeAckCount(LowerAckCount, frozen=True):
-    acker_count: int
+    """The failed ackers are denied, so the lower K does not make a failover depend on them."""
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        durability = record.durability
+        if durability.retiring and self.ack_count < durability.min_ack_count:
+            degradation = Degradation(durability.min_ack_count, durability.retiring)
+            record = record_updates.update_durability(record, degradation=degradation)
+        return super().apply(record, now)
 
     def describe(self) -> str:
-        return f"lower ack_count to {self.ack_count}: only {self.acker_count} ackers are available"
+        return f"lower ack_count to {self.ack_count}: only {self.ack_count} ackers are available"
 
 
 class RequestBarrier(Step, frozen=True):
@@ -134,7 +145,12 @@ class PassBarrier(Step, frozen=True):
             checkpoint=record.durability.checkpoint | self.gtid_set,
             passed_barrier=self.version,
             is_exposed=False,
+            degradation=None,
+            unacknowledged_set=EMPTY_GTID_SET,
         )
+        for name, instance in record.instances.items():
+            if instance.isolation_count:
+                record = record_updates.update_instance(record, name, isolation_count=0)
         return replace(record, established_ack_count=max(record.established_ack_count, record.ack_count))
 
     def describe(self) -> str:

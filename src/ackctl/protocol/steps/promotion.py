@@ -64,6 +64,30 @@ class StartFailover(Step, frozen=True):
         return f"failover starts: {self.cause}"
 
 
+class ReplaceIsolatedPrimary(Step, frozen=True):
+    """Start a failover from a healthy primary from which too few replicas can replicate."""
+
+    instance: str
+    target: str
+    replicas: tuple[str, ...]
+
+    @property
+    def kind(self) -> str:
+        return "start_failover"
+
+    @property
+    def cause(self) -> str:
+        return f"writes are refused, and {', '.join(self.replicas)} cannot replicate from {self.instance}"
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        count = record.instances[self.instance].isolation_count + 1
+        record = record_updates.update_instance(record, self.instance, isolation_count=count)
+        return replace(record, failover=Failover(started_at=now, cause=self.cause, target=self.target))
+
+    def describe(self) -> str:
+        return StartFailover(self.cause).describe()
+
+
 class FenceInstance(Step, frozen=True):
     instance: str
 
@@ -118,8 +142,12 @@ class Promote(Step, frozen=True):
     held_set: GtidSet
     may_primary_serve: bool = False
     """The old primary's agent has reported neither its fence nor its exit."""
+    unacknowledged_set: GtidSet = EMPTY_GTID_SET
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        if record.instances[name := self.member.instance].is_defective:
+            record = record_updates.update_instance(record, name, detected_cause=None)
+            record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
         if predecessor := _find_unfenced_predecessor(record, self.may_primary_serve):
             record = record_updates.update_instance(record, predecessor.instance, pending_fence=predecessor)
         record = _order_tail_cut(record, self.held_set)
@@ -150,6 +178,7 @@ class Promote(Step, frozen=True):
             min_ack_count=record.durability.min_ack_count,
             checkpoint=self.held_set,
             passed_barrier=record.version,
+            unacknowledged_set=self.unacknowledged_set,
         )
         record = replace(
             record, primary=self.member, term=record.version, promoted_at=now, durability=durability
@@ -174,21 +203,22 @@ class ResumePrimary(Promote, frozen=True):
 
 
 class PromoteWithDataLoss(Promote, frozen=True):
+    """Every lost write is in `lost_set`, or was received only by `missing_instances`."""
+
     missing_instances: tuple[str, ...] = ()
     lost_set: GtidSet = EMPTY_GTID_SET
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        if record.instances[name := self.member.instance].is_defective:
-            record = record_updates.update_instance(record, name, detected_cause=None)
-            record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
         return super().apply(replace(record, forced_epoch=record.version.epoch), now)
 
     def describe(self) -> str:
-        return (
-            f"promote {self.member.instance} with accepted data loss: "
-            f"it lacks {self.lost_set or 'no known GTID'}, and transactions after {self.held_set} "
-            f"that only {', '.join(self.missing_instances)} received are at risk"
+        lost_count = len(self.lost_set)
+        known = f"at most {lost_count:,} known transactions ({self.lost_set})" if lost_count else ""
+        unknown = (
+            self.missing_instances and f"any writes that only {', '.join(self.missing_instances)} received"
         )
+        losses = " and ".join(part for part in (known, unknown) if part) or "no acknowledged write"
+        return f"promote {self.member.instance} with accepted data loss: this loses {losses}"
 
 
 class EnableWrites(Step, frozen=True):

@@ -72,6 +72,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "retiring": STEP,  # Rule 5
         "passed_barrier": STEP,  # Rules 2 and 5
         "is_exposed": STEP,  # Rules 5 and 9
+        "degradation": STEP,  # Rule 7
+        "unacknowledged_set": STEP,  # Rule 9
     },
     InstanceRecord: {
         "placement": IMMUTABLE,
@@ -98,6 +100,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "unhealthy_since": STEP,  # Policy
         "ack_failure_count": STEP,  # Policy
         "ack_failed_at": STEP,  # Policy
+        "isolation_count": STEP,  # Policy
         "request": STEP | COMMAND,  # Intent
         "detected_cause": STEP,  # Rule 9
         "is_leaving": STEP,  # Policy

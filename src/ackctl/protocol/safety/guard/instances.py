@@ -95,9 +95,10 @@ def _check_replica(
         is_only_behind = (
             old.detected_cause is ReplacementCause.LOG_PURGED and not old.configuration.errant_set
         )
+        is_promoted = new is primary and after.primary != view.record.primary
         require(
-            failover and (is_only_behind or (new is primary and failover.accepts_data_loss)),
-            f"rule 9: {name} loses its defect={old.detected_cause} without an accepted data loss",
+            failover and (is_only_behind or is_promoted),
+            f"rule 9: {name} loses its defect={old.detected_cause} without a promotion",
         )
 
 

@@ -8,10 +8,11 @@ the planner chose the step or on what the step claims to do. It reads no clock.
 from collections.abc import Mapping
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole, WriteMode
-from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import (
     ClusterRecord,
+    Durability,
     InstanceRecord,
     RequestedRemoval,
     RequestedReplacement,
@@ -35,6 +36,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
         check_ended_record(view, after)
         return
     _check_ack_count(view, after)
+    _check_degradation(view, after)
     _check_write_start(view, after)
     _check_no_ops(view, after)
     _check_syncs(view, after)
@@ -159,6 +161,33 @@ def _check_ack_count(view: ClusterEvidence, after: ClusterRecord) -> None:
     )
 
 
+def _check_degradation(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rule 7: a quorum may omit denied members only if none of their acks completes a write at the lower K.
+
+    The engine still counts an ack from before the denial, but the closed gate has ended that commit's client.
+    """
+    before, degradation = view.record.durability, after.durability.degradation
+    if degradation is None:
+        return
+    active_members = sorted(degradation.denied - after.durability.retiring)
+    require(not active_members, f"rule 7: {active_members} count as denied, but may ack")
+    if (
+        (old := before.degradation)
+        and degradation.previous_ack_count <= old.previous_ack_count
+        and degradation.denied <= old.denied
+    ):
+        return
+    require(
+        degradation.previous_ack_count <= before.min_ack_count,
+        f"rule 7: previous_ack_count={degradation.previous_ack_count} exceeds {before.min_ack_count}",
+    )
+    primary = view.get_evidence(view.primary) if view.record.primary_role else None
+    require(
+        primary and not primary.is_gate_open and degradation.denied <= before.retiring,
+        f"rule 7: the primary has not denied {sorted(degradation.denied)} behind a closed gate",
+    )
+
+
 def _check_no_ops(view: ClusterEvidence, after: ClusterRecord) -> None:
     """Every rule ignores a no-op, so only an agent that has read its log entry may declare one."""
     unproved_set = after.no_op_set - view.record.no_op_set
@@ -217,6 +246,10 @@ def _check_write_start(view: ClusterEvidence, after: ClusterRecord) -> None:
 def _check_durability(view: ClusterEvidence, after: ClusterRecord) -> None:
     """Rules 5 and 6: only a passed barrier strengthens what the record claims."""
     old, new, ack_count = view.record.durability, after.durability, view.record.ack_count
+    require(
+        new.unacknowledged_set <= old.unacknowledged_set,
+        f"rule 9: only a failover proves unacknowledged_set={new.unacknowledged_set}",
+    )
     if (
         old.ack_set <= new.ack_set
         and new.min_ack_count <= old.min_ack_count
@@ -287,7 +320,14 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
     name, held_set = candidate.name, evidence.held_set
     accepts_data_loss = before.failover and before.failover.accepts_data_loss
     is_errant = candidate.is_defective or view.get_errant_set(evidence)
-    require(accepts_data_loss or not is_errant, f"rule 9: {name} is errant or defective")
+    require(
+        accepts_data_loss or not is_errant or (before.failover and view.has_deposed_history(candidate)),
+        f"rule 9: {name} is errant or defective",
+    )
+    require(
+        not durability.unacknowledged_set or (before.failover and not accepts_data_loss),
+        f"rule 9: no quorum proves unacknowledged_set={durability.unacknowledged_set}",
+    )
     require(
         held_set <= evidence.applied_set, f"rule 9: {name} has not applied {held_set - evidence.applied_set}"
     )
@@ -317,7 +357,7 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
             f"rule 9: the deposed primary {old_primary_name} is not fenced",
         )
         if not accepts_data_loss:
-            _check_failover(view, candidate, held_set)
+            _check_failover(view, candidate, durability)
     elif before.primary:
         old_primary = view.get_evidence(view.primary)
         is_read_only = before.primary_role and before.primary_role.write_mode is WriteMode.READ_ONLY
@@ -326,31 +366,28 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
         require(old_primary.held_set <= held_set, f"rule 11: {name} lacks {old_primary.held_set - held_set}")
 
 
-def _check_failover(view: ClusterEvidence, candidate: InstanceRecord, held_set: GtidSet) -> None:
-    durability = view.record.durability
+def _check_failover(view: ClusterEvidence, candidate: InstanceRecord, successor: Durability) -> None:
+    """Rule 9: every acknowledged write is in what the next record requires of a primary."""
+    durability, required_set = view.record.durability, successor.required_set
 
     def is_covered(instance: InstanceRecord) -> bool:
-        evidence = view.get_evidence(instance)
-        if evidence is None or instance.configuration.role != FENCED_ROLE:
-            return False
-        return evidence.held_set - view.get_errant_set(evidence) <= held_set
+        evidence = view.get_fenced_evidence(instance)
+        return evidence is not None and evidence.held_set - view.get_errant_set(evidence) <= required_set
 
-    missing_set = durability.checkpoint - held_set
+    missing_set = durability.required_set - required_set
     require(not missing_set, f"rule 9: {candidate.name} lacks {missing_set} of the checkpoint")
     if durability.is_exposed:
         require(
             view.primary and is_covered(view.primary),
             "rule 9: an exposed cluster fails over without the primary's log",
         )
-    covered_count = sum(
-        is_covered(replica) for replica in view.replicas if replica.member in durability.ack_set
-    )
-    quorum_size = len(durability.ack_set) + 1 - durability.min_ack_count
+    covered = [replica for replica in view.replicas if is_covered(replica)]
+    if durability.is_quorum(replica.member for replica in covered):
+        return
     can_resume = candidate is view.primary and all(map(is_covered, view.get_possible_holders()))
     continued_ackers = view.find_continued_quorum()
     require(
-        covered_count >= quorum_size
-        or (continued_ackers and all(map(is_covered, continued_ackers)))
-        or can_resume,
-        f"rule 9: covered_count={covered_count} of the fenced ackers is below quorum_size={quorum_size}",
+        (can_resume or (continued_ackers and all(map(is_covered, continued_ackers))))
+        and not (successor.unacknowledged_set or candidate.is_defective),
+        f"rule 9: the covered members {[replica.name for replica in covered]} are no quorum",
     )

@@ -1,0 +1,103 @@
+"""A healthy primary that refuses writes is replaced if enough replicas could follow another instance.
+
+Its replicas may be cut off from it, or need transactions that only another log still has.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from ackctl.protocol.instance.health import HealthState
+from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.candidates import can_follow, choose_candidate, meets_floor
+from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.steps import ReplaceIsolatedPrimary
+from ackctl.protocol.timeouts import TIMEOUTS
+from ackctl.protocol.view import ClusterView
+
+BACKOFF_FACTOR = 4
+"""If no primary works, the intervals soon exceed `replace_after`, so that broken replicas are replaced."""
+
+
+def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observation: Observation) -> Decisions:
+    record = view.record
+    if observation.is_gate_open or not record.established_ack_count or record.durability.is_exposed:
+        return
+    live = {
+        instance.name: live_observation
+        for instance in view.instances
+        if (live_observation := view.get_live_observation(instance))
+        and not live_observation.is_log_failed
+        and (not instance.is_defective or instance.detected_cause is ReplacementCause.LOG_PURGED)
+    }
+    replicas = [replica for replica in view.replicas if replica.name in live]
+    behind = [replica for replica in replicas if replica.is_defective]
+    backoff = BACKOFF_FACTOR ** sum(instance.isolation_count for instance in view.instances)
+    cut_off = []
+    for replica in replicas:
+        if replica.unhealthy_since is not None and _is_disconnected(view, replica):
+            deadline = replica.unhealthy_since + backoff * TIMEOUTS.primary_isolation
+            if view.now < deadline:
+                yield Timer(deadline)
+            else:
+                cut_off.append(replica)
+    attached = [replica for replica in replicas if replica not in behind and replica not in cut_off]
+    unobserved = [
+        replica
+        for replica in view.replicas
+        if replica.name not in live and view.is_acker(replica) and not view.has_acker_failed(replica)
+    ]
+    if not (behind or cut_off) or meets_floor(view, primary, attached + unobserved):
+        return
+    # Replicas that have all lost the primary are assumed to reach each other.
+    targets = [item for item in cut_off if _can_serve(view, item, cut_off + behind, live)]
+    retry_at = record.promoted_at + (backoff - 1) * TIMEOUTS.primary_isolation
+    if behind and view.now < retry_at:
+        yield Timer(retry_at)
+    elif behind:
+        targets += [
+            item
+            for item in attached
+            if observation.held_set <= live[item.name].held_set
+            and any(can_follow(live[replica.name], live[item.name]) for replica in behind)
+            and _can_serve(view, item, [primary, *attached, *behind], live)
+        ]
+    if targets:
+        lowest_count = min(target.isolation_count for target in targets)
+        targets = [target for target in targets if target.isolation_count == lowest_count]
+        target = choose_candidate(view, targets, live, elapsed=0.0)
+        yield ReplaceIsolatedPrimary(primary.name, target.name, tuple(item.name for item in cut_off + behind))
+
+
+def _is_disconnected(view: ClusterView, replica: InstanceRecord) -> bool:
+    """Return whether both ends have confirmed a connection that does not come up."""
+    role = view.record.primary_role
+    return (
+        view.get_health(replica).state in (HealthState.CONNECTING, HealthState.DISCONNECTED)
+        and role is not None
+        and replica.name in role.allowed_replicas
+        and view.get_evidence(view.primary) is not None
+        and view.get_evidence(replica) is not None
+    )
+
+
+def _can_serve(
+    view: ClusterView,
+    target: InstanceRecord,
+    peers: Sequence[InstanceRecord],
+    observations: Mapping[str, Observation],
+) -> bool:
+    """Return whether rule 9 would permit `target` at once, and `peers` would then meet the floor."""
+    durability, successor = view.record.durability, observations[target.name]
+    covered_members = (
+        replica.member
+        for replica in view.replicas
+        if (observation := view.get_live_observation(replica)) and observation.held_set <= successor.held_set
+    )
+    followers = (
+        item for item in peers if item is not target and can_follow(observations[item.name], successor)
+    )
+    return (
+        durability.required_set <= successor.held_set <= successor.applied_set
+        and durability.is_quorum(covered_members)
+        and meets_floor(view, target, followers)
+    )
