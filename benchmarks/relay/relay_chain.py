@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.transfer.relay.messages import RelayLimits, RelaySettings
-from ackctl.agent.transfer.relay_process import MEMBER_DIRECTORY_NAME, SOURCE_DIRECTORY_PREFIX, RelayProcess
+from ackctl.agent.transfer.relay_process import (
+    MEMBER_DIRECTORY_NAME,
+    SOURCE_DIRECTORY_PREFIX,
+    RelayProcess,
+    derive_credentials,
+)
 from ackctl.engines.interface import Engine
 from ackctl.transport.settings import SecuritySettings
 
@@ -29,7 +34,8 @@ def _start_relay(engine: Engine, name: str, settings: RelaySettings) -> RelayPro
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     agent = AgentSettings(state_directory="", security=SecuritySettings(token_file=""))
-    relay.start(replace(settings, endpoint=engine.get_clone_endpoint()), agent, port, context.cluster_secret)
+    credentials = derive_credentials((context.cluster_secret,), context.cluster_secret)
+    relay.start(replace(settings, endpoint=engine.get_clone_endpoint()), agent, port, credentials)
     return relay
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ackctl.engines.mysql.connection.credentials import derive_replica_password, get_replica_user
+from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
 
@@ -15,7 +15,7 @@ async def allow_acker(primary, replica):
     """Return the arguments of `connect_acker`."""
     await primary.engine.set_allowed_replicas(frozenset({replica.name, ACKER}))
     user = get_replica_user(primary.context, ACKER)
-    return primary.address, user, derive_replica_password(primary.context, user, is_stored=False)
+    return primary.address, user, derive_password(primary.context, user)
 
 
 async def read_thread_state(primary, thread_id):

@@ -287,10 +287,9 @@ async def test_backup_lock_blocks_no_receiver_and_can_be_preempted(mysql_cluster
         await get_result(primary.engine.connect())
         with pytest.raises(EngineError, match="backup lock"):
             await get_result(primary.engine.commit_empty_transactions(EMPTY_GTID_SET))
-        list_blockers, is_stored = primary.engine.list_allow_list_blockers, primary.context.stores_password
-        assert await list_blockers(replicas, stores_password=is_stored) == set()
-        assert await list_blockers(replicas, stores_password=not is_stored) == {session_id}
-        assert await list_blockers(frozenset(), stores_password=is_stored) == {session_id}
+        list_blockers = primary.engine.list_allow_list_blockers
+        assert await list_blockers(replicas) == set()
+        assert await list_blockers(frozenset()) == {session_id}
 
         await get_result(replica.attach_to(primary))
         assert await get_result(primary.write_row("key"))

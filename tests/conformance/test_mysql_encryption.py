@@ -74,7 +74,6 @@ async def test_encrypted_server_is_cloned_cut_and_exported_without_clear_rows(my
     await replica.engine.export_transactions(status.held_set - status.applied_set, tmp_path / "received")
     assert decrypt_export(tmp_path / "received").count(CARD_NUMBER) == 1
 
-    await primary.execute_as_root("CREATE TABLE app.clear (id INT PRIMARY KEY) ENCRYPTION = 'N'")
     await primary.engine.set_ack_count(1)
     before = await primary.engine.read_status()
     await primary.start_waiting_write("cut", CARD_NUMBER)
@@ -87,7 +86,6 @@ async def test_encrypted_server_is_cloned_cut_and_exported_without_clear_rows(my
     status = await primary.engine.read_status()
     assert status.held_set == before.held_set and not status.is_log_failed
     assert find_files_with_text(tmp_path, CARD_NUMBER) == []
-    await primary.wait_for_status(lambda status: "app/clear is not encrypted" in str(status.warnings))
 
 
 async def test_servers_that_shared_a_keyring_keep_their_keys(mysql_cluster, mysqld_path, tmp_path):

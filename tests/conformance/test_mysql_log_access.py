@@ -11,7 +11,7 @@ import pytest
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError, ProcessState
-from ackctl.engines.mysql.connection.credentials import derive_replica_password
+from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
@@ -52,34 +52,9 @@ async def test_copy_of_a_data_directory_cannot_ack_and_is_reported(mysql_cluster
     (warning,) = (await primary.wait_for_status(lambda status: status.warnings)).warnings
     assert (warning.kind, replica.name in warning.message) == ("unmanaged_copy", True)
     assert await is_blocked(write)
-    password = derive_replica_password(replica.context, "ackctl_replica_2", is_stored=False).encode()
+    password = derive_password(replica.context, "ackctl_replica_2").encode()
     paths = [path for path in copy.context.data_directory.iterdir() if path.is_file()]
     assert not [path for path in paths if password in path.read_bytes()]
-
-
-async def test_copy_that_has_the_stored_password_is_refused_after_the_switch(mysql_cluster):
-    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
-    for member in (primary, replica):
-        await member.engine.switch_password(stores_password=True)
-    await replica.attach_to(primary)
-    copy = await start_unmanaged_copy(mysql_cluster, replica, primary)
-    await primary.wait_for_status(lambda status: status.connected_replicas - {replica.name})
-
-    assert not await primary.engine.switch_password(stores_password=False)
-    assert await replica.engine.switch_password(stores_password=False)
-    assert await replica.execute_as_root("SELECT user_password FROM mysql.slave_master_info") == ""
-    assert await primary.write_row("first")
-    await replica.wait_until_held(primary)
-    await primary.engine.set_allowed_replicas(frozenset({replica.name}))
-    await wait_for_receiver_error(copy, "Access denied")
-    await primary.wait_for_status(lambda status: status.connected_replicas == {replica.name})
-
-    # The receiver reconnects by itself, with the password that it has in memory.
-    async with primary.open_root_session() as session:
-        await session.kill_threads(await session.list_threads(IS_DUMP_THREAD))
-    assert await get_result(primary.write_row("second"))
-    await replica.detach()
-    assert await is_blocked(await primary.start_waiting_write("third"))
 
 
 async def test_receiver_that_a_dba_restarts_gets_its_password_again(mysql_cluster):

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.protocol import commands, record_updates
+from ackctl.protocol import commands
 from ackctl.protocol.observation import SettingsReport
 from ackctl.protocol.planner.switchover import TARGET_TIMEOUT
 from ackctl.protocol.reasons import Converged, SettingsDiffer
@@ -48,15 +48,3 @@ def test_switchover_changes_only_declared_settings(primary_report, expected_prim
     cluster.record = commands.request_switchover(cluster.record, "db-2", cluster.now)
     cluster.run_for(TARGET_TIMEOUT + 1)
     assert (cluster.record.primary.instance, cluster.outcome.reason) == (expected_primary, Converged())
-
-
-def test_stored_passwords_are_replaced_on_the_primary_and_then_on_one_replica_at_a_time():
-    cluster = PlannedCluster()
-    for name in cluster.record.instances:
-        cluster.record = record_updates.configure_instance(cluster.record, name, stores_password=True)
-    remaining_names = []
-    for _ in range(3):
-        cluster.run_for(0.01)
-        instances = cluster.record.instances
-        remaining_names.append([name for name in instances if instances[name].configuration.stores_password])
-    assert remaining_names == [["db-2", "db-3"], ["db-3"], []]

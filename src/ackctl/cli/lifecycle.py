@@ -25,6 +25,14 @@ def restart_clusters(**arguments: Any) -> None:
     submit_change(types.RESTART, **arguments)
 
 
+@click.command("rotate-passwords")
+@options.selection_options
+@change_options
+def rotate_passwords(**arguments: Any) -> None:
+    """Replace the passwords of ackctl's MySQL accounts, and the self-signed certificates."""
+    submit_change(types.ROTATE_PASSWORDS, **arguments)
+
+
 @click.command("delete")
 @_confirmed_change_options
 def delete_cluster(**arguments: Any) -> None:

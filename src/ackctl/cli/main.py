@@ -27,6 +27,7 @@ _SECTIONS = {
         "switchover": "changes.request_switchover",
         "failover": "changes.order_failover",
         "restart": "lifecycle.restart_clusters",
+        "rotate-passwords": "lifecycle.rotate_passwords",
         "pause": "changes.pause_clusters",
         "resume": "changes.resume_clusters",
         "cancel": "changes.cancel_resizes",

@@ -43,7 +43,6 @@ class InstanceContext:
     """Serves clients, replication and clones."""
     settings: EngineSettings
     cluster_secret: str
-    stores_password: bool = False
     mysqld_path: str = "mysqld"
     mysql_bootstrap_file: Path | None = None
     """SQL that creates the initial databases and accounts on the first copy of a cluster."""
@@ -276,9 +275,14 @@ class Engine(ABC):
     def declare_settings(self, settings: EngineSettings) -> None:  # noqa: B027
         """Name the settings of the next start. The status lists those that are not in effect."""
 
-    async def switch_password(self, *, stores_password: bool) -> bool:
-        """Follow `Configuration.stores_password`, and return whether the receiver was restarted for it."""
+    def declare_secrets(self, secrets: tuple[str, ...]) -> None:  # noqa: B027
+        """Replace `cluster_secret`. The driver uses the first of `secrets`, and accepts all."""
+
+    def has_pending_passwords(self) -> bool:
         return False
+
+    async def update_passwords(self) -> None:  # noqa: B027
+        """Give the accounts the declared secrets, unless that would have to wait."""
 
     @abstractmethod
     async def set_gate(self, *, is_open: bool) -> None:
@@ -353,8 +357,8 @@ class Engine(ABC):
     async def delete_relay_log_copies(self) -> None:
         return
 
-    async def list_allow_list_blockers(self, instances: frozenset[str], *, stores_password: bool) -> set[int]:
-        """Return the sessions for whose backups `switch_password` or `set_allowed_replicas` would wait."""
+    async def list_allow_list_blockers(self, instances: frozenset[str]) -> set[int]:
+        """Return the sessions for whose backups `set_allowed_replicas` would wait."""
         return set()
 
     @abstractmethod

@@ -4,9 +4,10 @@ import hashlib
 from enum import StrEnum
 from typing import NamedTuple
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from ackctl.config.spec import EngineSettings
+from ackctl.protocol.account_secrets import AccountSecrets
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import KeepTail, TailOrder
 
@@ -228,6 +229,7 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     engine_settings: EngineSettings
     cluster_secret: str
     """The key from which drivers derive the passwords of the cluster's accounts. Never logged."""
+    account_secrets: AccountSecrets | UnsetType = UNSET
     lifecycle: Lifecycle = Lifecycle.RUNNING
     is_reusable: bool = False
     """The stopped copy may be started again, so the agent shuts it down cleanly instead of killing it."""
@@ -241,11 +243,8 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     errant_set: GtidSet = EMPTY_GTID_SET
     """Transactions that the agent exports before it stops or deletes the instance."""
     tail_order: TailOrder | None = None
-    stores_password: bool = True
-    """Replicas log in with the password that release 0.2 stored in data directories, and so in their copies.
-
-    Only configurations from that release have True. The planner clears it, on the primary first.
-    """
+    stores_password: bool = False
+    """Unused. Stored configurations have this field."""
     preparation: Preparation | None = None
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
@@ -274,6 +273,9 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         """For the last primary: a failover has promoted another instance."""
         primary = self.manifest.primary if self.manifest else None
         return self.role == FENCED_ROLE and primary is not None and primary[0] != self.instance
+
+    def list_accepted_secrets(self) -> tuple[str, ...]:
+        return self.account_secrets.accepted if self.account_secrets else (self.cluster_secret,)
 
     def defers_recovery(self, incarnation: str) -> bool:
         """Return whether the crashed `incarnation` awaits a `tail_order`. Release 0.2 sends no manifest."""

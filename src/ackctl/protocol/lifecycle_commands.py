@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from ackctl.protocol.account_secrets import AccountSecrets, RotationPhase
 from ackctl.protocol.commands import CommandError, cancel_resize, require_managed, start_generation
 from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.record import ClusterRecord, Decommission, Restart, RestartPhase
@@ -24,6 +25,19 @@ def request_restart(record: ClusterRecord) -> ClusterRecord:
         record
         if restart == record.restart
         else start_generation(replace(record, restart=restart), record.spec)
+    )
+
+
+def request_rotation(record: ClusterRecord, new_secret: str) -> ClusterRecord:
+    """A rotation in progress continues, and none can be cancelled."""
+    require_managed(record)
+    if record.spec.engine != "mysql":
+        raise CommandError(f"{record.name}: engine={record.spec.engine} has no passwords to rotate")
+    secrets = record.account_secrets or AccountSecrets(0, (record.cluster_secret,))
+    if secrets.phase is not RotationPhase.COMPLETE:
+        return record
+    return replace(
+        record, account_secrets=secrets.begin_rotation(new_secret), generation=record.generation + 1
     )
 
 

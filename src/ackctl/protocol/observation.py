@@ -146,6 +146,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Conditions that need an operator, but leave the instance healthy."""
     storage_error: str | None = None
     """The first error that the storage engine has logged in this run, until the instance serves."""
+    has_pending_passwords: bool = False
+    """The accounts or the certificate do not follow `Configuration.account_secrets` yet."""
     is_log_failed: bool = False
     """The engine cannot write its log."""
     provisioning_phase: ProvisioningPhase = ProvisioningPhase.READY

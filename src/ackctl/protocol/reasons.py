@@ -247,6 +247,12 @@ class AwaitingConfirmation(Reason, frozen=True):
     instances: tuple[str, ...]
 
 
+class RotatingPasswords(Reason, frozen=True):
+    message_template = "rotating the passwords (phase {phase}): waiting for {instances}"
+    phase: str
+    instances: tuple[str, ...]
+
+
 class AwaitingBarrier(Reason, frozen=True):
     message_template = "waiting for {ack_count} ackers to hold a barrier"
     ack_count: int

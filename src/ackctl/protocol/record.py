@@ -4,9 +4,10 @@ from collections.abc import Iterable
 from enum import StrEnum
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from ackctl.config.spec import ClusterSpec
+from ackctl.protocol.account_secrets import AccountSecrets
 from ackctl.protocol.configuration import (
     INITIAL_VERSION,
     CloneOrder,
@@ -397,6 +398,7 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     waits_skipped_at: float | None = None
     """An operator has ended the waits for clients that began before this time."""
     restart: Restart | None = None
+    account_secrets: AccountSecrets | UnsetType = UNSET
     decommission: Decommission | None = None
     mode: Mode = Managed()
     abandoned_cluster_ids: tuple[str, ...] = ()

@@ -1,5 +1,7 @@
 """Creates X.509 certificates, without I/O."""
 
+import hashlib
+import hmac
 import ipaddress
 import re
 from collections.abc import Sequence
@@ -13,6 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from ackctl.transport.settings import SettingsError
 
 AUTHORITY_VALIDITY = timedelta(days=3650)
+PINNED_NAME = "ackctl cluster"
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 
 
@@ -63,7 +66,7 @@ def list_hosts(certificate: x509.Certificate) -> list[str]:
     ]
 
 
-def create_pinned_certificate(seed: bytes, common_name: str = "ackctl cluster") -> tuple[str, str]:
+def create_pinned_certificate(seed: bytes, common_name: str = PINNED_NAME) -> tuple[str, str]:
     """Return a self-signed PEM certificate and its key, which depend only on the arguments.
 
     OpenSSL finds only one of two trusted certificates with the same `common_name`.
@@ -83,6 +86,16 @@ def create_pinned_certificate(seed: bytes, common_name: str = "ackctl cluster") 
         .sign(key, hashes.SHA256(), ecdsa_deterministic=True)
     )
     return certificate.public_bytes(serialization.Encoding.PEM).decode(), encode_key(key).decode()
+
+
+def derive_pinned_certificates(secrets: Sequence[str], original_secret: str, purpose: str) -> tuple[str, str]:
+    """Return the PEM certificates of all `secrets`, and the key of the first."""
+    pairs = []
+    for secret in secrets:
+        seed = hmac.digest(secret.encode(), purpose.encode(), "sha256")
+        suffix = "" if secret == original_secret else f" {hashlib.sha256(seed).hexdigest()[:8]}"
+        pairs.append(create_pinned_certificate(seed, PINNED_NAME + suffix))
+    return "".join(certificate for certificate, _ in pairs), pairs[0][1]
 
 
 def create_subject(common_name: str) -> x509.Name:

@@ -56,6 +56,4 @@ class BackupWait:
 
     async def _list_blockers(self) -> set[int]:
         instance, self._polled_at = self._instance, time.monotonic()
-        return await instance.engine.list_allow_list_blockers(
-            self._allowed_replicas, stores_password=instance.configuration.stores_password
-        )
+        return await instance.engine.list_allow_list_blockers(self._allowed_replicas)

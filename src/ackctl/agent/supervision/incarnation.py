@@ -142,6 +142,7 @@ class IncarnationMonitor:
     async def _connect(self) -> None:
         self._gate.cancel_markers()
         await self._instance.engine.disconnect()
+        self._instance.declare_secrets()
         await self._instance.engine.connect()
 
     async def _handle_failure(self, error: Exception) -> None:
@@ -216,6 +217,7 @@ class IncarnationMonitor:
         configuration = instance.configuration
         if configuration is not self._applied_configuration:
             instance.engine.declare_settings(configuration.engine_settings)
+            instance.declare_secrets()
         if reused_status := self._get_reusable_status(configuration):
             self._cancel_unresponsive_timer()
         status = await self._check_guarantee(reused_status or await self._read_status())
@@ -248,10 +250,21 @@ class IncarnationMonitor:
             await self._replica_monitor.enforce_policy(
                 self._role, status, is_source_leased=self._is_source_leased()
             )
+        if instance.engine.has_pending_passwords() and self._is_steady(configuration, status):
+            await instance.engine.update_passwords()
+            status = await self._read_status()
         await self._clients.enforce_policy(configuration.preparation, self._role, status)
         self._error = None
         self._publish_status(status)
         return status
+
+    def _is_steady(self, configuration: Configuration, status: EngineStatus) -> bool:
+        """Return whether optional work can delay neither a failover, nor a switchover, nor a repair."""
+        if configuration is not self._applied_configuration or configuration.preparation:
+            return False
+        if isinstance(self._role, PrimaryRole):
+            return status.is_gate_open and not status.is_read_only
+        return self._role.source is not None
 
     def _get_reusable_status(self, configuration: Configuration) -> EngineStatus | None:
         """In a switchover, a replica leaves its source without a further read. Writes wait for that."""
@@ -298,10 +311,6 @@ class IncarnationMonitor:
         await self._backup_wait.resolve_conflict(role, status)
         if self._backup_wait.is_active:
             role = replace(role, allowed_replicas=status.allowed_replicas)
-        elif role != FENCED_ROLE and await self._instance.engine.switch_password(
-            stores_password=configuration.stores_password
-        ):
-            status = await self._read_status()
         await abort_abandoned_clones(self._instance, configuration)
         role = await self._catch_up_pacer.route_role(role)
         if await begin_prepared_demotion(self._instance, role, status):
@@ -404,6 +413,7 @@ class IncarnationMonitor:
             if self._refused_demotion
             else self._clients.blocker,
             settings=status.settings,
+            has_pending_passwords=instance.engine.has_pending_passwords(),
             warnings=(*(item.message for item in status.warnings), *self._backup_wait.get_warnings()),
             held_set=status.held_set,
             applied_set=status.applied_set,

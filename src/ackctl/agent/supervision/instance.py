@@ -158,6 +158,11 @@ class Instance:
         context.runtime_directory.mkdir(exist_ok=True)
         if context != self.engine.context:
             self.engine = self.host.create_engine(context)
+        self.declare_secrets()
+
+    def declare_secrets(self) -> None:
+        if secrets := self.configuration.account_secrets:
+            self.engine.declare_secrets(secrets.accepted)
 
     def _read_marker_identity(self) -> tuple[int, int] | None:
         with contextlib.suppress(FileNotFoundError):
@@ -313,7 +318,6 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
         port=state.port,
         settings=state.configuration.engine_settings,
         cluster_secret=state.configuration.cluster_secret,
-        stores_password=state.configuration.stores_password,
         mysqld_path=settings.mysqld_path,
         keyring_root=Path(settings.keyring_directory) if settings.keyring_directory else None,
         mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Callable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
@@ -194,7 +195,9 @@ class Supervisor:
                 instance.publish_observation(state)
             state, held_set = InstanceState.DELETED, EMPTY_GTID_SET
             await instance.delete_files()
-            tombstone = replace(instance.state_file.current.configuration, cluster_secret="")
+            tombstone = replace(
+                instance.state_file.current.configuration, cluster_secret="", account_secrets=UNSET
+            )
             await instance.state_file.save(configuration=tombstone, port=0, fingerprint=None)
         fingerprint, violation = (
             instance.state_file.current.fingerprint,

@@ -19,7 +19,7 @@ from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     CLONE_USER,
     MARKER_USER,
-    derive_replica_password,
+    derive_password,
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Session, StatementError, log_in
@@ -123,7 +123,7 @@ class ServerTakeover:
         await session.execute("SET GLOBAL replica_net_timeout = %s", round(TIMEOUTS.replication))
         if isinstance(self._role, PrimaryRole):
             users = {get_replica_user(context, instance) for instance in self._allowed_replicas}
-            await allow_list.update_accounts(session, context, users, stores_password=context.stores_password)
+            await allow_list.update_accounts(session, context, users)
             await session.execute("SET GLOBAL server_id = %s", int(self._plan.local_options["server_id"]))
             # A demotion would reuse the channel, with an account that is about to be locked.
             if await replication.read_channel(session):
@@ -143,16 +143,12 @@ class ServerTakeover:
         )
         try:
             await replication.change_account(session, self._context)
-            await replication.set_source(
-                session, self._context, address, acking=True, stores_password=self._context.stores_password
-            )
+            await replication.set_source(session, self._context, address, acking=True)
         except EngineError:
             if await replication.has_stored_password(session):
                 await session.execute("START REPLICA IO_THREAD")
             else:
-                await replication.start_receiver(
-                    session, self._context, stores_password=self._context.stores_password
-                )
+                await replication.start_receiver(session, self._context)
             raise
         while (channel := await replication.read_channel(session)) and channel["Replica_IO_Running"] != "Yes":
             if channel["Last_IO_Error"]:
@@ -162,7 +158,7 @@ class ServerTakeover:
     async def _check_source_login(self, address: str) -> None:
         """A receiver that could not reconnect would stall the commits that need its acks."""
         user = get_replica_user(self._context, self._plan.instance)
-        password = derive_replica_password(self._context, user, is_stored=self._context.stores_password)
+        password = derive_password(self._context, user)
         tls_context = ssl.create_default_context(cafile=files.get_authority_path(self._context))
         tls_context.check_hostname = False
         host, port = parse_address(address)

@@ -11,7 +11,12 @@ from msgspec import Meta, Struct
 from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.transfer.relay.messages import RelayLimits, RelaySettings, RelayUpdate
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
-from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, RelayProcess, list_relays
+from ackctl.agent.transfer.relay_process import (
+    SOURCE_DIRECTORY_PREFIX,
+    RelayProcess,
+    derive_credentials,
+    list_relays,
+)
 from ackctl.agent.transfer.throttle import CLONE_START_SHARE, POLL_INTERVAL, Throttle
 from ackctl.engines.interface import EngineError
 from ackctl.transport.addresses import format_address, get_local_host
@@ -47,7 +52,9 @@ def start_relay(
         data_size=instance.observation.data_size if instance.observation else 0,
         basis_directories=tuple(str(directory.absolute()) for directory in basis_directories),
     )
-    relay.start(settings, host.settings, host.allocate_port(), instance.configuration.cluster_secret)
+    configuration = instance.configuration
+    credentials = derive_credentials(configuration.list_accepted_secrets(), configuration.cluster_secret)
+    relay.start(settings, host.settings, host.allocate_port(), credentials)
 
 
 class CloneSources:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hmac
 import os
 import socket
 import subprocess
@@ -30,7 +29,7 @@ from ackctl.agent.transfer.relay.messages import (
     send_message,
 )
 from ackctl.transport.addresses import format_address
-from ackctl.transport.certificates import create_pinned_certificate
+from ackctl.transport.certificates import derive_pinned_certificates
 from ackctl.transport.files import write_private_file
 
 RELAY_COMMAND = (sys.executable, "-m", "ackctl.agent.transfer.relay")
@@ -47,6 +46,11 @@ EXIT_POLL_INTERVAL = 0.005
 _STATUS_DECODER = msgspec.msgpack.Decoder(RelayStatus)
 
 
+def derive_credentials(secrets: tuple[str, ...], cluster_secret: str) -> str:
+    """Return the PEM certificates that relays accept, and the key of the first."""
+    return "".join(derive_pinned_certificates(secrets, cluster_secret, "relay:certificate"))
+
+
 class RelayProcess:
     def __init__(self, runtime_directory: Path, name: str) -> None:
         self.directory = runtime_directory / RELAYS_DIRECTORY_NAME / name
@@ -57,11 +61,10 @@ class RelayProcess:
     def read_settings(self) -> RelaySettings:
         return msgspec.json.decode((self.directory / SETTINGS_FILE).read_bytes(), type=RelaySettings)
 
-    def start(self, settings: RelaySettings, agent: AgentSettings, port: int, cluster_secret: str) -> None:
+    def start(self, settings: RelaySettings, agent: AgentSettings, port: int, credentials: str) -> None:
         """The process inherits listening sockets, so its addresses accept connections at once."""
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        key = hmac.digest(cluster_secret.encode(), b"relay:certificate", "sha256")
-        write_private_file(self.directory / CREDENTIALS_FILE, "".join(create_pinned_certificate(key)))
+        write_private_file(self.directory / CREDENTIALS_FILE, credentials)
         (self.directory / SOCKET_FILE).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             listeners = [stack.enter_context(socket.socket(socket.AF_UNIX))]

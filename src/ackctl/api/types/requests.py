@@ -186,6 +186,10 @@ class RestartRequest(ClusterChange, frozen=True, kw_only=True):
     """Every instance restarts once. A halted restart continues instead."""
 
 
+class RotatePasswordsRequest(ClusterChange, frozen=True, kw_only=True):
+    """The accounts of ackctl get new passwords. A rotation in progress continues instead."""
+
+
 class ConfirmedChange(ClusterChange, frozen=True, kw_only=True):
     confirm: Annotated[
         Name, Meta(description="The name of the only cluster in `clusters`. Only `dry_run` needs none.")

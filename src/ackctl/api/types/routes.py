@@ -31,6 +31,7 @@ from ackctl.api.types.requests import (
     ResumeRolloutRequest,
     RetireRequest,
     RolloutsRequest,
+    RotatePasswordsRequest,
     Selection,
     SkipWaitRequest,
     SwitchoverRequest,
@@ -74,6 +75,9 @@ SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, 
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
 HOLD = Route("POST", "/v1/hold", HoldRequest, ChangeResponse, "Hold a replica for maintenance")
 SKIP_WAIT = Route("POST", "/v1/skip-wait", SkipWaitRequest, ChangeResponse, "End the waits for clients")
+ROTATE_PASSWORDS = Route(
+    "POST", "/v1/rotate-passwords", RotatePasswordsRequest, ChangeResponse, "Replace the cluster's secret"
+)
 RESTART = Route("POST", "/v1/restart", RestartRequest, ChangeResponse, "Restart one instance at a time")
 DELETE = Route("POST", "/v1/delete", DeleteRequest, ChangeResponse, "Delete a cluster")
 RELEASE = Route("POST", "/v1/release", ReleaseRequest, ChangeResponse, "Stop managing a running cluster")
@@ -108,6 +112,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     HOLD,
     SKIP_WAIT,
     RESTART,
+    ROTATE_PASSWORDS,
     DELETE,
     RELEASE,
     PAUSE,

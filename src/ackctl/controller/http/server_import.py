@@ -201,7 +201,6 @@ class ServerImport:
                 instance=server.instance,
                 version=record.version,
                 engine_settings=plan.report.spec.engine_settings,
-                stores_password=False,
                 cluster_secret=record.cluster_secret,
                 incarnation=server.server_uuid,
                 role=roles[step.host],

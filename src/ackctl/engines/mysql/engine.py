@@ -31,10 +31,11 @@ from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, donor
 from ackctl.engines.mysql.configuration import files, option_check
 from ackctl.engines.mysql.configuration.options import REPLICATION_OPTIONS
+from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     MARKER_USER,
-    derive_replica_password,
+    derive_password,
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession
@@ -46,7 +47,7 @@ from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
 from ackctl.engines.mysql.replica.readers import ReaderDrain
-from ackctl.engines.mysql.server import initialization, password_upgrade, standalone
+from ackctl.engines.mysql.server import initialization, password_rotation, standalone
 from ackctl.engines.mysql.server.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.server.maintenance import Maintenance
 from ackctl.engines.mysql.server.process import ServerProcess
@@ -71,6 +72,7 @@ class _Connection:
     marker_writer: MarkerWriter
     maintenance: Maintenance
     reader_drain: ReaderDrain
+    password_updater: password_rotation.PasswordUpdater
     batch_runner: BatchRunner
     clone_recipient: clone.CloneRecipient
     donor_monitor: donor.DonorMonitor
@@ -82,9 +84,8 @@ class MysqlEngine(Engine):
         self._imported_server = load_imported_server(context.runtime_directory)
         self._process = ServerProcess(context, self._imported_server)
         self._current_connection: _Connection | None = None
-        self._stores_password = context.stores_password
         self._declared_settings = context.settings
-        self._needs_password_check = True
+        self._declared_secrets: tuple[str, ...] | None = None
         self._prepared_users: set[str] = set()
         self._keeps_readers = False
         """read_only stands in for offline_mode. After a new `connect`, the promotion is repeated."""
@@ -177,9 +178,11 @@ class MysqlEngine(Engine):
                 await remote_gate.ensure_fence_account(session, self.context)
             marker_writer = MarkerWriter(connector)
             await marker_writer.open_sessions()
+            control = SerialSession(connector, session)
             self._current_connection = _Connection(
                 connector=connector,
-                control=SerialSession(connector, session),
+                control=control,
+                password_updater=password_rotation.PasswordUpdater(self.context, connector, control),
                 gate=await open_serial_session(),
                 status=await open_serial_session(),
                 logs=await open_serial_session(),
@@ -243,7 +246,6 @@ class MysqlEngine(Engine):
     async def store_source_password(self) -> None:
         async with self._connection.control.acquire() as session:
             await replication.store_password(session, self.context)
-        self._needs_password_check = True
 
     async def restore_user_settings(self) -> None:
         async with self._connection.control.acquire() as session:
@@ -286,7 +288,7 @@ class MysqlEngine(Engine):
             status,
             settings=settings,
             commit_histogram=commit_reader.histogram,
-            warnings=connection.maintenance.get_warnings(),
+            warnings=connection.maintenance.get_warnings() + connection.password_updater.warnings,
         )
 
     async def read_extension_variables(self) -> set[str]:
@@ -297,18 +299,16 @@ class MysqlEngine(Engine):
         self._connection.maintenance.declare_settings(settings)
         self._declared_settings = settings
 
-    async def switch_password(self, *, stores_password: bool) -> bool:
-        self._needs_password_check |= stores_password != self._stores_password
-        self._stores_password = stores_password
-        if not self._needs_password_check:
-            return False
-        async with self._connection.control.acquire() as session:
-            await password_upgrade.switch_accounts(session, self.context, stores_password=stores_password)
-            has_restarted = await password_upgrade.switch_receiver(
-                session, self.context, stores_password=stores_password
-            )
-        self._needs_password_check = False
-        return has_restarted
+    def declare_secrets(self, secrets: tuple[str, ...]) -> None:
+        secret_file.declare_secrets(self.context, secrets)
+        self._declared_secrets = secrets
+
+    def has_pending_passwords(self) -> bool:
+        updater = self._current_connection.password_updater if self._current_connection else None
+        return self._declared_secrets not in (None, updater.applied_secrets if updater else None)
+
+    async def update_passwords(self) -> None:
+        await self._connection.password_updater.apply_secrets()
 
     async def set_gate(self, *, is_open: bool) -> None:
         async with self._connection.gate.acquire() as session:
@@ -340,9 +340,9 @@ class MysqlEngine(Engine):
         runner = self._connection.batch_runner
         async with self._connection.control.acquire() as session:
             if mode is ApplierMode.BATCHES:
-                await runner.advance_batches(session, stores_password=self._stores_password)
+                await runner.advance_batches(session)
             else:
-                await runner.resume_native_applier(session, stores_password=self._stores_password)
+                await runner.resume_native_applier(session)
                 await unsynced.restore_commit_order(session, self.context)
 
     async def list_client_sessions(self) -> list[ClientSession]:
@@ -361,11 +361,9 @@ class MysqlEngine(Engine):
         async with self._connection.control.acquire() as session:
             await replication.rotate_log_for_promotion(session)
             async with replication.pause_applier(session):
-                await allow_list.create_locked_accounts(
-                    session, self.context, users, stores_password=self._stores_password
-                )
+                await allow_list.create_locked_accounts(session, self.context, users)
         for user in users:
-            password = derive_replica_password(self.context, user, is_stored=self._stores_password)
+            password = derive_password(self.context, user)
             await self._connection.connector.cache_password(user, password)
         self._prepared_users = users
 
@@ -401,12 +399,10 @@ class MysqlEngine(Engine):
         async with self._connection.control.acquire() as session:
             await semi_sync.set_ack_count(session, ack_count, self._find_pid())
 
-    async def list_allow_list_blockers(self, instances: frozenset[str], *, stores_password: bool) -> set[int]:
+    async def list_allow_list_blockers(self, instances: frozenset[str]) -> set[int]:
         users = {get_replica_user(self.context, instance) for instance in instances}
         async with self._connection.status.acquire() as session:
-            return await allow_list.list_blocking_backups(
-                session, users, self._thread_cache, stores_password=stores_password
-            )
+            return await allow_list.list_blocking_backups(session, users, self._thread_cache)
 
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         users = {get_replica_user(self.context, instance) for instance in instances}
@@ -422,27 +418,21 @@ class MysqlEngine(Engine):
                 if not self._thread_cache.has_foreign_ackers:
                     return
             elif unlocked_users != users:
-                await allow_list.update_accounts(
-                    session, self.context, users, stores_password=self._stores_password
-                )
+                await allow_list.update_accounts(session, self.context, users)
                 self._connection.maintenance.copy_detector.ignore_recent_refusals()
             await allow_list.disconnect_other_replicas(session, users, self._thread_cache, self._find_pid())
 
     async def switch_source(self, address: str, *, acking: bool, admission: Awaitable[None]) -> None:
         async with self._connection.control.acquire() as session:
             await self._connection.batch_runner.stop_batches(session)
-            await replication.configure_source(
-                session, self.context, address, acking=acking, stores_password=self._stores_password
-            )
+            await replication.configure_source(session, self.context, address, acking=acking)
             await admission
-            await replication.start_receiver(session, self.context, stores_password=self._stores_password)
+            await replication.start_receiver(session, self.context)
 
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         async with self._connection.control.acquire() as session:
             await self._connection.batch_runner.stop_batches(session)
-            await replication.set_source(
-                session, self.context, address, acking=acking, stores_password=self._stores_password
-            )
+            await replication.set_source(session, self.context, address, acking=acking)
 
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         async with self._connection.control.acquire() as session:

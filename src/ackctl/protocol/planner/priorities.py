@@ -18,6 +18,7 @@ from ackctl.protocol.planner import (
     removal,
     replication,
     restart,
+    rotation,
     settings,
     sizing,
     switchover,
@@ -185,7 +186,7 @@ PRIORITIES = (
     ),
     Operation(
         "a new password can wait for every repair",
-        lambda c: settings.plan_password_replacement(c.view, c.primary),
+        lambda c: rotation.plan_rotation(c.view, c.primary),
     ),
     Operation(
         "a withheld replica needs an operator, unlike the waits below",
@@ -221,6 +222,7 @@ def iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
     yield from tracking.plan_tracking(view)
     yield from unsynced.plan_durability(view)
     yield from settings.plan_engine_settings(view)
+    yield from rotation.plan_fenced_secrets(view)
     if primary is None:
         yield from _plan_creation(view, resources)
     elif record.failover:

@@ -1,10 +1,10 @@
 """Deliver the declared engine settings, and compare the effective ones of each replica with the primary's."""
 
 from ackctl.protocol.planner.decisions import Decisions
-from ackctl.protocol.reasons import AwaitingConfirmation, Blocked, SettingsDiffer, Wait
+from ackctl.protocol.reasons import Blocked, SettingsDiffer
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.settings import describe_differences
-from ackctl.protocol.steps import ReplaceStoredPassword, UpdateEngineSettings
+from ackctl.protocol.steps import UpdateEngineSettings
 from ackctl.protocol.view import ClusterView
 
 
@@ -13,26 +13,6 @@ def plan_engine_settings(view: ClusterView) -> Decisions:
     for instance in view.instances:
         if instance.configuration.engine_settings != view.record.spec.engine_settings:
             yield UpdateEngineSettings(instance.name)
-
-
-def plan_password_replacement(view: ClusterView, primary: InstanceRecord) -> Decisions:
-    """The primary goes first, and keeps its sessions. Connected replicas then reconnect one at a time."""
-    if primary.configuration.stores_password:
-        yield ReplaceStoredPassword(primary.name)
-    for replica in view.replicas:
-        if not replica.configuration.stores_password:
-            continue
-        observation = view.get_live_observation(replica)
-        if not (observation and observation.is_source_connected):
-            yield ReplaceStoredPassword(replica.name)
-        awaited_names = tuple(other.name for other in view.replicas if is_reconnecting(view, other))
-        if not view.get_evidence(primary):
-            awaited_names = (primary.name,)
-        yield (
-            Wait(AwaitingConfirmation(awaited_names))
-            if awaited_names
-            else ReplaceStoredPassword(replica.name)
-        )
 
 
 def is_reconnecting(view: ClusterView, replica: InstanceRecord) -> bool:

@@ -5,6 +5,7 @@ exposed, `min_ack_count` is 1, and every replica with data is in `ack_set`. A re
 planner deletes nothing, and fails over only with the primary's log, until a barrier passes.
 """
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.config.spec import ClusterSpec
@@ -218,8 +219,14 @@ class _Recovery:
     def create_record(self) -> ClusterRecord:
         secrets = (instance.configuration.cluster_secret for instance in self.found_members.values())
         secret = next(filter(None, secrets), self.record.cluster_secret)
+        rotations = [
+            rotation
+            for item in self.found_members.values()
+            if (rotation := item.configuration.account_secrets)
+        ]
         record = replace(
             self.record,
+            account_secrets=max(rotations, key=lambda rotation: rotation.number) if rotations else UNSET,
             mode=Managed(),
             orphans=(),
             version=Version(self._choose_epoch(), 0),

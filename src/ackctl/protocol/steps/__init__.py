@@ -67,17 +67,18 @@ from ackctl.protocol.steps.replication import (
     RecordNotice,
     RegisterIncarnation,
     RelaxSyncs,
-    ReplaceStoredPassword,
     UpdateEngineSettings,
     UpdateHealth,
 )
 from ackctl.protocol.steps.reuse import ReuseInstance, SampleBacklog
+from ackctl.protocol.steps.rotation import AdvanceRotation, UpdateAccountSecrets
 
 __all__ = [
     "AbortFailover",
     "AbortSwitchover",
     "AcceptNoOps",
     "AddInstance",
+    "AdvanceRotation",
     "AllowReplica",
     "BeginRemoval",
     "CancelRemoval",
@@ -121,7 +122,6 @@ __all__ = [
     "RelaxSyncs",
     "RemovalProof",
     "ReplaceIsolatedPrimary",
-    "ReplaceStoredPassword",
     "RequestBarrier",
     "RestoreAckCount",
     "ResumePrimary",
@@ -137,6 +137,7 @@ __all__ = [
     "Step",
     "StopAcking",
     "StopInstance",
+    "UpdateAccountSecrets",
     "UpdateClone",
     "UpdateCloneStall",
     "UpdateEngineSettings",

@@ -254,18 +254,6 @@ class UpdateEngineSettings(Step, frozen=True):
         return f"update the engine settings of {self.instance}"
 
 
-class ReplaceStoredPassword(Step, frozen=True):
-    is_reported: ClassVar[bool] = False
-
-    instance: str
-
-    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return record_updates.configure_instance(record, self.instance, stores_password=False)
-
-    def describe(self) -> str:
-        return f"replace the replication password that {self.instance} stores or accepts"
-
-
 class CompleteResize(Step, frozen=True):
     generation: int
 

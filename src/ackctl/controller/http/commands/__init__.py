@@ -30,6 +30,7 @@ COMMAND_HANDLERS = dict(
         _bind_handler(api.HOLD, clusters.handle_hold),
         _bind_handler(api.SKIP_WAIT, clusters.handle_skip_wait),
         _bind_handler(api.RESTART, lifecycle.handle_restart),
+        _bind_handler(api.ROTATE_PASSWORDS, lifecycle.handle_rotation),
         _bind_handler(api.DELETE, lifecycle.handle_delete),
         _bind_handler(api.RELEASE, lifecycle.handle_release),
         _bind_handler(api.PAUSE, clusters.handle_pause),

@@ -1,6 +1,7 @@
-"""The handlers of `restart`, `delete` and `release`."""
+"""The handlers of `restart`, `rotate-passwords`, `delete` and `release`."""
 
 import functools
+import secrets
 
 from ackctl.api import types as api
 from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits
@@ -8,11 +9,20 @@ from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import create_not_found_error
 from ackctl.protocol.configuration import Disposition
-from ackctl.protocol.lifecycle_commands import request_decommission, request_restart
+from ackctl.protocol.lifecycle_commands import request_decommission, request_restart, request_rotation
 
 
 async def handle_restart(context: CommandContext, request: api.RestartRequest) -> list[Edit]:
     return create_cluster_edits(context.cache, "restart", request, request_restart)
+
+
+async def handle_rotation(context: CommandContext, request: api.RotatePasswordsRequest) -> list[Edit]:
+    return create_cluster_edits(
+        context.cache,
+        "rotate-passwords",
+        request,
+        lambda record: request_rotation(record, secrets.token_hex(32)),
+    )
 
 
 async def handle_delete(context: CommandContext, request: api.DeleteRequest) -> list[Edit]:

@@ -22,7 +22,6 @@ from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS, get_au
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     derive_password,
-    derive_replica_password,
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Session
@@ -107,23 +106,23 @@ class BatchRunner:
         self._lag = 0.0
         """The last one that MySQL's applier had."""
 
-    async def advance_batches(self, session: Session, *, stores_password: bool) -> None:
+    async def advance_batches(self, session: Session) -> None:
         """Take the next step toward applying batches, or hand over what the worker could not apply."""
         worker = self._worker
         if worker is None and self._run is None:
             if time.monotonic() >= self._retry_at:
-                await self._start_worker(session, stores_password=stores_password)
+                await self._start_worker(session)
         elif worker is None or (worker.report and worker.report.end_cause):
             is_useful = self._run and time.monotonic() - self._run.started_at >= MIN_USEFUL_DURATION
             self._retry_delay = MIN_RETRY_DELAY if is_useful else min(2 * self._retry_delay, MAX_RETRY_DELAY)
             cause = worker and worker.report and worker.report.end_cause
             structlog.get_logger().info("batches_ended", instance=self._context.instance, cause=cause)
-            await self.resume_native_applier(session, stores_password=stores_password)
+            await self.resume_native_applier(session)
             self._retry_at = time.monotonic() + self._retry_delay
         elif worker.report and self._run is None:
             await self._start_run(session, worker)
 
-    async def _start_worker(self, session: Session, *, stores_password: bool) -> None:
+    async def _start_worker(self, session: Session) -> None:
         channel, (server,) = (
             await replication.read_channel(session),
             await session.execute(_PRECONDITION_QUERY),
@@ -140,7 +139,7 @@ class BatchRunner:
             source_address=format_address(channel["Source_Host"], channel["Source_Port"]),
             authority_path=str(self._context.data_directory / get_authority_path(self._context)),
             user=user,
-            password=derive_replica_password(self._context, user, is_stored=stores_password),
+            password=derive_password(self._context, user),
         )
         pipe = asyncio.subprocess.PIPE
         self._worker = _Worker(
@@ -175,11 +174,9 @@ class BatchRunner:
         self._run = None
         return run.source_address
 
-    async def resume_native_applier(self, session: Session, *, stores_password: bool) -> None:
+    async def resume_native_applier(self, session: Session) -> None:
         if address := await self.stop_batches(session):
-            await replication.set_source(
-                session, self._context, address, acking=False, stores_password=stores_password
-            )
+            await replication.set_source(session, self._context, address, acking=False)
 
     async def amend_status(self, session: Session, status: EngineStatus) -> EngineStatus:
         """Report the worker as the receiver and the applier."""

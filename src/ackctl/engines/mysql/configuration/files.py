@@ -171,18 +171,23 @@ def get_authority_path(context: InstanceContext) -> str:
     return get_user_options(context).get("ssl_ca", str(default_path))
 
 
-def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
+def write_credential_files(context: InstanceContext) -> None:
     directory = context.runtime_directory.absolute()
     certificate, key = derive_certificate(context)
     write_private_file(directory / CERTIFICATE_NAME, certificate)
     write_private_file(directory / KEY_NAME, key)
-    write_private_file(directory / INIT_FILE_NAME, script)
     root_options = {
         "user": ROOT_USER,
         "password": derive_password(context, ROOT_USER),
         "socket": directory / SOCKET_NAME,
     }
     write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
+
+
+def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
+    directory = context.runtime_directory.absolute()
+    write_credential_files(context)
+    write_private_file(directory / INIT_FILE_NAME, script)
     tuning_options = get_default_options(context) | get_user_options(context)
     if "plugin_load" not in fixed_options:
         # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.

@@ -1,10 +1,11 @@
-"""Account names, and the passwords and TLS certificate that every agent derives from the cluster secret."""
+"""Account names, and the passwords and TLS certificate that derive from the cluster's secrets."""
 
 import hmac
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
-from ackctl.transport.certificates import create_pinned_certificate
+from ackctl.engines.mysql.connection.secret_file import read_secrets
+from ackctl.transport.certificates import derive_pinned_certificates
 
 ROOT_USER = "root"
 ADMIN_USER = "ackctl_admin"
@@ -14,18 +15,12 @@ MAX_PASSWORD_LENGTH = 32
 """The limit of SOURCE_PASSWORD."""
 
 
-def _derive_key(context: InstanceContext, purpose: str) -> bytes:
-    return hmac.digest(context.cluster_secret.encode(), f"mysql:{purpose}".encode(), "sha256")
-
-
-def derive_password(context: InstanceContext, user: str) -> str:
-    """The prefix has each character class that the validate_password component requires."""
-    return f"Aa1-{_derive_key(context, f'password:{user}').hex()}"[:MAX_PASSWORD_LENGTH]
-
-
-def derive_replica_password(context: InstanceContext, user: str, *, is_stored: bool) -> str:
-    """Release 0.2 stored its password in data directories. The other one exists only in a server's memory."""
-    return derive_password(context, user if is_stored else f"{user}:memory")
+def derive_password(context: InstanceContext, user: str, secret: str | None = None) -> str:
+    """The default is the secret in use. The prefix has each character class of validate_password."""
+    # Release 0.2 stored the password of a replica account without this suffix in data directories.
+    purpose = f"mysql:password:{user}{':memory' if user.startswith(REPLICA_USER_PREFIX) else ''}"
+    key = hmac.digest((secret or read_secrets(context).accepted[0]).encode(), purpose.encode(), "sha256")
+    return f"Aa1-{key.hex()}"[:MAX_PASSWORD_LENGTH]
 
 
 def get_instance_number(context: InstanceContext, instance: str) -> int:
@@ -44,5 +39,7 @@ def get_replica_instance(context: InstanceContext, user: str) -> str:
 
 
 def derive_certificate(context: InstanceContext) -> tuple[str, str]:
-    """Return the PEM certificate and key. Both are identical on every host, so peers can pin them."""
-    return create_pinned_certificate(_derive_key(context, "certificate"))
+    """Return the PEM certificates and key. Both are identical on every host, so peers can pin them."""
+    return derive_pinned_certificates(
+        read_secrets(context).accepted, context.cluster_secret, "mysql:certificate"
+    )

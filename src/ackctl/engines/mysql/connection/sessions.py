@@ -11,17 +11,21 @@ from pathlib import Path
 from typing import Any, Literal
 
 import asyncmy
+from asyncmy.constants import ER
 from asyncmy.cursors import DictCursor
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration.files import ROOT_OPTION_FILE_NAME, SOCKET_NAME
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
+from ackctl.engines.mysql.connection.secret_file import read_secrets
 
 Row = dict[str, Any]
 
 POLL_INTERVAL = 0.002
 NO_SUCH_THREAD_ERROR = 1094
+_LOGIN_REFUSAL_ERRORS = (ER.ACCESS_DENIED_ERROR, 1698, 1862, 2059, 3118)
+"""A wrong password, socket authentication, an expired password, another plugin, and a locked account."""
 _MAX_WAIT_TIMEOUT = 365 * 86400
 _SESSION_SETTINGS = (
     f"SET SESSION wait_timeout = {_MAX_WAIT_TIMEOUT}, sql_mode = 'STRICT_ALL_TABLES', sql_notes = OFF, "
@@ -173,12 +177,29 @@ class Connector:
         self._is_closed = False
         self.server_uuid = ""
 
-    async def open_session(self, user: str) -> Session:
-        password = derive_password(self._context, user)
+    async def _log_in(self, user: str) -> Session:
+        """The account has the password of an earlier secret until the agent has updated it."""
+        for secret in read_secrets(self._context).list_candidates():
+            password = derive_password(self._context, user, secret)
+            try:
+                return Session(await open_connection(self._context.runtime_directory, user, password))
+            except (MySQLError, OSError) as error:
+                failure = StatementError(f"login of {user}", error)
+            if failure.code != ER.ACCESS_DENIED_ERROR:
+                break
+        raise failure
+
+    async def can_log_in(self, user: str) -> bool:
         try:
-            session = Session(await open_connection(self._context.runtime_directory, user, password))
-        except (MySQLError, OSError) as error:
-            raise StatementError(f"login of {user}", error) from None
+            (await self._log_in(user)).close()
+        except StatementError as error:
+            if error.code not in _LOGIN_REFUSAL_ERRORS:
+                raise
+            return False
+        return True
+
+    async def open_session(self, user: str) -> Session:
+        session = await self._log_in(user)
         self._sessions = [*(other for other in self._sessions if other.is_open), session]
         if user == ADMIN_USER:
             # A logged account statement would wait for acks, and block every login meanwhile.

@@ -6,10 +6,11 @@ from collections.abc import Collection, Set
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER, REPLICA_USER_PREFIX, UNLIMITED_CONNECTIONS
-from ackctl.engines.mysql.connection.credentials import derive_replica_password
+from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
 from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_replica_threads
+from ackctl.engines.mysql.server.password_rotation import add_second_password
 from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 from ackctl.engines.mysql.takeover.messages import DumpThread
 
@@ -22,8 +23,7 @@ UNLOCKED_USERS_QUERY = (
 )
 """A start locks every replica account."""
 _ACCOUNT_QUERY = f"""
-    SELECT user AS user, host AS host, account_locked = 'Y' AS is_locked,
-        NOT user_attributes ->> '$.metadata.comment' <=> 'memory' AS is_stored
+    SELECT user AS user, host AS host, account_locked = 'Y' AS is_locked
         FROM mysql.user WHERE {_IS_REPLICA_USER}
 """
 
@@ -32,19 +32,13 @@ async def list_unlocked_users(session: Session) -> set[str]:
     return {row["user"] for row in await session.execute(UNLOCKED_USERS_QUERY)}
 
 
-async def are_accounts_current(session: Session, users: Set[str], *, stores_password: bool) -> bool:
-    rows = await session.execute(_ACCOUNT_QUERY)
-    accounts = {(row["user"], row["is_stored"]) for row in rows if not row["is_locked"]}
-    return accounts == {(user, stores_password) for user in users}
-
-
 async def list_blocking_backups(
-    session: Session, users: Set[str], thread_cache: ReplicaThreadCache, *, stores_password: bool
+    session: Session, users: Set[str], thread_cache: ReplicaThreadCache
 ) -> set[int]:
     """Return the holders of the backup lock, unless allowing only `users` needs no account statement."""
     if not (session_ids := await list_backup_lock_holders(session)):
         return set()
-    is_current = await are_accounts_current(session, users, stores_password=stores_password)
+    is_current = await list_unlocked_users(session) == users
     return set() if is_current and not await _read_foreign_ackers(session, thread_cache) else session_ids
 
 
@@ -52,16 +46,10 @@ async def _read_foreign_ackers(session: Session, thread_cache: ReplicaThreadCach
     return (await read_replica_threads(session)).foreign_ackers | thread_cache.retained_ackers
 
 
-async def update_accounts(
-    session: Session, context: InstanceContext, users: Set[str], *, stores_password: bool
-) -> bool:
+async def update_accounts(session: Session, context: InstanceContext, users: Set[str]) -> bool:
     """Make `users` the only replica accounts, and return whether any changed. Open sessions stay."""
     rows = await session.execute(_ACCOUNT_QUERY)
-    obsolete_rows = [
-        row
-        for row in rows
-        if row["user"] not in users or row["is_locked"] or row["is_stored"] != stores_password
-    ]
+    obsolete_rows = [row for row in rows if row["user"] not in users or row["is_locked"]]
     new_users = users - {row["user"] for row in rows if row not in obsolete_rows}
     if not obsolete_rows and not new_users:
         return False
@@ -72,35 +60,28 @@ async def update_accounts(
                 *(row[column] for row in obsolete_rows for column in ("user", "host")),
             )
         if new_users:
-            await _create_accounts(session, context, new_users, is_stored=stores_password)
+            await _create_accounts(session, context, new_users)
             await unlock_accounts(session, new_users)
     return True
 
 
-async def _create_accounts(
-    session: Session, context: InstanceContext, users: Collection[str], *, is_stored: bool
-) -> None:
+async def _create_accounts(session: Session, context: InstanceContext, users: Collection[str]) -> None:
     names = ", ".join(["%s"] * len(users))
     await session.execute(
         f"CREATE USER {', '.join(['%s IDENTIFIED BY %s'] * len(users))} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
-        "PASSWORD EXPIRE NEVER ACCOUNT LOCK COMMENT %s",
-        *(
-            value
-            for user in users
-            for value in (user, derive_replica_password(context, user, is_stored=is_stored))
-        ),
-        "stored" if is_stored else "memory",
+        "PASSWORD EXPIRE NEVER ACCOUNT LOCK",
+        *(value for user in users for value in (user, derive_password(context, user))),
     )
+    for user in users:
+        await add_second_password(session, context, user)
     # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
     await session.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {names}", *users)
 
 
-async def create_locked_accounts(
-    session: Session, context: InstanceContext, users: Set[str], *, stores_password: bool
-) -> None:
+async def create_locked_accounts(session: Session, context: InstanceContext, users: Set[str]) -> None:
     async with suspend_super_read_only(session):
-        await update_accounts(session, context, set(), stores_password=stores_password)
-        await _create_accounts(session, context, users, is_stored=stores_password)
+        await update_accounts(session, context, set())
+        await _create_accounts(session, context, users)
 
 
 async def unlock_accounts(session: Session, users: Collection[str]) -> None:

@@ -12,6 +12,7 @@ from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.configuration.options import UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.connection.sessions import Session, StatementError, log_in
+from ackctl.engines.mysql.server.password_rotation import add_second_password
 from ackctl.transport.addresses import parse_address
 
 FENCE_USER = "ackctl_fence"
@@ -28,6 +29,7 @@ async def ensure_fence_account(session: Session, context: InstanceContext) -> No
         f"GRANT SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN ON *.* TO {FENCE_USER}",
         derive_password(context, FENCE_USER),
     )
+    await add_second_password(session, context, FENCE_USER)
 
 
 async def close_remote_gate(context: InstanceContext, address: str, incarnation: str) -> None:

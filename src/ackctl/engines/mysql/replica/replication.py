@@ -10,7 +10,7 @@ from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
-from ackctl.engines.mysql.connection.credentials import derive_replica_password, get_replica_user
+from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -58,15 +58,14 @@ async def set_source(
     address: str | None,
     *,
     acking: bool,
-    stores_password: bool = False,
 ) -> None:
-    await configure_source(session, context, address, acking=acking, stores_password=stores_password)
+    await configure_source(session, context, address, acking=acking)
     if address is not None:
-        await start_receiver(session, context, stores_password=stores_password)
+        await start_receiver(session, context)
 
 
 async def configure_source(
-    session: Session, context: InstanceContext, address: str | None, *, acking: bool, stores_password: bool
+    session: Session, context: InstanceContext, address: str | None, *, acking: bool
 ) -> None:
     """Leave the receiver stopped and the applier running."""
     channel = await read_channel(session)
@@ -105,13 +104,8 @@ async def configure_source(
         )
     is_applier_stable = not channel or _is_applier_working(channel) or not get_unapplied_set(channel)
     # With an applier that is about to fail, the change would delete the relay log.
-    if is_applier_stable and await has_stored_password(session) != stores_password:
-        password = derive_replica_password(
-            context, get_replica_user(context, context.instance), is_stored=True
-        )
-        await session.execute(
-            "CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s", password if stores_password else ""
-        )
+    if is_applier_stable and await has_stored_password(session):
+        await session.execute("CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = ''")
 
 
 async def _is_reset(session: Session, channel: Row) -> bool:
@@ -132,17 +126,17 @@ async def store_password(session: Session, context: InstanceContext) -> None:
     if (channel := await read_channel(session)) is None or await has_stored_password(session):
         return
     await _require_working_applier(session, was_running=channel["Replica_SQL_Running"] == "Yes")
-    password = derive_replica_password(context, get_replica_user(context, context.instance), is_stored=False)
+    password = derive_password(context, get_replica_user(context, context.instance))
     await session.execute(
         "STOP REPLICA IO_THREAD; CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s; START REPLICA IO_THREAD",
         password,
     )
 
 
-async def start_receiver(session: Session, context: InstanceContext, *, stores_password: bool) -> None:
+async def start_receiver(session: Session, context: InstanceContext) -> None:
     """The password of START REPLICA stays in memory, so a copy of the data directory cannot log in."""
     user = get_replica_user(context, context.instance)
-    password = derive_replica_password(context, user, is_stored=stores_password)
+    password = derive_password(context, user)
     await session.execute("START REPLICA IO_THREAD USER = %s PASSWORD = %s", user, password)
 
 

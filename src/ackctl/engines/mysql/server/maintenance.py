@@ -123,7 +123,7 @@ class Maintenance:
         async with control.acquire() as session:
             if await replication.is_receiver_without_password(session):
                 await session.execute("STOP REPLICA IO_THREAD")
-                await replication.start_receiver(session, self._context, stores_password=False)
+                await replication.start_receiver(session, self._context)
         return []
 
     async def _check_shutdown_guard(self) -> list[str]:

@@ -37,6 +37,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "completed_generation": STEP,  # Intent
         "is_paused": COMMAND,
         "cluster_secret": REBUILD,
+        "account_secrets": STEP | COMMAND | REBUILD,  # Policy
         "version": STEP | REBUILD,  # Rule 1
         "last_instance_number": STEP | REBUILD,  # Rule 3
         "provisioning_failure_count": STEP,  # Policy
@@ -118,7 +119,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "instance_id": IMMUTABLE,
         "version": STEP,  # Rule 1
         "engine_settings": STEP,  # Policy
-        "stores_password": STEP,  # Policy
+        "stores_password": IMMUTABLE,
+        "account_secrets": STEP,  # Policy
         "cluster_secret": IMMUTABLE,
         "lifecycle": STEP,  # Rule 10
         "is_reusable": STEP,  # Policy

@@ -1,0 +1,125 @@
+"""Gives a running server the passwords and the certificate of the declared secrets."""
+
+import asyncio
+import hashlib
+import time
+
+import msgspec
+
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
+from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.configuration.options import IS_OWN_USER
+from ackctl.engines.mysql.connection import secret_file
+from ackctl.engines.mysql.connection.credentials import ROOT_USER, derive_password
+from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
+from ackctl.engines.mysql.replica import replication
+from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.protocol.node.engine_status import EngineWarning
+
+RETRY_INTERVAL = 5.0
+
+_MAY_BE_OWN_ROOT = (
+    f"(user, host) = ('{ROOT_USER}', 'localhost') AND user_attributes -> '$.Password_locking' IS NULL"
+)
+"""The test of a password must not lock the account."""
+_OUTDATED_ACCOUNT_QUERY = f"""
+    SELECT user AS user, host AS host FROM mysql.user
+        WHERE ({IS_OWN_USER} OR ({_MAY_BE_OWN_ROOT})) AND authentication_string != ''
+        AND NOT user_attributes ->> '$.metadata.ackctl_secrets' <=> %s
+"""
+_LONG_TRANSACTION_QUERY = """
+    SELECT COUNT(*) FROM performance_schema.replication_applier_status_by_worker
+        WHERE applying_transaction != ''
+        AND applying_transaction_start_apply_timestamp < NOW(6) - INTERVAL 1 SECOND
+"""
+
+
+def _get_label(secrets: tuple[str, ...]) -> str:
+    return hashlib.sha256(f"label/{sorted(secrets)}".encode()).hexdigest()[:16]
+
+
+async def set_passwords(session: Session, context: InstanceContext, user: str, host: str) -> None:
+    """The password in use stays valid throughout. The last statement labels the account as updated."""
+    secrets = secret_file.read_secrets(context).accepted
+    used_password, *other_passwords = (derive_password(context, user, secret) for secret in secrets)
+    # The server's policy would refuse a password that the account already has.
+    await session.execute(
+        "ALTER USER %s@%s IDENTIFIED BY %s PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY",
+        user,
+        host,
+        used_password,
+    )
+    change = "IDENTIFIED BY %s RETAIN CURRENT PASSWORD" if other_passwords else "DISCARD OLD PASSWORD"
+    label = msgspec.json.encode({"ackctl_secrets": _get_label(secrets)}).decode()
+    await session.execute(f"ALTER USER %s@%s {change} ATTRIBUTE %s", user, host, *other_passwords, label)
+
+
+async def add_second_password(session: Session, context: InstanceContext, user: str) -> None:
+    """Call for a new account. During a rotation, its peer may use either password."""
+    if len(secret_file.read_secrets(context).accepted) > 1:
+        await set_passwords(session, context, user, "%")
+
+
+class PasswordUpdater:
+    """Valid for one run of the server. A failure is a warning, because the accounts stay usable."""
+
+    def __init__(self, context: InstanceContext, connector: Connector, control: SerialSession) -> None:
+        self.applied_secrets: tuple[str, ...] | None = None
+        self.warnings: tuple[EngineWarning, ...] = ()
+        self._context, self._connector, self._control = context, connector, control
+        self._retry_at = 0.0
+
+    async def apply_secrets(self) -> None:
+        if time.monotonic() < self._retry_at:
+            return
+        secrets = secret_file.read_secrets(self._context)
+        try:
+            async with self._control.acquire() as session:
+                if await _update_server(session, self._connector, self._context, secrets):
+                    self.applied_secrets, self.warnings = secrets.accepted, ()
+        except (StatementError, OSError) as error:
+            self.warnings = (EngineWarning("passwords", f"cannot update the passwords: {error}"),)
+            self._retry_at = time.monotonic() + RETRY_INTERVAL
+
+
+async def _update_server(
+    session: Session, connector: Connector, context: InstanceContext, secrets: secret_file.SecretFile
+) -> bool:
+    """Return False, with no change, if a statement would wait for a backup or for the applier."""
+    if accounts := await _list_outdated_accounts(session, connector, secrets.accepted):
+        if (
+            context.unsynced_marker_path.exists()
+            or await list_backup_lock_holders(session)
+            or await session.read_value(_LONG_TRANSACTION_QUERY)
+        ):
+            return False
+        async with replication.pause_applier(session), suspend_super_read_only(session):
+            for account in accounts:
+                await set_passwords(session, context, account["user"], account["host"])
+    await asyncio.to_thread(files.write_credential_files, context)
+    await session.execute("ALTER INSTANCE RELOAD TLS")
+    if secrets.connected_with != secrets.accepted[0]:
+        await _reconnect_replication(session, context)
+        secrets = msgspec.structs.replace(secrets, connected_with=secrets.accepted[0])
+        await asyncio.to_thread(secret_file.write_secrets, context, secrets)
+    return True
+
+
+async def _list_outdated_accounts(
+    session: Session, connector: Connector, secrets: tuple[str, ...]
+) -> list[Row]:
+    """An imported server's root, or one whose password a DBA has changed, is not the agent's."""
+    accounts = await session.execute(_OUTDATED_ACCOUNT_QUERY, _get_label(secrets))
+    return [row for row in accounts if row["user"] != ROOT_USER or await connector.can_log_in(ROOT_USER)]
+
+
+async def _reconnect_replication(session: Session, context: InstanceContext) -> None:
+    """A receiver reconnects with the password that it was started with."""
+    channel = await replication.read_channel(session)
+    if channel and channel["Replica_IO_Running"] != "No":
+        await session.execute("STOP REPLICA IO_THREAD")
+        await replication.start_receiver(session, context)
+    elif await session.read_value("SELECT NOT (@@global.read_only OR @@global.offline_mode)"):
+        # Each replica is about to reconnect, and cannot ack while its dump thread scans the current file.
+        await session.execute("FLUSH LOCAL BINARY LOGS")

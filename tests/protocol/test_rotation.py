@@ -1,0 +1,60 @@
+"""The order in which a password rotation reaches the members."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.protocol.account_secrets import RotationPhase
+from ackctl.protocol.commands import CommandError
+from ackctl.protocol.lifecycle_commands import request_rotation
+from ackctl.protocol.reasons import Converged
+from tests.support.planned_cluster import PlannedCluster
+
+
+def begin_rotation(cluster, secret):
+    spec = cluster.record.spec
+    record = request_rotation(replace(cluster.record, spec=replace(spec, engine="mysql")), secret)
+    cluster.record = replace(record, spec=spec)
+
+
+def run_and_check_logins(cluster, duration):
+    """Return the names in the order of their updates. Each member must accept what any other uses."""
+    updated_names = []
+    for _ in range(round(duration / 0.02)):
+        before = cluster.record.instances
+        cluster.run_for(0.01, interval=0.02)
+        secrets = {
+            name: instance.configuration.list_accepted_secrets()
+            for name, instance in cluster.record.instances.items()
+        }
+        assert all(used[0] in accepted for used in secrets.values() for accepted in secrets.values())
+        names = [
+            name for name in before if before[name].configuration.list_accepted_secrets() != secrets[name]
+        ]
+        assert len(names) <= 1
+        updated_names += names
+    return updated_names
+
+
+def test_each_phase_reaches_the_primary_and_then_one_replica_at_a_time():
+    cluster = PlannedCluster()
+    begin_rotation(cluster, "new")
+    begin_rotation(cluster, "ignored")
+    assert run_and_check_logins(cluster, 2) == ["db-1", "db-2", "db-3"] * 3
+    assert (cluster.record.account_secrets.accepted, cluster.outcome.reason) == (("new",), Converged())
+    assert "new" not in repr(cluster.record.account_secrets)
+
+
+def test_old_passwords_stay_while_a_member_is_unreachable():
+    cluster = PlannedCluster()
+    cluster.unreachable = {"db-3"}
+    begin_rotation(cluster, "new")
+    run_and_check_logins(cluster, 20)
+    assert cluster.record.account_secrets.phase is RotationPhase.ACCEPTING
+    cluster.unreachable = set()
+    run_and_check_logins(cluster, 5)
+    assert cluster.record.account_secrets.phase is RotationPhase.COMPLETE
+
+
+def test_simulator_has_no_passwords_to_rotate():
+    with pytest.raises(CommandError, match="engine=sim"):
+        request_rotation(PlannedCluster().record, "new")
