@@ -12,7 +12,7 @@ from ackctl.agent.primary.leases import LeaseExchange
 from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision import incarnation
 from ackctl.protocol.configuration import PrimaryRole
-from ackctl.protocol.node.gate_policy import Lease
+from ackctl.protocol.node.lease import Lease
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.timeouts import TIMEOUTS
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT

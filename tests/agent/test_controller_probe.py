@@ -32,7 +32,7 @@ async def test_replica_stops_serving_although_the_stream_stays_open(agent, monke
         pass
 
     await agent.create_cluster(REPLICA)
-    monkeypatch.setattr("ackctl.agent.primary.leases.TIMEOUTS", replace(TIMEOUTS, source_agent_loss=0.0))
+    monkeypatch.setattr("ackctl.protocol.node.lease.TIMEOUTS", replace(TIMEOUTS, source_agent_loss=0.0))
     await agent.wait_until(REPLICA, lambda seen: seen.is_source_agent_lost)
     await wait_until(is_serving)
 

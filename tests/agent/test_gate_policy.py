@@ -16,9 +16,9 @@ from ackctl.protocol.node.gate_policy import (
     GateState,
     GateStatus,
     OpenGate,
-    ReplicaProgress,
     WriteMarker,
 )
+from ackctl.protocol.node.lease import ReplicaProgress, advance_lease
 from ackctl.protocol.timeouts import TIMEOUTS
 
 REPLICAS = frozenset("ab")
@@ -207,9 +207,7 @@ def test_connections_do_not_renew_the_lease_for_a_wait_that_began_while_the_moni
     primary.engine = replace(primary.engine, activities={ActivityKind.ACK: sample})
     while primary.now < granted_at + 1.25:
         primary.now += POLL_INTERVAL
-        lease = gate_policy.advance_lease(
-            primary.state.lease, primary.role, primary.replicas, None, primary.now
-        )
+        lease = advance_lease(primary.state.lease, primary.role, primary.replicas, None, primary.now)
         primary.state = replace(primary.state, lease=lease)
     assert primary.run_until_closure()[0] == ClosureCause.LEASE_EXPIRED
     assert primary.now - granted_at <= TIMEOUTS.grant - 0.2

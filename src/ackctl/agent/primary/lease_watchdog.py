@@ -8,7 +8,7 @@ from collections.abc import Callable
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance
 from ackctl.protocol.configuration import PrimaryRole
-from ackctl.protocol.node.gate_policy import Lease, StatusSample, advance_lease
+from ackctl.protocol.node.lease import Lease, StatusSample, advance_lease
 from ackctl.protocol.timeouts import TIMEOUTS
 
 MIN_START_DELAY = 2 * TIMEOUTS.overdue_lease_poll_interval

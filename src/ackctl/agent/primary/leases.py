@@ -21,10 +21,15 @@ from msgspec.structs import replace
 from ackctl.agent.primary.lease_channel import LeaseChannel
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.timing import align_interval
-from ackctl.protocol.configuration import Peer, ReplicaRole, Role
-from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.configuration import Role
 from ackctl.protocol.node.engine_status import EngineStatus
-from ackctl.protocol.node.gate_policy import ReplicaProgress
+from ackctl.protocol.node.lease import (
+    ReplicaProgress,
+    create_grant,
+    extend_grant,
+    get_answer_delay,
+    track_grant,
+)
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.settings import SettingsError
 
@@ -67,67 +72,34 @@ _request_decoder = msgspec.msgpack.Decoder(LeaseRequest)
 _reply_decoder = msgspec.msgpack.Decoder(LeaseReply)
 
 
-def _get_receive_state(status: EngineStatus) -> tuple[object, ...]:
-    return status.held_set, status.received_position, status.heartbeat_count
-
-
 class LeaseGrantor:
     """One run of a process in the replica role, as the exchange sees it."""
 
     def __init__(self, name: str, request_poll: Callable[[], None]) -> None:
         self.name = name
         self.request_poll = request_poll
-        self.source: Peer | None = None
-        self.answered_at = time.monotonic()
-        """When the source's agent last answered, or the source was set."""
-        self.grant_expires_at = self.answered_at + TIMEOUTS.grant
-        """The initial value covers what a previous agent or process has granted."""
-        self._is_source_leased = True
-        self._is_acking = False
-        self._status: EngineStatus | None = None
+        self.grant = create_grant(time.monotonic())
 
     def add_status(self, role: Role, status: EngineStatus, now: float) -> None:
-        """`role` is in effect, and `status` was read before `now`."""
-        # Whatever the receiver acknowledges, a heartbeat too, can renew the primary's lease.
-        if self._status is None or _get_receive_state(status) != _get_receive_state(self._status):
-            self.grant_expires_at = now + TIMEOUTS.grant
-        source = role.source if isinstance(role, ReplicaRole) else None
-        if source != self.source:
-            self.answered_at, self._is_source_leased = now, True
-        self.source, self._status = source, status
-        self._is_acking = isinstance(role, ReplicaRole) and role.acking
+        self.grant = track_grant(self.grant, role, status, now)
 
     def handle_reply(self, reply: LeaseReply) -> None:
-        source = self.source.instance if self.source else None
-        was_leased, self._is_source_leased = self._is_source_leased, source not in reply.unleased_sources
-        if source in reply.waiting_sources or was_leased != self._is_source_leased:
+        source = self.grant.source.instance if self.grant.source else None
+        was_leased, is_leased = self.grant.is_source_leased, source not in reply.unleased_sources
+        self.grant = replace(self.grant, is_source_leased=is_leased)
+        if source in reply.waiting_sources or was_leased != is_leased:
             self.request_poll()
 
     def is_source_leased(self, now: float, probe_controllers: Callable[[], bool]) -> bool:
         """Without the source's agent, only a controller would tell this replica about a successor."""
-        return self._is_source_leased and (not self.is_source_agent_lost(now) or probe_controllers())
-
-    def is_source_agent_lost(self, now: float) -> bool:
-        return self.source is not None and now - self.answered_at >= TIMEOUTS.source_agent_loss
+        return self.grant.is_source_leased and (
+            not self.grant.is_source_agent_lost(now) or probe_controllers()
+        )
 
     def grant_lease(self, round_trip: RoundTrip) -> ReplicaReport:
-        assert self.source is not None and self._status is not None
-        if self._is_acking:
-            self.grant_expires_at = max(self.grant_expires_at, round_trip.ended_at + TIMEOUTS.grant)
-        sample = self._status.activities.get(ActivityKind.RECEIVE)
-        progress = ReplicaProgress(
-            granted_at=round_trip.timestamp.time if self._is_acking else -math.inf,
-            incarnation=self._status.incarnation,
-            held_set=self._status.held_set,
-            received_position=self._status.received_position,
-            unsynced_size=sample.unsynced_size if sample else 0,
-        )
-        return ReplicaReport(self.name, self.source.instance, progress)
-
-
-def _get_answer_delay(arrived_at: float, progress: ReplicaProgress, now: float) -> float:
-    """An earlier delay decays with each report, so that a flapping link stays late between its outages."""
-    return max(0.0, max(now - arrived_at, progress.answer_delay) - TIMEOUTS.lease_exchange_interval)
+        self.grant, progress = extend_grant(self.grant, round_trip.timestamp.time, round_trip.ended_at)
+        assert self.grant.source is not None
+        return ReplicaReport(self.name, self.grant.source.instance, progress)
 
 
 class LeaseExchange:
@@ -147,10 +119,10 @@ class LeaseExchange:
         self._lease_expiries: dict[str, float] = {}
 
     def add_grantor(self, grantor: LeaseGrantor) -> None:
-        """Idempotent. Call it after each change of `grantor.source`."""
+        """Idempotent. Call it after each change of `grantor.grant.source`."""
         self._remove_grantor(grantor)
-        if grantor.source:
-            address = self._addresses[grantor] = grantor.source.agent_address
+        if grantor.grant.source:
+            address = self._addresses[grantor] = grantor.grant.source.agent_address
             self._grantors[address].add(grantor)
             if address not in self._tasks:
                 self._tasks[address] = asyncio.create_task(self._exchange_with_agent(address))
@@ -184,7 +156,7 @@ class LeaseExchange:
         ]:
             del reports[name]
         return {
-            name: replace(progress, answer_delay=_get_answer_delay(arrived_at, progress, now))
+            name: replace(progress, answer_delay=get_answer_delay(arrived_at, progress, now))
             for name, (arrived_at, progress) in reports.items()
         }
 
@@ -203,7 +175,7 @@ class LeaseExchange:
                 # The time for which a replica was stopped says nothing about its link.
                 previous, delay = reports.get(report.replica), 0.0
                 if previous and previous[1].incarnation == report.progress.incarnation:
-                    delay = _get_answer_delay(*previous, now)
+                    delay = get_answer_delay(*previous, now)
                 reports[report.replica] = (now, replace(report.progress, answer_delay=delay))
         sources = {report.source for report in request.reports}
         unleased_sources = frozenset(
@@ -254,4 +226,4 @@ class LeaseExchange:
 def _record_answer(grantors: list[LeaseGrantor]) -> None:
     now = time.monotonic()
     for grantor in grantors:
-        grantor.answered_at = now
+        grantor.grant = replace(grantor.grant, answered_at=now)

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from ackctl.agent.primary.lease_watchdog import LeaseWatchdog, publish_lease
 from ackctl.agent.primary.tcp_table import list_responsive_peer_ports
-from ackctl.agent.storage.state_file import AckGuarantee
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.supervision.roles import close_gate, disable_semi_sync
 from ackctl.agent.timing import MIN_POLL_INTERVAL
@@ -29,6 +28,7 @@ from ackctl.protocol.node.gate_policy import (
     get_late_replicas,
     is_marker_delayed_by_workload,
 )
+from ackctl.protocol.node.guarantee import AckGuarantee
 from ackctl.protocol.timeouts import TIMEOUTS
 
 _CLOSURE_MESSAGES = {

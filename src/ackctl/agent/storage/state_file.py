@@ -14,19 +14,13 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningPhase, ProvisioningState
 from ackctl.protocol.log.continuity import LogContinuity
 from ackctl.protocol.log.tail import SemiSyncPeriod
+from ackctl.protocol.node.guarantee import AckGuarantee
 from ackctl.protocol.observation import CloneTiming, Exposure, Notice
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 
 STATE_FORMAT_VERSION = 3
 STATE_FILE_NAME = "state.json"
-
-
-class AckGuarantee(Struct, frozen=True):
-    """The engine values on which the successes reported to clients depend."""
-
-    ack_count: int
-    fallback_count: int
 
 
 class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

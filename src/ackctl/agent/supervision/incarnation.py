@@ -31,7 +31,6 @@ from ackctl.agent.supervision.roles import (
     begin_prepared_demotion,
     close_gate,
     find_differences,
-    find_guarantee_violation,
 )
 from ackctl.agent.supervision.warning_filter import WarningFilter
 from ackctl.agent.timing import MIN_POLL_INTERVAL, Backoff, RateMeter, align_interval, get_wait_poll_interval
@@ -50,6 +49,7 @@ from ackctl.protocol.configuration import (
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.node.guarantee import find_guarantee_violation
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.timeouts import TIMEOUTS
 
@@ -407,8 +407,8 @@ class IncarnationMonitor:
             incarnation=status.incarnation,
             engine_version=status.engine_version,
             continued_incarnations=continuity.predecessors if continuity else (),
-            is_source_agent_lost=self._grantor.is_source_agent_lost(now),
-            is_lease_granted=self._role == FENCED_ROLE and now < self._grantor.grant_expires_at,
+            is_source_agent_lost=self._grantor.grant.is_source_agent_lost(now),
+            is_lease_granted=self._role == FENCED_ROLE and now < self._grantor.grant.expires_at,
             preparation_blocker=self._refused_demotion[1]
             if self._refused_demotion
             else self._clients.blocker,
@@ -455,7 +455,7 @@ class IncarnationMonitor:
         else:
             interval = TIMEOUTS.busy_replica_poll_interval if is_busy else TIMEOUTS.idle_replica_poll_interval
             if (observation := self._instance.observation) and observation.is_lease_granted:
-                interval = min(interval, self._grantor.grant_expires_at - now)
+                interval = min(interval, self._grantor.grant.expires_at - now)
             is_pending = (
                 not status.is_source_connected if role.source else status.held_set != status.applied_set
             )

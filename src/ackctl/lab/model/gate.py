@@ -13,9 +13,9 @@ from ackctl.protocol.node.gate_policy import (
     GateState,
     GateStatus,
     Open,
-    ReplicaProgress,
     decide_gate,
 )
+from ackctl.protocol.node.lease import ReplicaProgress
 from ackctl.protocol.timeouts import TIMEOUTS
 
 _CURRENT_GRANT = ReplicaProgress(granted_at=0.0, held_set=EMPTY_GTID_SET)

@@ -3,7 +3,7 @@
     Closed -> Open    a transaction logged after the closure has its acks, and no `ClosureCause` holds
     Open -> Closed    a `ClosureCause` holds, or the engine's gate was closed by another operation
 
-docs/safety.md explains the lease.
+`lease.py` has the lease.
 """
 
 import math
@@ -17,6 +17,7 @@ from ackctl.protocol.configuration import PrimaryRole, Version, WriteMode
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, extend_stall_timeout
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.node.lease import Lease, ReplicaProgress, StatusSample, advance_lease
 from ackctl.protocol.timeouts import TIMEOUTS
 
 LOST_ACK_TIMEOUT = 0.09
@@ -24,19 +25,6 @@ LOST_ACK_TIMEOUT = 0.09
 MAX_MARKER_INTERVAL = 2.0
 MAX_PENDING_MARKER_COUNT = 32
 """Each pending marker occupies a database session."""
-
-
-class ReplicaProgress(Struct, frozen=True, kw_only=True):
-    """The last report of a replica's agent to the primary's agent."""
-
-    granted_at: float
-    """The time on the primary's clock from which the replica grants a lease; -inf unless it acks."""
-    held_set: GtidSet
-    received_position: int = 0
-    unsynced_size: int = 0
-    incarnation: str = ""
-    answer_delay: float = 0.0
-    """Seconds by which recent reports were overdue, as the primary's agent measures it."""
 
 
 class GateStatus(Struct, frozen=True, kw_only=True):
@@ -79,31 +67,6 @@ class Closed(Struct, frozen=True):
     """None if the gate was found closed, as after a promotion."""
     late_replicas: frozenset[str] = frozenset()
     """The replicas for which commits were waiting when they last timed out."""
-
-
-class Lease(Struct, frozen=True, kw_only=True):
-    renewed_at: float = -math.inf
-    """`ack_count` ackers were unfenced at some time after this one."""
-    probe_set: GtidSet | None = None
-    probed_at: float = -math.inf
-    """A transaction outside `probe_set` was logged, and so acked, after this time."""
-    overdue_seconds: float | None = None
-    """How long the agent has been waiting for a renewal."""
-    checked_at: float = -math.inf
-
-    @property
-    def expires_at(self) -> float:
-        return self.renewed_at + TIMEOUTS.lease
-
-    @property
-    def is_lost(self) -> bool:
-        return self.checked_at >= self.expires_at and (self.overdue_seconds or 0.0) >= TIMEOUTS.lease_renewal
-
-
-class StatusSample(Struct, frozen=True):
-    engine: EngineStatus
-    read_at: float
-    """When the read began."""
 
 
 class AckWait(Struct, frozen=True, kw_only=True):
@@ -242,45 +205,6 @@ def _track_isolation(
         for replica in status.replicas.values()
     )
     return isolated_at if report_count >= role.ack_count else now
-
-
-def advance_lease(
-    lease: Lease,
-    role: PrimaryRole,
-    replicas: Mapping[str, ReplicaProgress],
-    sample: StatusSample | None,
-    now: float,
-) -> Lease:
-    """Renew `lease` from the grants of `replicas` and from the commits that `sample` shows."""
-    now = max(now, lease.checked_at)
-    renewed_at, probe_set, probed_at = lease.renewed_at, lease.probe_set, lease.probed_at
-    if sample:
-        is_probe_acked = probe_set is not None and not sample.engine.applied_set <= probe_set
-        if is_probe_acked:
-            renewed_at = max(renewed_at, probed_at)
-        if is_probe_acked or probe_set in (None, sample.engine.held_set):
-            probe_set, probed_at = sample.engine.held_set, sample.read_at
-    grant_times = sorted(
-        replica.granted_at for name, replica in replicas.items() if name in role.allowed_replicas
-    )
-    if len(grant_times) >= role.ack_count:
-        renewed_at = max(renewed_at, grant_times[-role.ack_count])
-    is_just_renewed = renewed_at > lease.renewed_at and renewed_at >= lease.checked_at
-    if is_just_renewed or now - renewed_at < TIMEOUTS.lease_renewal_age:
-        overdue_seconds = None
-    elif lease.overdue_seconds is None:
-        overdue_seconds = 0.0
-    else:
-        overdue_seconds = lease.overdue_seconds + min(
-            now - lease.checked_at, TIMEOUTS.max_counted_poll_interval
-        )
-    return Lease(
-        renewed_at=renewed_at,
-        probe_set=probe_set,
-        probed_at=probed_at,
-        overdue_seconds=overdue_seconds,
-        checked_at=now,
-    )
 
 
 def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> Lease:
