@@ -7,14 +7,14 @@ from msgspec.structs import replace
 
 from ackctl.lab.model import commands, database, faults, liveness, safety
 from ackctl.lab.model.execution import Execution, list_system_actions
-from ackctl.lab.model.state import CONFIGURATIONS_HELD, ISOLATED, ViolationError
+from ackctl.lab.model.state import CONFIGURATIONS_HELD, ISOLATED, ViolationError, copy_world
 from ackctl.protocol import steps
 from ackctl.protocol.planner import candidates, election
 from ackctl.protocol.reasons import FailoverUnsafe
 from ackctl.protocol.safety import guard
 from ackctl.protocol.safety.evidence import ClusterEvidence
 from ackctl.protocol.timeouts import TIMEOUTS
-from tests.support.model_schedules import run_until, run_until_idle, send_write
+from tests.support.model_schedules import iterate_actions, run_until, run_until_idle, send_write
 
 
 def create_world(replicas, ack_count, ack_floor):
@@ -250,3 +250,24 @@ def test_mutant_that_promotes_a_deposed_primary_without_a_quorum_loses_a_write_u
         run_schedule()
     with mock.patch.object(guard, "check_step"), pytest.raises(ViolationError, match="promise 1"):
         run_schedule()
+
+
+@pytest.mark.parametrize("counts", [(1, 1, 1), (2, 1, 1), (2, 2, 1), (2, 2, 2)])
+@pytest.mark.parametrize("is_failover", [False, True])
+def test_successor_that_loses_its_disk_at_any_step_of_a_planned_promotion_blocks_nothing(counts, is_failover):
+    world = liveness.create_ready_world(*counts)
+    send_write(world, *world.nodes)
+    send_write(world)
+    assert (
+        commands.order_failover(world, False) if is_failover else commands.request_switchover(world, "db-2")
+    )
+    branch_count = 0
+    for _ in iterate_actions(world):
+        if world.record.primary.instance != "db-1":
+            branch = copy_world(world)
+            faults.wipe_disk(branch, world.record.primary.instance)
+            branch_count += 1
+            assert liveness.check_completion(Execution(branch)) == "ready"
+            if world.record.durability.passed_barrier > world.record.term:
+                break
+    assert branch_count > 5
