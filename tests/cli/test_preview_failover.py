@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands, steps
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.record import Member
+from ackctl.protocol.safety.invariant import Member
 from tests.support.planned_cluster import PlannedCluster
 
 ERRANT_SET = GtidSet.parse("other:1")

@@ -17,11 +17,12 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import Managed, Member, Orphan, Recovering
+from ackctl.protocol.record import Managed, Orphan, Recovering
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster
 from ackctl.protocol.recovery.orphans import review_host
 from ackctl.protocol.recovery.rebuild import SKIPPED_NAME_COUNT, recover_cluster
+from ackctl.protocol.safety.invariant import Member
 from tests.support.controller_records import create_placed_record, get_placement
 
 RECORD = replace(create_placed_record("pay", "a1 a2 a3"), mode=Recovering())

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ackctl.controller.reconcile.report_filter import FOREIGN_TRANSACTION_DELAY, get_pass_delay
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import Member
+from ackctl.protocol.safety.invariant import Member
 
 PRIMARY = Member("pay-1", "a")
 PREVIOUS = Observation(

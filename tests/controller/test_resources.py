@@ -4,8 +4,9 @@ from msgspec.structs import replace
 from ackctl.config.limits import FleetLimits
 from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, count_required_claims
 from ackctl.controller.capacity.resources import FleetResources
-from ackctl.protocol.record import Member, ReplacementCause, RequestedReplacement
+from ackctl.protocol.record import ReplacementCause, RequestedReplacement
 from ackctl.protocol.record_updates import configure_instance, update_instance
+from ackctl.protocol.safety.invariant import Member
 from tests.support.controller_records import SPEC, create_placed_record, create_resources, start_clone
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 

@@ -9,8 +9,8 @@ from ackctl.lab.model import agent, commands, controller, database, faults, live
 from ackctl.lab.model.state import ISOLATED, ViolationError, copy_world
 from ackctl.protocol import steps
 from ackctl.protocol.planner import acks
-from ackctl.protocol.record import Durability
 from ackctl.protocol.safety import guard
+from ackctl.protocol.safety.invariant import Durability
 from tests.support.model_schedules import iterate_actions, run_until, run_until_idle, send_write
 
 

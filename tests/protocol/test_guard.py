@@ -19,17 +19,10 @@ from ackctl.protocol.configuration import (
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.log.tail import CutTail
-from ackctl.protocol.record import (
-    Decommission,
-    Degradation,
-    Failover,
-    Member,
-    Recovering,
-    ReplacementCause,
-    RequestedRemoval,
-)
+from ackctl.protocol.record import Decommission, Failover, Recovering, ReplacementCause, RequestedRemoval
 from ackctl.protocol.safety import guard
 from ackctl.protocol.safety.guard import Command, StepSequence, check_transition, fields
+from ackctl.protocol.safety.invariant import Degradation, Member
 from ackctl.protocol.steps.decommission import DeleteCluster, ReleaseCluster, StopCluster
 from ackctl.protocol.steps.restart import RestartInstance
 from tests.support.controller_records import get_placement

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.protocol import record_updates
-from ackctl.protocol.record import Member
 from ackctl.protocol.safety.guard import UnsafeTransitionError, check_step
+from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps import Step
 from tests.support.planned_cluster import PlannedCluster
 

@@ -6,7 +6,6 @@ from ackctl.config.spec import ClusterSpec
 from ackctl.protocol import record_updates
 from ackctl.protocol.record import (
     ClusterRecord,
-    Durability,
     Failover,
     InstanceRecord,
     Recovering,
@@ -14,6 +13,7 @@ from ackctl.protocol.record import (
     RequestedReplacement,
     Switchover,
 )
+from ackctl.protocol.safety.invariant import Durability
 
 
 class CommandError(ValueError):

@@ -35,7 +35,7 @@ from ackctl.protocol.configuration import INITIAL_VERSION
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import Progress, advance_record
 from ackctl.protocol.reasons import AgentOutdated, AwaitingHosts, Blocked
-from ackctl.protocol.record import Member
+from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps import CompleteResize, Step
 from ackctl.protocol.view import ClusterView
 from ackctl.store.interface import StoreError

@@ -3,7 +3,7 @@
 import operator
 
 from ackctl.protocol.observation import POSITION_FIELDS, STATISTIC_FIELDS, Observation
-from ackctl.protocol.record import Member
+from ackctl.protocol.safety.invariant import Member
 
 FOREIGN_TRANSACTION_DELAY = 1.0
 

@@ -13,7 +13,8 @@ from ackctl.protocol.reasons import (
     FailoverUnsafe,
     Wait,
 )
-from ackctl.protocol.record import UNKNOWN_INCARNATION, Failover, InstanceRecord, Member
+from ackctl.protocol.record import UNKNOWN_INCARNATION, Failover, InstanceRecord
+from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps import (
     Promote,
     PromoteWithDataLoss,

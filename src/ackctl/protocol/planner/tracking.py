@@ -4,7 +4,8 @@ from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.rejoin import plan_divergence, precedes_cut
-from ackctl.protocol.record import UNREPORTED_INCARNATION, InstanceRecord, Member, ReplacementCause
+from ackctl.protocol.record import UNREPORTED_INCARNATION, InstanceRecord, ReplacementCause
+from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps import (
     AcceptNoOps,
     FinishProvisioning,

@@ -31,12 +31,10 @@ from ackctl.protocol.record import (
     UNREPORTED_INCARNATION,
     ClusterRecord,
     Decommission,
-    Durability,
     Failover,
     Importing,
     InstanceRecord,
     Managed,
-    Member,
     Placement,
     Recovering,
     ReplacementCause,
@@ -49,6 +47,7 @@ from ackctl.protocol.recovery.identity import is_same_instance
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
 from ackctl.protocol.recovery.modes import find_awaited_hosts, is_newer_than_record
 from ackctl.protocol.recovery.orphans import contradicts_record
+from ackctl.protocol.safety.invariant import Durability, Member
 
 SKIPPED_NAME_COUNT = 1000
 """The lost record can have instances that no manifest lists. Their names are not reused."""

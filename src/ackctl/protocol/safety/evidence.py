@@ -12,10 +12,10 @@ from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
     ClusterRecord,
     InstanceRecord,
-    Member,
     ReplacementCause,
     RestartPhase,
 )
+from ackctl.protocol.safety.invariant import Member
 
 
 def _omit_no_ops(observation: Observation, no_op_set: GtidSet) -> Observation:

@@ -8,7 +8,8 @@ from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import Exposure
-from ackctl.protocol.record import ClusterRecord, Degradation, Member
+from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.safety.invariant import Degradation, Member
 from ackctl.protocol.steps.base import Step
 
 

@@ -6,7 +6,8 @@ from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import FENCED_ROLE, Predecessor, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import CutTail, HoldTail, KeepTail
-from ackctl.protocol.record import ClusterRecord, Durability, Failover, Member, Switchover
+from ackctl.protocol.record import ClusterRecord, Failover, Switchover
+from ackctl.protocol.safety.invariant import Durability, Member
 from ackctl.protocol.steps.base import Step
 
 

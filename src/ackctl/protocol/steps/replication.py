@@ -9,7 +9,8 @@ from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import FindMarkers
 from ackctl.protocol.observation import Notice
-from ackctl.protocol.record import ClusterRecord, Member, ReplacementCause
+from ackctl.protocol.record import ClusterRecord, ReplacementCause
+from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps.base import Step
 
 

@@ -1,9 +1,10 @@
 """The checks of an operator's command, which declares intent and changes no configuration."""
 
 from ackctl.protocol.configuration import Disposition
-from ackctl.protocol.record import ClusterRecord, Durability
+from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.safety.guard.errors import require
 from ackctl.protocol.safety.guard.fields import COMMAND, check_changed_fields
+from ackctl.protocol.safety.invariant import Durability
 
 
 def check_new_record(record: ClusterRecord) -> None:

@@ -12,8 +12,9 @@ from operator import attrgetter
 from msgspec import Struct
 
 from ackctl.protocol.configuration import Configuration, PrimaryRole, ReplicaRole
-from ackctl.protocol.record import ClusterRecord, Durability, InstanceRecord
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.safety.guard.errors import UnsafeTransitionError
+from ackctl.protocol.safety.invariant import Durability
 
 
 class TransitionKind(Flag):

@@ -8,20 +8,15 @@ the planner chose the step or on what the step claims to do. It reads no clock.
 from collections.abc import Mapping
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole, WriteMode
-from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.record import (
-    ClusterRecord,
-    Durability,
-    InstanceRecord,
-    RequestedRemoval,
-    RequestedReplacement,
-)
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedRemoval, RequestedReplacement
 from ackctl.protocol.safety.evidence import ClusterEvidence
 from ackctl.protocol.safety.guard.errors import UnsafeTransitionError, require
 from ackctl.protocol.safety.guard.fields import STEP, check_changed_fields
 from ackctl.protocol.safety.guard.instances import check_instances
 from ackctl.protocol.safety.guard.lifecycle import check_ended_record, check_shutdown_orders
+from ackctl.protocol.safety.invariant import Durability
 
 
 def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mapping[str, Observation]) -> None:
@@ -348,22 +343,32 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
         f"rule 2: passed_barrier={durability.passed_barrier} claims a barrier that {name} has yet to write",
     )
     if before.failover:
-        require(not after.failover, f"rule 9: the failover outlasts the promotion of {name}")
-        require(candidate.configuration.role == FENCED_ROLE, f"rule 9: {name} is not fenced")
-        require(not view.may_primary_hold_lease(), "rule 13: the lease of the old primary has not expired")
-        old_primary_name = before.primary.instance if before.primary else name
-        require(
-            old_primary_name == name or after.instances[old_primary_name].configuration.role == FENCED_ROLE,
-            f"rule 9: the deposed primary {old_primary_name} is not fenced",
-        )
+        _check_deposition(view, after, candidate)
         if not accepts_data_loss:
             _check_failover(view, candidate, durability)
     elif before.primary:
-        old_primary = view.get_evidence(view.primary)
-        is_read_only = before.primary_role and before.primary_role.write_mode is WriteMode.READ_ONLY
-        if not (before.switchover and is_read_only and old_primary):
-            raise UnsafeTransitionError(f"rule 11: {before.primary.instance} is not confirmed as read-only")
-        require(old_primary.held_set <= held_set, f"rule 11: {name} lacks {old_primary.held_set - held_set}")
+        _check_switchover(view, before.primary.instance, name, held_set)
+
+
+def _check_switchover(view: ClusterEvidence, primary_name: str, name: str, held_set: GtidSet) -> None:
+    """Rule 11: the target holds all that a read-only primary holds."""
+    role, primary = view.record.primary_role, view.get_evidence(view.primary)
+    if not (view.record.switchover and role and role.write_mode is WriteMode.READ_ONLY and primary):
+        raise UnsafeTransitionError(f"rule 11: {primary_name} is not confirmed as read-only")
+    require(primary.held_set <= held_set, f"rule 11: {name} lacks {primary.held_set - held_set}")
+
+
+def _check_deposition(view: ClusterEvidence, after: ClusterRecord, candidate: InstanceRecord) -> None:
+    """Rule 13: the old primary serves no more, also after an accepted data loss."""
+    name, before = candidate.name, view.record
+    require(not after.failover, f"rule 9: the failover outlasts the promotion of {name}")
+    require(candidate.configuration.role == FENCED_ROLE, f"rule 9: {name} is not fenced")
+    require(not view.may_primary_hold_lease(), "rule 13: the lease of the old primary has not expired")
+    old_primary_name = before.primary.instance if before.primary else name
+    require(
+        old_primary_name == name or after.instances[old_primary_name].configuration.role == FENCED_ROLE,
+        f"rule 9: the deposed primary {old_primary_name} is not fenced",
+    )
 
 
 def _check_failover(view: ClusterEvidence, candidate: InstanceRecord, successor: Durability) -> None:
