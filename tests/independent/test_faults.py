@@ -165,7 +165,7 @@ def test_stale_controller_does_not_undo_a_newer_spec(tmp_path):
         assert list_names(experiment.wait_until_ready()) == names
 
 
-def inject_faults(experiment: Experiment, generator: random.Random, entries: dict, allows_wipe: bool) -> None:
+def inject_faults(experiment: Experiment, generator: random.Random, entries: dict) -> None:
     """Inject one fault each into an instance, an agent and a controller."""
     primary = experiment.history.statuses[-1]["primary"]
     instances = sorted(name for name in list_names(experiment.history.statuses[-1]) if name in entries)
@@ -173,7 +173,7 @@ def inject_faults(experiment: Experiment, generator: random.Random, entries: dic
     agent = entries[generator.choice([primary, instance, generator.choice(instances)])]["host"]
     controller = generator.choice(["controller-1", "controller-2"])
     for name in generator.sample([instance, agent, controller], 3):
-        fault = generator.choice(["kill", "suspend", "wipe" if name == instance and allows_wipe else "kill"])
+        fault = generator.choice(["kill", "suspend", "wipe" if name == instance else "kill"])
         print(f"{time.time():.3f} {fault} {name}")
         if fault == "suspend":
             experiment.fleet.suspend_entry(entries[name])
@@ -198,8 +198,7 @@ def test_random_faults_during_operations(tmp_path, engine, seed):
             entries = experiment.fleet.list_processes()
             print(f"{time.time():.3f} {operation}")
             start_operation(experiment, generator, operation)
-            # A new primary that loses its disk before its first barrier blocks the cluster (limits.md).
-            inject_faults(experiment, generator, entries, operation not in ("replace", "switchover"))
+            inject_faults(experiment, generator, entries)
             time.sleep(generator.choice([0.2, 1, 4]))
             experiment.heal()
             experiment.wait_until_ready()

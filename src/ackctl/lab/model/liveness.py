@@ -142,10 +142,10 @@ def _has_lost_too_many_copies(world: World) -> bool:
     """Blocking is correct only if data was destroyed or diverged, and more than K instances have failed.
 
     One failure suffices while only the primary is sure to hold its whole log: when the cluster is exposed,
-    and from a promotion until the first barrier passes.
+    and until the first barrier of a new cluster passes.
     """
     record = world.record
-    is_protected = world.is_checkpoint_replicated and not record.durability.is_exposed
+    is_protected = record.established_ack_count > 0 and not record.durability.is_exposed
     is_damaged = (
         world.has_errant_write
         or any(node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values())

@@ -88,9 +88,6 @@ def check_stored_record(world: World, previous_record: ClusterRecord) -> None:
         return
     if record.primary != previous_record.primary:
         _check_promotion(world, previous_record)
-        world.is_checkpoint_replicated = False
-    elif record.durability.passed_barrier != previous_record.durability.passed_barrier:
-        world.is_checkpoint_replicated = True
     if record.ack_count != previous_record.ack_count:
         _check_ack_count(world, previous_record)
     for name, previous_instance in previous_record.instances.items():

@@ -217,7 +217,6 @@ class World(Struct):
     has_ended_hold: bool = False
     """A hold was computed while a member was lost or defective."""
     has_errant_write: bool = False
-    is_checkpoint_replicated: bool = False
     is_recovered: bool = False
     has_chosen_history: bool = False
     has_accepted_data_loss: bool = False
