@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
-from time import monotonic
+from time import monotonic, thread_time
 from typing import Self
 
 import msgspec
@@ -102,13 +102,13 @@ class Checker:
             async with asyncio.TaskGroup() as task_group:
                 tasks: list[asyncio.Task[None]] = []
                 while not self._is_stopping.is_set():
-                    started = monotonic()
+                    started = thread_time()
                     tasks += [
                         task_group.create_task(item.sample_forever()) for item in self._poll_instances()
                     ]
                     if not self._loop.done():
                         self._loop.set_result(asyncio.get_running_loop())
-                    await asyncio.sleep(max(POLL_INTERVAL, (monotonic() - started) / POLL_DUTY_CYCLE))
+                    await asyncio.sleep(max(POLL_INTERVAL, (thread_time() - started) / POLL_DUTY_CYCLE))
                 for task in tasks:
                     task.cancel()
         except Exception as error:
