@@ -9,7 +9,7 @@ import pytest
 
 from ackctl.agent.primary.lease_channel import LeaseChannel
 from ackctl.agent.primary.leases import LeaseReply, LeaseRequest
-from ackctl.agent.timing import TICK_DURATION, align_interval
+from ackctl.agent.timing import POLL_PERIODS, TIMER_RESOLUTION, align_interval
 from ackctl.transport.client import create_session
 
 REQUEST = msgspec.msgpack.encode(LeaseRequest("", []))
@@ -65,6 +65,14 @@ async def test_request_without_a_token_is_refused(agent):
 
 @pytest.mark.parametrize("interval", [0.003, 0.05, 0.1, 0.25, 0.37, 1.0])
 def test_alignment_never_lengthens_an_interval(interval):
-    for milliseconds in range(200):
-        aligned_interval = align_interval(interval, 1000 + milliseconds / 1000)
-        assert max(interval / 2, interval - TICK_DURATION) <= aligned_interval <= interval
+    for milliseconds in range(1000):
+        assert TIMER_RESOLUTION <= round(align_interval(interval, 1000 + milliseconds / 1000), 6) <= interval
+
+
+@pytest.mark.parametrize("interval", POLL_PERIODS)
+def test_aligned_polls_coincide_and_keep_their_rate(interval):
+    for start in (1000.013, 1000.377, 1000.5):
+        now = start + align_interval(interval, start)
+        assert now / interval == pytest.approx(round(now / interval))
+        for timer_error in (-0.001, 0.02):
+            assert align_interval(interval, now + timer_error) >= interval - 0.021

@@ -4,9 +4,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from ackctl.controller.reconcile.report_filter import is_steady
 from ackctl.controller.state.schema import QueuedClone
+from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.steps import ScheduleReplacement
+from ackctl.protocol.view import ClusterView
 from tests.support.controller_records import create_resources
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
@@ -47,6 +50,36 @@ def test_clone_that_reopens_a_gate_precedes_an_older_repair():
     set_fleet_budget(resources, 0)
     assert "start_acking" in get_kinds(stopped.run_for(3))
     assert [clone.cluster for clone in resources.queue] == ["degraded", "stopped"]
+
+
+def test_saturated_hosts_serve_the_planned_clones_of_one_cluster_and_every_repair():
+    resources = create_resources("a1 b1 c1 a2")
+    first, second, damaged = (PlannedCluster(name=name, resources=resources, replicas=1) for name in "abc")
+    resources.limits = replace(resources.limits, clones_per_host=8)
+    resources.saturated_hosts = set(resources.hosts)
+    for cluster in (first, second):
+        cluster.declare(replicas=3)
+    assert get_kinds(first.run_for(0.1)).count("start_clone") == 2
+    assert "start_clone" not in get_kinds(second.run_for(0.1))
+    assert "the CPU of" in resources.find_exhausted_budget(resources.queue[0])
+    assert list(resources.find_admissible_clusters(lambda _: True)) == []
+    wipe_replicas(damaged, 1)
+    assert "start_clone" in get_kinds(damaged.run_for(0.1))
+
+    resources.saturated_hosts.clear()
+    assert set(resources.find_admissible_clusters(lambda _: True)) == {"b"}
+    assert "start_clone" in get_kinds(second.run_for(0.1))
+
+
+def test_queued_cluster_is_steady_only_while_no_replica_has_to_reach_a_position():
+    _, cluster = create_clusters("a")
+    cluster.declare(replicas=3)
+    cluster.run_for(1)
+    observations, reason = cluster.get_observations(), cluster.outcome.reason
+    assert reason.code == "clone_queued"
+    assert is_steady(ClusterView(cluster.record, observations, cluster.now), reason)
+    observations["a-2"] = replace(observations["a-2"], applied_set=EMPTY_GTID_SET)
+    assert not is_steady(ClusterView(cluster.record, observations, cluster.now), reason)
 
 
 @pytest.mark.parametrize("is_planned", ["true", "false"])

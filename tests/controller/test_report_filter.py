@@ -15,7 +15,7 @@ PREVIOUS = Observation(
 
 
 @pytest.mark.parametrize(
-    ("ready_primary", "changes", "expected_delay"),
+    ("steady_primary", "changes", "expected_delay"),
     [
         (PRIMARY, {"held_set": GtidSet.parse("a:1-9,b:1"), "apply_rate": 4.0}, None),
         (PRIMARY, {"held_set": GtidSet.parse("a:1-9,b:1-2")}, FOREIGN_TRANSACTION_DELAY),
@@ -27,5 +27,5 @@ PREVIOUS = Observation(
         (None, {"held_set": GtidSet.parse("a:1-9,b:1")}, 0),
     ],
 )
-def test_pass_delay(ready_primary, changes, expected_delay):
-    assert get_pass_delay(ready_primary, PREVIOUS, replace(PREVIOUS, **changes), 2.0) == expected_delay
+def test_pass_delay(steady_primary, changes, expected_delay):
+    assert get_pass_delay(steady_primary, PREVIOUS, replace(PREVIOUS, **changes), 2.0) == expected_delay

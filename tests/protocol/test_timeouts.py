@@ -32,6 +32,9 @@ def evaluate_inequalities(t):
         "the clock of the activities counts every ordinary poll": (
             max(t.idle_primary_poll_interval, t.busy_replica_poll_interval) <= t.idle_replica_poll_interval
         ),
+        "a busy replica has noticed a silent source when the controller loses its host": (
+            t.busy_replica_poll_interval + t.receive_stall <= t.host_loss
+        ),
         "one late exchange does not lose an agent": 2 * t.lease_exchange_interval < t.source_agent_loss,
         "the replicas have lost a host when the controller has": (
             max(t.source_agent_loss, t.receive_stall) <= t.host_loss

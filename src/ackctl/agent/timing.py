@@ -2,24 +2,30 @@
 
 import asyncio
 import math
+import random
 
 MIN_POLL_INTERVAL = 0.003
 POLL_SHARE_OF_WAIT = 0.1
-TICK_DURATION = 0.05
+POLL_PERIODS = 1.0, 0.5, 0.25, 0.1
+POLL_PHASE = random.random()
+"""Agents that share a machine, or report to one controller, must not all poll at the same moment."""
 TIMER_RESOLUTION = 0.002
-RATE_WINDOW = 1.0 - TICK_DURATION
-"""Aligned polls at an interval of 1 s can be slightly less than 1 s apart."""
+RATE_WINDOW = 0.95
+"""Polls at an interval of 1 s can be slightly less than 1 s apart."""
 
 
 def align_interval(interval: float, now: float) -> float:
-    """Shorten `interval` so that it ends on a tick. One wake-up then serves all the polls that are due.
+    """Shorten `interval` so that it ends on a multiple of the longest period that it contains.
 
-    A poll that wakes the process alone runs with cold CPU caches, and costs a report of its own.
+    All polls with one interval then run in a batch. One that runs alone has cold CPU caches, and costs a
+    wake-up and a report of its own (journal/idle-cpu.md).
     """
-    if interval < 2 * TICK_DURATION:
-        return interval
-    # A timer that has fired early would otherwise lose a whole tick.
-    return min(interval, interval + TIMER_RESOLUTION - (now + interval + TIMER_RESOLUTION) % TICK_DURATION)
+    for period in POLL_PERIODS:
+        if period <= interval:
+            # A timer that has fired early would otherwise poll twice.
+            end = interval + TIMER_RESOLUTION
+            return min(interval, end - (now + end) % period)
+    return interval
 
 
 def get_wait_poll_interval(elapsed_seconds: float) -> float:

@@ -1,6 +1,7 @@
 """The agent's interface to one database instance. It offers only what MySQL can do."""
 
 import asyncio
+import functools
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
@@ -54,7 +55,7 @@ class InstanceContext:
         """Its directory exists only if the instance has a keyring of its own."""
         return self.runtime_directory.with_name("keyring") / "keys.json"
 
-    @property
+    @functools.cached_property
     def unsynced_marker_path(self) -> Path:
         """It exists while the data may have unsynced writes, and so is in each snapshot that has them."""
         return self.data_directory / ".ackctl-unsynced"

@@ -43,6 +43,7 @@ class Report(Struct, frozen=True, tag=True):
     protocol_version: int = 1
     mysqld_version: str = ""
     """The version that a new MySQL instance on the host would have."""
+    is_cpu_saturated: bool = False
     disk: HostDisk | None = None
     """None if it is unchanged."""
 

@@ -52,7 +52,7 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     # An agent's polls of its engine
     busy_primary_poll_interval: float = 0.1
     idle_primary_poll_interval: float = 0.5
-    busy_replica_poll_interval: float = 0.25
+    busy_replica_poll_interval: float = 0.5
     idle_replica_poll_interval: float = 1.0
 
     # Between agents and controllers

@@ -205,7 +205,8 @@ class LeaseExchange:
                     round_trip, last_error = RoundTrip(reply.timestamp, time.monotonic()), None
                     for grantor in grantors:
                         grantor.handle_reply(reply)
-                await asyncio.sleep(align_interval(TIMEOUTS.lease_exchange_interval, time.monotonic()))
+                # By the wall clock, the requests of all agents arrive together and share a wake-up.
+                await asyncio.sleep(align_interval(TIMEOUTS.lease_exchange_interval, time.time()))
         finally:
             del self._tasks[address]
             await channel.close()

@@ -1,5 +1,6 @@
 """Turns an engine's successive activity samples into the activities that the agent reports."""
 
+import math
 from collections.abc import Mapping
 
 from ackctl.protocol.instance.activity import (
@@ -37,6 +38,13 @@ class ActivityTracker:
         }
         self._progress = {kind: progress for kind, (progress, _) in results.items()}
         return {kind: activity for kind, (_, activity) in results.items()}
+
+    def get_time_to_stall(self, now: float) -> float:
+        """Return the seconds after which a sample could first show a new stall."""
+        durations = (
+            item.changed_at + self._stall_timeouts[kind] - now for kind, item in self._progress.items()
+        )
+        return min((duration for duration in durations if duration > 0), default=math.inf)
 
 
 def select_reported_activities(activities: Mapping[ActivityKind, Activity]) -> dict[ActivityKind, Activity]:

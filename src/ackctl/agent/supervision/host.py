@@ -13,6 +13,7 @@ from typing import Any
 
 import aiohttp
 
+from ackctl.agent.cpu_priority import CpuMonitor
 from ackctl.agent.primary.leases import LeaseExchange
 from ackctl.agent.replica.controller_probe import ControllerProbe
 from ackctl.agent.settings import AgentSettings
@@ -63,6 +64,7 @@ class Host:
         self._directory.mkdir(exist_ok=True)
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
+        self.cpu = CpuMonitor()
         self.leases = LeaseExchange(settings, http_session)
         self.mysqld_version = MysqldVersion(settings.mysqld_path)
         self._services = HostServices(
@@ -97,6 +99,7 @@ class Host:
         self._start_task(self.mysqld_version.poll_forever())
         await self.disk.update_report()
         self._start_task(self.disk.poll_forever())
+        self._start_task(self.cpu.poll_forever())
         self._start_task(self._services.deletion_pacer.empty_trash_forever())
 
     async def stop_instances(self) -> None:

@@ -33,7 +33,14 @@ from ackctl.agent.supervision.roles import (
     find_differences,
 )
 from ackctl.agent.supervision.warning_filter import WarningFilter
-from ackctl.agent.timing import MIN_POLL_INTERVAL, Backoff, RateMeter, align_interval, get_wait_poll_interval
+from ackctl.agent.timing import (
+    MIN_POLL_INTERVAL,
+    POLL_PHASE,
+    Backoff,
+    RateMeter,
+    align_interval,
+    get_wait_poll_interval,
+)
 from ackctl.agent.transfer.catch_up import CatchUpPacer
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import (
@@ -127,7 +134,7 @@ class IncarnationMonitor:
                     timeout = backoff.schedule_retry(time.monotonic())
                 else:
                     backoff.reset()
-                    timeout = align_interval(self._get_poll_interval(status), time.monotonic())
+                    timeout = align_interval(self._get_poll_interval(status), time.monotonic() + POLL_PHASE)
                 self._start_state_flush()
                 await instance.wait_for_wakeup(timeout)
         finally:
@@ -459,6 +466,7 @@ class IncarnationMonitor:
             is_pending = (
                 not status.is_source_connected if role.source else status.held_set != status.applied_set
             )
+        interval = min(interval, self._activity_tracker.get_time_to_stall(self._observed_seconds))
         if is_pending:
             interval = min(interval, get_wait_poll_interval(now - self._role_changed_at))
         if self._expects_promotion(now):

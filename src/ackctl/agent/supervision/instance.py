@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import operator
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -21,7 +22,7 @@ from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.position_file import LogPosition, PositionFile
 from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision.start_tracker import StartTracker
-from ackctl.agent.timing import TICK_DURATION, wait_for_event
+from ackctl.agent.timing import RATE_WINDOW, wait_for_event
 from ackctl.agent.transfer.bases import BasisStore
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.compression_sampler import CompressionSampler
@@ -44,11 +45,16 @@ from ackctl.transport.addresses import format_address
 OPERATION_TIMEOUT = 10.0
 OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
 MAX_NOTICE_COUNT = 8
-PROGRESS_REPORT_INTERVAL = 1.0 - TICK_DURATION
+PROGRESS_REPORT_INTERVAL = RATE_WINDOW
 STATISTICS_REPORT_INTERVAL = 5.0
 MIN_URGENT_LAG_CHANGE = 0.5
 CLOSED_EPOCH_DURATION = 30.0
 """It is bounded because a duplicate `adopt` can close the epoch that the first one has just opened."""
+
+_get_progress_fields = operator.attrgetter(*POSITION_FIELDS, "clone")
+_get_other_fields = operator.attrgetter(
+    *set(Observation.__struct_fields__) - {*STATISTIC_FIELDS, *POSITION_FIELDS, "clone"}
+)
 
 
 def describe_error(error: BaseException) -> str:
@@ -327,10 +333,12 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
 def _get_report_interval(previous: Observation, current: Observation) -> float:
     if abs((current.lag_seconds or 0.0) - (previous.lag_seconds or 0.0)) >= MIN_URGENT_LAG_CHANGE:
         return 0.0
-    current = replace(current, **{field: getattr(previous, field) for field in STATISTIC_FIELDS})
-    if current == previous:
+    if _get_other_fields(current) != _get_other_fields(previous):
+        return 0.0
+    if _get_progress_fields(current) == _get_progress_fields(previous):
         return STATISTICS_REPORT_INTERVAL
-    current = replace(current, **{field: getattr(previous, field) for field in POSITION_FIELDS})
-    if current.clone and previous.clone and current.clone.error == previous.clone.error:
-        current = replace(current, clone=replace(previous.clone, attempt=current.clone.attempt))
-    return PROGRESS_REPORT_INTERVAL if current == previous else 0.0
+    return PROGRESS_REPORT_INTERVAL if _get_clone_state(current) == _get_clone_state(previous) else 0.0
+
+
+def _get_clone_state(observation: Observation) -> object:
+    return observation.clone and (observation.clone.attempt, observation.clone.error)

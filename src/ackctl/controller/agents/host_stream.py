@@ -42,7 +42,7 @@ class StreamListener(Protocol):
 
     def handle_reachability_change(self, host: str, is_reachable: bool) -> None: ...
 
-    def handle_mysqld_version(self, host: str, version: str) -> None: ...
+    def handle_host_report(self, host: str, report: Report) -> None: ...
 
     def handle_disk_report(self, host: str, disk: HostDisk) -> None: ...
 
@@ -216,7 +216,7 @@ class HostStream:
             self._last_error = f"protocol_version={report.protocol_version} is below {PROTOCOL_VERSION}"
             return
         self._last_report_at, self._outdated_until = self._clock.now, -math.inf
-        self._listener.handle_mysqld_version(self.host, report.mysqld_version)
+        self._listener.handle_host_report(self.host, report)
         if report.disk:
             self.disk = report.disk
             self._listener.handle_disk_report(self.host, report.disk)

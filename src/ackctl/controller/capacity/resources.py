@@ -45,6 +45,8 @@ class FleetResources:
         self.unreachable_since: dict[str, float] = {}
         self._recovery_deadlines: dict[str, float] = {}
         self.mysqld_versions: dict[str, str] = {}
+        self.saturated_hosts: set[str] = set()
+        """They have no idle CPU. A dry run disregards that."""
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
         self._clone_timings: dict[str, tuple[EngineName, CloneTiming]] = {}
@@ -90,7 +92,20 @@ class FleetResources:
         return {pool: count for pool, count in (+self._queued_counts).items() if self._count_free(pool) <= 0}
 
     def find_exhausted_budget(self, clone: QueuedClone) -> str | None:
-        return next((self.describe_budget(pool) for pool in clone.pools if self._count_free(pool) <= 0), None)
+        budgets = (self.describe_budget(pool) for pool in clone.pools if self._count_free(pool) <= 0)
+        host = self._find_saturated_host(clone, clone.pools, Counter())
+        return next(budgets, host and f"the CPU of {host}")
+
+    def _find_saturated_host(
+        self, clone: QueuedClone, pools: Sequence[str], admitted_counts: Counter[str]
+    ) -> str | None:
+        """A host without idle CPU serves the planned clones of one cluster at a time."""
+        for pool in pools if clone.is_planned and self.saturated_hosts else ():
+            if (host := pool.removeprefix(HOST_CLONE_POOL)) in self.saturated_hosts:
+                own_count = [*map(get_pool, self.ledger.get_claims(clone.cluster))].count(pool)
+                if self.ledger.count_claims(pool) + admitted_counts[pool] > own_count:
+                    return host
+        return None
 
     def _get_index_limit(self, pool: str) -> int:
         """Where disk space is scarce, every controller claims the lowest free slot, so that they conflict."""
@@ -150,7 +165,7 @@ class FleetResources:
             if not is_owned(clone.cluster):
                 continue
             for pools in self._list_alternative_pools(clone, is_free):
-                if all(map(is_free, pools)):
+                if all(map(is_free, pools)) and not self._find_saturated_host(clone, pools, admitted_counts):
                     admitted_counts.update(pools)
                     yield clone.cluster
                     break
@@ -366,7 +381,8 @@ class FleetResources:
         clone = self.create_queue_entry(record, recipient, sender, math.inf, is_urgent)
         reserved_counts = self._count_uncommitted_claims(record)
         reserved_counts.update(self._count_reservations(clone))
-        if all(reserved_counts[pool] < self._count_free(pool) for pool in clone.pools):
+        has_budgets = all(reserved_counts[pool] < self._count_free(pool) for pool in clone.pools)
+        if has_budgets and not self._find_saturated_host(clone, clone.pools, Counter()):
             return 0
         return self.get_position(clone)
 

@@ -27,6 +27,7 @@ from ackctl.controller.monitoring.history import LatencyHistory
 from ackctl.controller.monitoring.progress import CloneStallTracker
 from ackctl.controller.monitoring.reports import ResizeReporter, count_discards, describe_report
 from ackctl.controller.notifier import Notifier
+from ackctl.controller.reconcile.report_filter import is_steady
 from ackctl.controller.reconcile.scheduler import PassScheduler
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
@@ -80,8 +81,8 @@ class Reconciler:
         self._committed_at = -math.inf
         self._is_expedited = False
         self._verified_version = INITIAL_VERSION
-        self.ready_primary: Member | None = None
-        """The primary, if the last pass found nothing to do."""
+        self.steady_primary: Member | None = None
+        """The primary, if the last pass found the cluster steady."""
         self.max_replica_lag = 0.0
 
     def schedule_pass(self, delay: float = 0.0) -> None:
@@ -220,7 +221,7 @@ class Reconciler:
         progress = advance_record(record, observations, now, resources)
         context.resources.donor_options[self.name] = resources.donor_options
         self.awaits_host = resources.was_host_refused or isinstance(progress.outcome.reason, AwaitingHosts)
-        self.ready_primary, self.max_replica_lag = None, record.spec.max_replica_lag
+        self.steady_primary, self.max_replica_lag = None, record.spec.max_replica_lag
         if resources.has_requested_host and context.has_pending_host():
             # A host of unknown reachability would either get an instance or distort the zone spread.
             return self.schedule_pass(RETRY_INTERVAL)
@@ -243,7 +244,7 @@ class Reconciler:
             updated_cluster = replace(updated_cluster, failed_over_at=now)
         if updated_cluster == cluster:
             self._assessment = assess_progress(record, observations, progress)
-            self.ready_primary = record.primary if self._assessment.state == "ready" else None
+            self.steady_primary = record.primary if is_steady(view, progress.outcome.reason) else None
             return None
         events = _create_events(cluster, updated_cluster, progress, report)
         if await commit_cluster(

@@ -3,7 +3,9 @@
 import operator
 
 from ackctl.protocol.observation import POSITION_FIELDS, STATISTIC_FIELDS, Observation
+from ackctl.protocol.reasons import CloneQueued, Cloning, Converged, Reason
 from ackctl.protocol.safety.invariant import Member
+from ackctl.protocol.view import ClusterView
 
 FOREIGN_TRANSACTION_DELAY = 1.0
 
@@ -11,22 +13,36 @@ _ROUTINE_FIELDS = {*POSITION_FIELDS, *STATISTIC_FIELDS}
 _get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__) - _ROUTINE_FIELDS)
 
 
+def is_steady(view: ClusterView, reason: Reason) -> bool:
+    """Return whether no step waits for a position, as during a clone and its wait in the queue."""
+    if not isinstance(reason, CloneQueued | Cloning):
+        return isinstance(reason, Converged)
+    barrier_set = view.primary_observation and view.primary_observation.barrier_set
+    return barrier_set is not None and all(
+        replica.is_caught_up
+        and (observation := view.get_live_observation(replica)) is not None
+        and barrier_set <= observation.applied_set
+        for replica in view.replicas
+        if replica.has_data
+    )
+
+
 def get_pass_delay(
-    ready_primary: Member | None, previous: Observation | None, observation: Observation, max_lag: float
+    steady_primary: Member | None, previous: Observation | None, observation: Observation, max_lag: float
 ) -> float | None:
     """Return the seconds within which a pass must run, or None if the periodic pass suffices.
 
-    `ready_primary` is None unless the cluster is ready. The planner then reads positions only to find errant
-    transactions, which never have the primary's UUID.
+    `steady_primary` is None unless the cluster is steady. The planner then reads positions only to find
+    errant transactions, which never have the primary's UUID.
     """
     if (
-        ready_primary is None
+        steady_primary is None
         or previous is None
-        or (observation.lag_seconds or 0.0) > max_lag
+        or max(previous.lag_seconds or 0.0, observation.lag_seconds or 0.0) > max_lag
         or _get_significant_fields(previous) != _get_significant_fields(observation)
     ):
         return 0.0
-    uuid = ready_primary.incarnation
+    uuid = steady_primary.incarnation
     if previous.held_set.exclude_uuid(uuid) != observation.held_set.exclude_uuid(uuid):
         return FOREIGN_TRANSACTION_DELAY
     return None

@@ -16,6 +16,7 @@ from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.disk import HostDisk
+from ackctl.protocol.messages import Report
 from ackctl.protocol.observation import Observation
 
 RESOURCE_CHANGE_DELAY = 0.005
@@ -57,7 +58,7 @@ class Supervisor:
     def handle_observation(self, previous: Observation | None, observation: Observation) -> None:
         if reconciler := self.reconcilers.get(observation.cluster):
             delay = get_pass_delay(
-                reconciler.ready_primary, previous, observation, reconciler.max_replica_lag
+                reconciler.steady_primary, previous, observation, reconciler.max_replica_lag
             )
             if delay is not None:
                 reconciler.schedule_pass(delay)
@@ -74,8 +75,13 @@ class Supervisor:
             self.resources.unreachable_since[host] = time.time()
         self._wake_host_clusters(host)
 
-    def handle_mysqld_version(self, host: str, version: str) -> None:
-        self.resources.mysqld_versions[host] = version
+    def handle_host_report(self, host: str, report: Report) -> None:
+        self.resources.mysqld_versions[host] = report.mysqld_version
+        if report.is_cpu_saturated:
+            self.resources.saturated_hosts.add(host)
+        elif host in self.resources.saturated_hosts:
+            self.resources.saturated_hosts.remove(host)
+            self._has_resource_change.set()
 
     def handle_disk_report(self, host: str, disk: HostDisk) -> None:
         self.resources.space.set_disk(host, disk)

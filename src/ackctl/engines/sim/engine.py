@@ -58,6 +58,7 @@ class SimEngine(Engine):
     def __init__(self, context: InstanceContext) -> None:
         super().__init__(context)
         self._runtime_directory = context.runtime_directory
+        self._snapshot_path = str(context.data_directory / SNAPSHOT_FILE)
         self._session: AdminSession | None = None
         self._work_meter = ProcessWorkMeter()
         self._commit_sampler = CommitSampler()
@@ -112,7 +113,7 @@ class SimEngine(Engine):
         return await self._session.call_method(method, **arguments)
 
     def has_data_files(self) -> bool:
-        return (self.context.data_directory / SNAPSHOT_FILE).exists()
+        return os.access(self._snapshot_path, os.F_OK)
 
     async def initialize(self, *, is_first_copy: bool) -> None:
         if self.has_data_files():
@@ -208,7 +209,7 @@ class SimEngine(Engine):
         status = await self._call_method("read_status")
         ack_timeout = status["ack_timeout"]
         status["unsafe_settings"] = () if ack_timeout is None else (f"ack_timeout={ack_timeout}",)
-        if self.context.unsynced_marker_path.exists():
+        if os.access(self.context.unsynced_marker_path, os.F_OK):
             status["is_relaxed"] = True
         engine_status = msgspec.convert(status, EngineStatus)
         counters = msgspec.convert(status | {"commit_count": len(engine_status.applied_set)}, CommitCounters)

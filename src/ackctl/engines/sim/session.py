@@ -8,6 +8,8 @@ import msgspec
 
 from ackctl.engines.interface import EngineError
 
+_REPLY_DECODER = msgspec.json.Decoder(dict[str, Any])
+
 
 class AdminSession(asyncio.Protocol):
     """Concurrent calls on one connection, which never reconnects."""
@@ -42,7 +44,7 @@ class AdminSession(asyncio.Protocol):
             if line == b"+OK\r":
                 continue
             try:
-                message = msgspec.json.decode(line, type=dict[str, Any])
+                message = _REPLY_DECODER.decode(line)
             except msgspec.DecodeError:
                 self._end_reason = f"unexpected reply {line[:100]!r}"
                 self.close_session()

@@ -1,0 +1,56 @@
+"""On a host that is short of CPU, a resize slows down before a write does (journal/cpu-pressure.md)."""
+
+import asyncio
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import psutil
+
+BACKGROUND_NICE = 10
+"""A tenth of a database's weight. The idle class would starve a repair on a saturated host."""
+LOWEST_IO_PRIORITY = 7
+AUTOGROUP_ATTEMPT_COUNT = 20
+AUTOGROUP_RETRY_DELAY = 0.1
+"""Without CAP_SYS_ADMIN, the kernel accepts one change of an autogroup in this time."""
+SAMPLE_INTERVAL = 2.0
+SATURATED_PERCENT, UNSATURATED_PERCENT = 90.0, 80.0
+
+
+def lower_cpu_priority(pid: int) -> None:
+    """Rank the CPU and disk work of a process below the databases', for the rest of its life. This blocks.
+
+    New threads inherit the priority. A process that has exited is ignored.
+    """
+    with contextlib.suppress(psutil.NoSuchProcess):
+        for thread in psutil.Process(pid).threads():
+            with contextlib.suppress(ProcessLookupError, PermissionError, psutil.Error):
+                # A thread of this class never preempts another when it wakes.
+                os.sched_setscheduler(thread.id, os.SCHED_BATCH, os.sched_param(0))
+                os.setpriority(os.PRIO_PROCESS, thread.id, BACKGROUND_NICE)
+                psutil.Process(thread.id).ionice(psutil.IOPRIO_CLASS_BE, LOWEST_IO_PRIORITY)
+    # Outside a CPU cgroup each session has an autogroup, between which the threads' values have no effect.
+    for _ in range(AUTOGROUP_ATTEMPT_COUNT):
+        with contextlib.suppress(OSError):
+            try:
+                if os.getsid(pid) == pid:
+                    Path(f"/proc/{pid}/autogroup").write_text(str(BACKGROUND_NICE))
+            except BlockingIOError:
+                time.sleep(AUTOGROUP_RETRY_DELAY)
+                continue
+        return
+
+
+class CpuMonitor:
+    def __init__(self) -> None:
+        self.is_saturated = False
+
+    def add_sample(self, busy_percent: float) -> None:
+        self.is_saturated = busy_percent >= (UNSATURATED_PERCENT if self.is_saturated else SATURATED_PERCENT)
+
+    async def poll_forever(self) -> None:
+        psutil.cpu_percent()
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL)
+            self.add_sample(psutil.cpu_percent())
