@@ -21,17 +21,27 @@ from ackctl.lab.open_files import raise_open_file_limit
 from ackctl.lab.waiting import wait_until
 from benchmarks.deployment import SIM_RATES
 from benchmarks.fleet import remote_load
+from benchmarks.fleet.clone_log import describe_clones, read_clones
 from benchmarks.fleet.measurement import MIB, measure_duration, print_figure, wait_until_ready
-from benchmarks.fleet.resize import CHANGES, HOT_CLUSTER, RESIZE_TIMEOUT, assign_changes, format_fleet_file
+from benchmarks.fleet.resize import (
+    CHANGES,
+    HOT_CLUSTER,
+    RESIZE_TIMEOUT,
+    assign_changes,
+    count_clones,
+    describe_resize,
+    format_fleet_file,
+)
 
 MYSQL_PREFIX = "mysql-"
 MYSQL_CHANGES = ("grow", "shrink", "replace", "raise-k")
 """`lower-k` starts at K=3, which MySQL clusters do not support."""
-MYSQL_CLONE_RATE = 10 * MIB
+MYSQL_CLONE_RATE = 10 * MIB // 8
+"""An empty server compresses so well that its donor reads at 8 times the cap, for about 9 s."""
 HOT_CONNECTION_COUNT = 2048
 """Each connection has one write in flight, so this many allow a latency of 100 ms at 20,000 writes/s."""
 REPLACE_AFTER = 45.0
-STATUS_INTERVAL = 5.0
+STATUS_INTERVAL = 2.0
 
 
 def assign_all_changes(options: argparse.Namespace) -> dict[str, str]:
@@ -106,8 +116,8 @@ def plan_replacements(client: Client, options: argparse.Namespace) -> list[api.R
 def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
     """Print the fleet's states until `fault_duration` has passed and every cluster is ready."""
     fleet, replace_requests = build_fleet(options, is_resized=True), plan_replacements(client, options)
-    started_at = time.monotonic()
-    print_figure("Unix time", f"{time.time():.1f}")
+    started_at, unix_start_time = time.monotonic(), time.time()
+    print_figure("Unix time", f"{unix_start_time:.1f}")
     apply_fleet(client, fleet, options.hot_hosts)
     for request in replace_requests:
         client.call(api.REPLACE, request)
@@ -119,6 +129,10 @@ def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
                 f"{elapsed:.0f} s", ", ".join(f"{count} {key}" for key, count in counts.most_common())
             )
             if all(status.state == "ready" for status in statuses) and elapsed > options.fault_duration:
+                clones = list(read_clones(client, unix_start_time))
+                print_figure("clones", describe_clones(clones, options.clone_budget))
+                clone_count = count_clones(assign_all_changes(options))
+                print_figure("resize", describe_resize(elapsed, clone_count, options.clone_budget))
                 return True
         time.sleep(STATUS_INTERVAL)
     return False

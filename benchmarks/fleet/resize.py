@@ -37,6 +37,7 @@ from benchmarks.fleet.measurement import (
 
 HOT_CLUSTER = "hot"
 CLONE_DURATION = 10.0
+"""At the cap. The data is incompressible, so the bound of the clone budget counts link bytes."""
 DATA_SIZE, HOT_DATA_SIZE = 2 * MIB, 100 * MIB
 CLONES_PER_HOST = 4
 UNEVEN_ZONES = tuple("abacababac")
@@ -61,6 +62,10 @@ def assign_changes(cluster_count: int, kinds: Sequence[str] = tuple(CHANGES)) ->
     return {f"{change}{index}" if index else HOT_CLUSTER: change for index, change in enumerate(changes)}
 
 
+def count_clones(changes: Mapping[str, str]) -> int:
+    return sum({"grow": 2, "replace": 1}.get(change, 0) for change in changes.values())
+
+
 def format_fleet_file(changes: dict[str, str], clone_budget: int | None, *, is_resized: bool) -> str:
     clusters = {}
     for name, change in changes.items():
@@ -72,7 +77,7 @@ def format_fleet_file(changes: dict[str, str], clone_budget: int | None, *, is_r
             "replicas": replicas,
             "ack_count": ack_count,
             "max_clone_rate": f"{clone_rate}B/s",
-            "sim": {"data_size": f"{data_size}B"},
+            "sim": {"data_size": f"{data_size}B", "compression_ratio": 1},
         }
     limits = {"clones_per_host": CLONES_PER_HOST, "clones_per_fleet": clone_budget if is_resized else 128}
     if is_resized and clone_budget is None:
@@ -120,6 +125,11 @@ def measure_status(fleet: LocalFleet) -> str:
     return f"command {min(durations):.2f} to {max(durations):.2f} s, request at most {request_duration:.2f} s"
 
 
+def describe_resize(duration: float, clone_count: int, clone_budget: int) -> str:
+    bound = max(1, clone_count / clone_budget) * CLONE_DURATION
+    return f"{duration:.1f} s for {clone_count} clones; {duration / bound:.2f} x the bound of {bound:.0f} s"
+
+
 def describe_durations(durations: Sequence[float]) -> str:
     return f"median {statistics.median(durations or [0]):.2f} s, longest {max(durations, default=0):.2f} s"
 
@@ -157,10 +167,9 @@ def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
     changes = assign_changes(options.clusters, ("grow",) if options.grow_all else tuple(CHANGES))
     clone_budget = None if options.grow_all else options.clone_budget
-    clone_count = sum({"grow": 2, "replace": 1}.get(change, 0) for change in changes.values())
+    clone_count = count_clones(changes)
     # Each hop counts at two hosts. The use of the zones' budgets depends on the placement.
     default_budget = min(FleetLimits().clones_per_fleet, options.hosts * FleetLimits().clones_per_host // 2)
-    bound = max(1, clone_count / (clone_budget or default_budget)) * CLONE_DURATION
     fleet_file = format_fleet_file(changes, clone_budget, is_resized=False)
     fleet_options = FleetOptions(controller_count=3, host_count=options.hosts, store="etcd")
     hot_rate = options.hot_rate or SIM_RATES[options.workload]
@@ -204,10 +213,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
             print_figure("status requests", describe_durations(request_durations))
             clones = list(read_clones(fleet.client, unix_start_time))
             print_figure("clones", describe_clones(clones, clone_budget or default_budget))
-        print_figure(
-            "resize",
-            f"{duration:.1f} s for {clone_count} clones; {duration / bound:.2f} x the bound of {bound:.0f} s",
-        )
+        print_figure("resize", describe_resize(duration, clone_count, clone_budget or default_budget))
         added_cores = sum(cores.get(kind, 0.0) - idle_cores.get(kind, 0.0) for kind in CONTROL_KINDS)
         print_figure("CPU time for each clone", f"{added_cores * duration / clone_count:.2f} s")
         time.sleep(options.baseline_duration)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import time
 
 MIN_POLL_INTERVAL = 0.003
 POLL_SHARE_OF_WAIT = 0.1
@@ -26,6 +27,10 @@ def align_interval(interval: float, now: float) -> float:
             end = interval + TIMER_RESOLUTION
             return min(interval, end - (now + end) % period)
     return interval
+
+
+def align_poll_interval(interval: float) -> float:
+    return align_interval(interval, time.monotonic() + POLL_PHASE)
 
 
 def get_wait_poll_interval(elapsed_seconds: float) -> float:

@@ -1,7 +1,6 @@
 """The agent's interface to one database instance. It offers only what MySQL can do."""
 
 import asyncio
-import functools
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
@@ -55,7 +54,7 @@ class InstanceContext:
         """Its directory exists only if the instance has a keyring of its own."""
         return self.runtime_directory.with_name("keyring") / "keys.json"
 
-    @functools.cached_property
+    @property
     def unsynced_marker_path(self) -> Path:
         """It exists while the data may have unsynced writes, and so is in each snapshot that has them."""
         return self.data_directory / ".ackctl-unsynced"

@@ -11,6 +11,7 @@ from ackctl.protocol.node.engine_status import EngineStatus
 SNAPSHOT_INTERVAL = 5.0
 RECENT_SNAPSHOT_COUNT = 3
 BASELINE_SNAPSHOT_COUNT = 60
+MIN_STATUS_INTERVAL = 0.45
 MAX_STATUS_INTERVAL = 2.0
 """The state of the gate during a longer interval between two statuses is unknown."""
 
@@ -21,11 +22,21 @@ class CommitMeter:
     def __init__(self) -> None:
         self._meter_id = secrets.token_hex(8)
         self._totals = CommitTotals()
+        self._statistics = CommitStatistics(meter_id=self._meter_id, totals=self._totals)
         self._previous_counters: CommitTotals | None = None
         self._sampled_transaction_count: int | None = None
         """The engine's transaction count at the last change of its histogram."""
         self._was_gate_open = False
         self._snapshots = deque([self._totals], maxlen=BASELINE_SNAPSHOT_COUNT)
+
+    def sample_status(self, status: EngineStatus, now: float) -> CommitStatistics:
+        """Skip most of a busy primary's polls, but no change of its gate."""
+        is_recent = (
+            self._previous_counters and now - self._previous_counters.observed_seconds < MIN_STATUS_INTERVAL
+        )
+        if not is_recent or self._was_gate_open != (status.is_gate_open and not status.is_read_only):
+            self._statistics = self.add_status(status, now)
+        return self._statistics
 
     def add_status(self, status: EngineStatus, now: float) -> CommitStatistics:
         counters = CommitTotals(

@@ -1,7 +1,6 @@
 """Measures the files of one instance and purges its log. It runs beside the instance's supervisor."""
 
 import asyncio
-import contextlib
 import os
 import time
 from collections import deque
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.storage.files import measure_directory
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.timing import align_poll_interval, wait_for_event
 from ackctl.config.units import format_size
 from ackctl.engines.interface import EngineError, LogFile, LogInventory
 from ackctl.protocol.configuration import PrimaryRole
@@ -84,9 +84,7 @@ class InstanceDiskMonitor:
                 interval, self.is_purge_blocked = IDLE_SCAN_INTERVAL, True
                 if last_error != (last_error := describe_error(error)):
                     instance.log.warning("log_maintenance_failed", error=last_error)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(interval):
-                    await self.wakeup.wait()
+            await wait_for_event(self.wakeup, align_poll_interval(interval))
 
     async def _scan_files(self, observation: Observation) -> float:
         """Return the seconds until the next scan."""

@@ -35,10 +35,9 @@ from ackctl.agent.supervision.roles import (
 from ackctl.agent.supervision.warning_filter import WarningFilter
 from ackctl.agent.timing import (
     MIN_POLL_INTERVAL,
-    POLL_PHASE,
     Backoff,
     RateMeter,
-    align_interval,
+    align_poll_interval,
     get_wait_poll_interval,
 )
 from ackctl.agent.transfer.catch_up import CatchUpPacer
@@ -134,7 +133,7 @@ class IncarnationMonitor:
                     timeout = backoff.schedule_retry(time.monotonic())
                 else:
                     backoff.reset()
-                    timeout = align_interval(self._get_poll_interval(status), time.monotonic() + POLL_PHASE)
+                    timeout = align_poll_interval(self._get_poll_interval(status))
                 self._start_state_flush()
                 await instance.wait_for_wakeup(timeout)
         finally:
@@ -380,7 +379,7 @@ class IncarnationMonitor:
                 "is_allow_list_deferred": self._backup_wait.is_active,
                 "is_gate_open": status.is_gate_open and not status.is_read_only,
                 "commit_latency": instance.ack_waits.get_recent_latency(),
-                "commit_statistics": self._commit_meter.add_status(status, now),
+                "commit_statistics": self._commit_meter.sample_status(status, now),
             }
         else:
             self._commit_meter = None

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.timing import get_wait_poll_interval
 from ackctl.agent.transfer.clone_timer import CloneTimer, CopyMeter
@@ -258,6 +259,9 @@ class CloneAttempt:
             else self._order.donor.address
         ):
             self._has_run_clone = True
+            if process := engine.find_process():
+                # This process never serves: another one starts on the copy.
+                await asyncio.to_thread(lower_cpu_priority, process.pid)
             await engine.start_clone(address, UNLIMITED_RATE)
         return CloneStatus(copied_bytes=0, total_bytes=0)
 

@@ -58,6 +58,9 @@ class SimEngine(Engine):
     def __init__(self, context: InstanceContext) -> None:
         super().__init__(context)
         self._runtime_directory = context.runtime_directory
+        # Each poll tests these paths, and pathlib would take a tenth of its time.
+        self._stop_request_path = str(context.runtime_directory / STOP_REQUEST_FILE)
+        self._unsynced_marker_path = str(context.unsynced_marker_path)
         self._snapshot_path = str(context.data_directory / SNAPSHOT_FILE)
         self._session: AdminSession | None = None
         self._work_meter = ProcessWorkMeter()
@@ -134,7 +137,7 @@ class SimEngine(Engine):
             await sim_process.fork_process("serve", self._runtime_directory)
 
     def has_stop_request(self) -> bool:
-        is_requested = (self._runtime_directory / STOP_REQUEST_FILE).exists()
+        is_requested = os.access(self._stop_request_path, os.F_OK)
         return is_requested and sim_process.is_process_running(self._runtime_directory)
 
     def permit_shutdown(self) -> None:
@@ -209,7 +212,7 @@ class SimEngine(Engine):
         status = await self._call_method("read_status")
         ack_timeout = status["ack_timeout"]
         status["unsafe_settings"] = () if ack_timeout is None else (f"ack_timeout={ack_timeout}",)
-        if os.access(self.context.unsynced_marker_path, os.F_OK):
+        if os.access(self._unsynced_marker_path, os.F_OK):
             status["is_relaxed"] = True
         engine_status = msgspec.convert(status, EngineStatus)
         counters = msgspec.convert(status | {"commit_count": len(engine_status.applied_set)}, CommitCounters)
