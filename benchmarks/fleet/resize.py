@@ -42,7 +42,7 @@ DATA_SIZE, HOT_DATA_SIZE = 2 * MIB, 100 * MIB
 CLONES_PER_HOST = 4
 UNEVEN_ZONES = tuple("abacababac")
 FAULT_DURATION = 6.0
-RESIZE_TIMEOUT = 600.0
+RESIZE_TIMEOUT = 900.0
 STATUS_SAMPLE_COUNT = 5
 MIN_BUSY_RATE = 50
 """Writes/s. A lower rate leaves too few samples in the baseline for a p99."""
@@ -171,7 +171,9 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
     # Each hop counts at two hosts. The use of the zones' budgets depends on the placement.
     default_budget = min(FleetLimits().clones_per_fleet, options.hosts * FleetLimits().clones_per_host // 2)
     fleet_file = format_fleet_file(changes, clone_budget, is_resized=False)
-    fleet_options = FleetOptions(controller_count=3, host_count=options.hosts, store="etcd")
+    fleet_options = FleetOptions(
+        controller_count=3, host_count=options.hosts, store="etcd", admits_by_cpu=True
+    )
     hot_rate = options.hot_rate or SIM_RATES[options.workload]
     traffic = Traffic(
         rate=options.other_rate, cluster_rates={HOT_CLUSTER: hot_rate}, workload=options.workload

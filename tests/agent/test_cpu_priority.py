@@ -1,4 +1,4 @@
-"""The priority of background processes, and the detection of a saturated host."""
+"""The priority of background processes, and the clones that a busy host admits."""
 
 import os
 import subprocess
@@ -6,8 +6,9 @@ import sys
 from pathlib import Path
 
 import psutil
+import pytest
 
-from ackctl.agent.cpu_priority import BACKGROUND_NICE, CpuMonitor, lower_cpu_priority
+from ackctl.agent.cpu_priority import BACKGROUND_NICE, assess_cpu_usage, lower_cpu_priority
 
 THREADED_SCRIPT = "import sys, threading; threading.Thread(target=sys.stdin.read).start(); print(flush=True)"
 
@@ -35,8 +36,9 @@ def test_every_thread_and_only_an_own_autogroup_get_the_low_priority():
     assert read_autogroups(os.getpid()) == own_autogroups
 
 
-def test_saturation_ends_at_a_lower_utilization_than_it_begins():
-    monitor = CpuMonitor()
-    for busy_percent, expected in ((85, False), (95, True), (85, True), (75, False), (85, False)):
-        monitor.add_sample(busy_percent)
-        assert monitor.is_saturated == expected
+@pytest.mark.parametrize(
+    ("busy_percent", "core_count", "expected_count"), [(70, 8, None), (75, 8, 4), (75, 32, 16), (100, 32, 1)]
+)
+def test_busy_host_admits_clones_by_its_idle_cores(busy_percent, core_count, expected_count):
+    shortage = assess_cpu_usage(busy_percent, 70, core_count)
+    assert (shortage and shortage.max_clone_count) == expected_count

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from ackctl.controller.reconcile.report_filter import is_steady
 from ackctl.controller.state.schema import QueuedClone
 from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.messages import CpuShortage
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.steps import ScheduleReplacement
 from ackctl.protocol.view import ClusterView
@@ -52,11 +53,17 @@ def test_clone_that_reopens_a_gate_precedes_an_older_repair():
     assert [clone.cluster for clone in resources.queue] == ["degraded", "stopped"]
 
 
-def test_saturated_hosts_serve_the_planned_clones_of_one_cluster_and_every_repair():
-    resources = create_resources("a1 b1 c1 a2")
+@pytest.mark.parametrize(
+    ("hosts", "shares_machine"), [("a1 b1 c1 a2", False), ("a1 b1 c1 a2 b2 c2 a3 b3", True)]
+)
+def test_saturated_hosts_serve_the_planned_clones_of_one_cluster_and_every_repair(hosts, shares_machine):
+    resources = create_resources(hosts)
     first, second, damaged = (PlannedCluster(name=name, resources=resources, replicas=1) for name in "abc")
     resources.limits = replace(resources.limits, clones_per_host=8)
-    resources.saturated_hosts = set(resources.hosts)
+    for host in resources.hosts:
+        resources.cpu.set_shortage(
+            host, CpuShortage("machine" if shares_machine else host, max_clone_count=1)
+        )
     for cluster in (first, second):
         cluster.declare(replicas=3)
     assert get_kinds(first.run_for(0.1)).count("start_clone") == 2
@@ -66,7 +73,8 @@ def test_saturated_hosts_serve_the_planned_clones_of_one_cluster_and_every_repai
     wipe_replicas(damaged, 1)
     assert "start_clone" in get_kinds(damaged.run_for(0.1))
 
-    resources.saturated_hosts.clear()
+    for host in resources.hosts:
+        assert resources.cpu.set_shortage(host, None)
     assert set(resources.find_admissible_clusters(lambda _: True)) == {"b"}
     assert "start_clone" in get_kinds(second.run_for(0.1))
 

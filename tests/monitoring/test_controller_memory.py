@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sqlite3
 import sys
 import tracemalloc
 import uuid
@@ -14,6 +15,7 @@ from ackctl.controller.settings import ControllerSettings
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.record import ClusterRecord
+from ackctl.store.interface import Entry
 from ackctl.transport.settings import load_settings
 from benchmarks.fleet.in_memory.fleet import InMemoryFleet
 from tests.support.fleet_files import format_fleet_file
@@ -29,6 +31,16 @@ TIMEOUT = 60
 
 def list_records():
     return [item for item in gc.get_objects() if isinstance(item, ClusterRecord)]
+
+
+def count_live_blocks():
+    """asyncio and sqlite3 each keep up to 200 dead entries, so count their live objects instead."""
+    filters = [tracemalloc.Filter(False, pattern) for pattern in ("*/asyncio/*events.py", "*/store/sqlite/*")]
+    return len(tracemalloc.take_snapshot().filter_traces(filters).traces) + sum(
+        isinstance(item, sqlite3.Cursor | Entry)
+        or (isinstance(item, asyncio.Handle) and not item.cancelled())
+        for item in gc.get_objects()
+    )
 
 
 async def test_resizes_leave_nothing_in_memory(tmp_path):
@@ -52,7 +64,7 @@ async def test_resizes_leave_nothing_in_memory(tmp_path):
                 sys._clear_type_cache()
                 gc.collect()
                 if len(list_records()) == len(earlier_records) + len(CLUSTERS):
-                    counts.append(len(tracemalloc.take_snapshot().traces))
+                    counts.append(count_live_blocks())
         return min(counts)
 
     # Other tests leave records in this process. The list keeps their number constant.

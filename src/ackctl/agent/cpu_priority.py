@@ -8,6 +8,9 @@ from pathlib import Path
 
 import psutil
 
+from ackctl.agent.replica.log_continuity import BOOT_ID_PATH
+from ackctl.protocol.messages import CpuShortage
+
 BACKGROUND_NICE = 10
 """A tenth of a database's weight. The idle class would starve a repair on a saturated host."""
 LOWEST_IO_PRIORITY = 7
@@ -15,7 +18,7 @@ AUTOGROUP_ATTEMPT_COUNT = 20
 AUTOGROUP_RETRY_DELAY = 0.1
 """Without CAP_SYS_ADMIN, the kernel accepts one change of an autogroup in this time."""
 SAMPLE_INTERVAL = 2.0
-SATURATED_PERCENT, UNSATURATED_PERCENT = 90.0, 80.0
+CLONES_PER_IDLE_CORE = 2
 
 
 def lower_cpu_priority(pid: int) -> None:
@@ -42,15 +45,23 @@ def lower_cpu_priority(pid: int) -> None:
         return
 
 
-class CpuMonitor:
-    def __init__(self) -> None:
-        self.is_saturated = False
+def assess_cpu_usage(busy_percent: float, shortage_percent: float, core_count: int) -> CpuShortage | None:
+    """One clone is always admitted, so that a resize finishes at any load."""
+    if busy_percent <= shortage_percent:
+        return None
+    clone_count = int(CLONES_PER_IDLE_CORE * core_count * (100 - busy_percent) / 100)
+    return CpuShortage(BOOT_ID_PATH.read_text().strip(), max(1, clone_count))
 
-    def add_sample(self, busy_percent: float) -> None:
-        self.is_saturated = busy_percent >= (UNSATURATED_PERCENT if self.is_saturated else SATURATED_PERCENT)
+
+class CpuMonitor:
+    def __init__(self, shortage_percent: float) -> None:
+        self.shortage: CpuShortage | None = None
+        self._shortage_percent = shortage_percent
 
     async def poll_forever(self) -> None:
         psutil.cpu_percent()
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL)
-            self.add_sample(psutil.cpu_percent())
+            self.shortage = assess_cpu_usage(
+                psutil.cpu_percent(), self._shortage_percent, os.cpu_count() or 1
+            )

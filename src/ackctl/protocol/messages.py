@@ -34,6 +34,13 @@ class Watch(Struct, frozen=True, tag=True):
     gtid_set: GtidSet
 
 
+class CpuShortage(Struct, frozen=True):
+    machine_id: str
+    """Equal for the agents that share a kernel, and so its CPUs."""
+    max_clone_count: int
+    """Planned clones wait while the machine sends or receives this many."""
+
+
 class Report(Struct, frozen=True, tag=True):
     """Each observation replaces the previous one of its instance and stays valid while the stream lives."""
 
@@ -43,7 +50,7 @@ class Report(Struct, frozen=True, tag=True):
     protocol_version: int = 1
     mysqld_version: str = ""
     """The version that a new MySQL instance on the host would have."""
-    is_cpu_saturated: bool = False
+    cpu_shortage: CpuShortage | None = None
     disk: HostDisk | None = None
     """None if it is unchanged."""
 

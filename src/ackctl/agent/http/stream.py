@@ -117,7 +117,7 @@ class ControllerStream:
                     tuple(self._unconfirmed_clusters),
                     protocol_version=PROTOCOL_VERSION,
                     mysqld_version=self._host.mysqld_version.value,
-                    is_cpu_saturated=self._host.cpu.is_saturated,
+                    cpu_shortage=self._host.cpu.shortage,
                     disk=None if self._host.disk.report is self._sent_disk else self._host.disk.report,
                 )
                 self._sent_disk = self._host.disk.report

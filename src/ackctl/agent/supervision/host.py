@@ -64,7 +64,7 @@ class Host:
         self._directory.mkdir(exist_ok=True)
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
-        self.cpu = CpuMonitor()
+        self.cpu = CpuMonitor(settings.cpu_shortage_percent)
         self.leases = LeaseExchange(settings, http_session)
         self.mysqld_version = MysqldVersion(settings.mysqld_path)
         self._services = HostServices(

@@ -19,6 +19,7 @@ from ackctl.controller.capacity.claims import (
     get_clone_pools,
     get_pool,
 )
+from ackctl.controller.capacity.cpu import CpuLedger
 from ackctl.controller.capacity.donors import DonorOptions, omit_backlogged_hosts
 from ackctl.controller.capacity.space import SpaceLedger
 from ackctl.controller.capacity.zones import rank_zones
@@ -45,8 +46,7 @@ class FleetResources:
         self.unreachable_since: dict[str, float] = {}
         self._recovery_deadlines: dict[str, float] = {}
         self.mysqld_versions: dict[str, str] = {}
-        self.saturated_hosts: set[str] = set()
-        """They have no idle CPU. A dry run disregards that."""
+        self.cpu = CpuLedger()
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
         self._clone_timings: dict[str, tuple[EngineName, CloneTiming]] = {}
@@ -58,7 +58,7 @@ class FleetResources:
         """By cluster and recipient, from this controller's last pass."""
 
     def copy_resources(self) -> "FleetResources":
-        """Return an independent copy for a dry run. Its clone queue is empty."""
+        """Return an independent copy for a dry run. Its clone queue is empty, and it has enough CPU."""
         copy = FleetResources()
         copy.hosts, copy.limits = dict(self.hosts), self.limits
         copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
@@ -99,13 +99,9 @@ class FleetResources:
     def _find_saturated_host(
         self, clone: QueuedClone, pools: Sequence[str], admitted_counts: Counter[str]
     ) -> str | None:
-        """A host without idle CPU serves the planned clones of one cluster at a time."""
-        for pool in pools if clone.is_planned and self.saturated_hosts else ():
-            if (host := pool.removeprefix(HOST_CLONE_POOL)) in self.saturated_hosts:
-                own_count = [*map(get_pool, self.ledger.get_claims(clone.cluster))].count(pool)
-                if self.ledger.count_claims(pool) + admitted_counts[pool] > own_count:
-                    return host
-        return None
+        if not clone.is_planned:
+            return None
+        return self.cpu.find_exhausted_host(clone.cluster, pools, self.ledger, admitted_counts)
 
     def _get_index_limit(self, pool: str) -> int:
         """Where disk space is scarce, every controller claims the lowest free slot, so that they conflict."""

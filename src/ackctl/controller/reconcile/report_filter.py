@@ -17,7 +17,7 @@ def is_steady(view: ClusterView, reason: Reason) -> bool:
     """Return whether no step waits for a position, as during a clone and its wait in the queue."""
     if not isinstance(reason, CloneQueued | Cloning):
         return isinstance(reason, Converged)
-    barrier_set = view.primary_observation and view.primary_observation.barrier_set
+    barrier_set = view.primary_observation.barrier_set if view.primary_observation else None
     return barrier_set is not None and all(
         replica.is_caught_up
         and (observation := view.get_live_observation(replica)) is not None

@@ -73,14 +73,12 @@ class Supervisor:
             self.resources.mark_host_reachable(host, time.time())
         else:
             self.resources.unreachable_since[host] = time.time()
+            self.resources.cpu.set_shortage(host, None)
         self._wake_host_clusters(host)
 
     def handle_host_report(self, host: str, report: Report) -> None:
         self.resources.mysqld_versions[host] = report.mysqld_version
-        if report.is_cpu_saturated:
-            self.resources.saturated_hosts.add(host)
-        elif host in self.resources.saturated_hosts:
-            self.resources.saturated_hosts.remove(host)
+        if self.resources.cpu.set_shortage(host, report.cpu_shortage):
             self._has_resource_change.set()
 
     def handle_disk_report(self, host: str, disk: HostDisk) -> None:
@@ -139,6 +137,7 @@ class Supervisor:
             del self.streams[name]
             self.resources.space.disks.pop(name, None)
             self.resources.mysqld_versions.pop(name, None)
+            self.resources.cpu.set_shortage(name, None)
             self._pending_hosts.discard(name)
             self.resources.unreachable_since.pop(name, None)
         if host and name not in self.streams:

@@ -41,6 +41,8 @@ class FleetOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     """Give each node an address in a random 127.x.0.0/16, instead of 127.0.0.1."""
     reduces_footprint: bool = True
     """MySQL servers get small buffers instead of the default options."""
+    admits_by_cpu: bool = False
+    """Planned clones wait while the machine is short of CPU, so other programs can change a scenario."""
 
 
 class Node(Struct, frozen=True, kw_only=True):

@@ -144,6 +144,7 @@ class NodeLauncher:
         return settings | {
             "state_directory": str(self.get_data_directory(node)),
             "bind_host": node.host,
+            "cpu_shortage_percent": None if self.layout.options.admits_by_cpu else 100,
             "port_range": (node.first_extra_port, node.ports[-1]),
             "mysqld_path": self.layout.mysqld_path,
             "mysql_bootstrap_file": self.layout.mysqld_path and str(get_bootstrap_path(self.directory)),
