@@ -6,22 +6,24 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
-from ackctl.api.mysql_account import MysqlAccount
 from ackctl.config.fleet_file import Fleet, parse_fleet_file
-from ackctl.config.spec import ClusterSpec
+from ackctl.config.spec import ClusterSpec, HostSpec
 from ackctl.lab.load import ClusterLoad, distribute_rate
 from ackctl.lab.local.mysql import reduce_footprint
 from ackctl.lab.open_files import raise_open_file_limit
+from ackctl.lab.verdict import Phase
 from ackctl.lab.waiting import wait_until
 from benchmarks.deployment import SIM_RATES
 from benchmarks.fleet import remote_load
 from benchmarks.fleet.clone_log import describe_clones, read_clones
+from benchmarks.fleet.inventory import list_hosts, read_inventory
 from benchmarks.fleet.measurement import MIB, measure_duration, print_figure, wait_until_ready
 from benchmarks.fleet.resize import (
     CHANGES,
@@ -29,9 +31,11 @@ from benchmarks.fleet.resize import (
     RESIZE_TIMEOUT,
     assign_changes,
     count_clones,
+    describe_durations,
     describe_resize,
     format_fleet_file,
 )
+from benchmarks.start_host import PORTS
 
 MYSQL_PREFIX = "mysql-"
 MYSQL_CHANGES = ("grow", "shrink", "replace", "raise-k")
@@ -42,6 +46,8 @@ HOT_CONNECTION_COUNT = 2048
 """Each connection has one write in flight, so this many allow a latency of 100 ms at 20,000 writes/s."""
 REPLACE_AFTER = 45.0
 STATUS_INTERVAL = 2.0
+SLOT_COUNTS = {"database": 100, "hot": 1}
+BASELINE_DURATION = 20.0
 
 
 def assign_all_changes(options: argparse.Namespace) -> dict[str, str]:
@@ -96,8 +102,21 @@ def apply_fleet(client: Client, fleet: Fleet, hot_hosts: Sequence[str]) -> None:
 
 def create_clusters(client: Client, options: argparse.Namespace) -> bool:
     """After a resize, this restores the initial sizes."""
-    apply_fleet(client, build_fleet(options, is_resized=False), options.hot_hosts)
-    print_figure("creation", f"{measure_duration(lambda: wait_until_ready(client, RESIZE_TIMEOUT)):.0f} s")
+    hosts = {
+        host: HostSpec(address=f"{host}:{PORTS['agent']}", zone=zone, slots=SLOT_COUNTS[role])
+        for host, zone, role in options.inventory
+        if role in SLOT_COUNTS
+    }
+    client.call(api.APPLY, api.ApplyRequest(hosts=hosts))
+    fleet, started_at = build_fleet(options, is_resized=False), time.monotonic()
+    # Placement counts slots, so only empty hosts get equal numbers of the far larger MySQL instances.
+    large_clusters = {
+        name: spec for name, spec in fleet.clusters.items() if spec.engine == "mysql" or name == HOT_CLUSTER
+    }
+    for clusters in (large_clusters, fleet.clusters):
+        apply_fleet(client, replace(fleet, clusters=clusters), list_hosts(options.inventory, "hot"))
+        wait_until_ready(client, RESIZE_TIMEOUT)
+    print_figure("creation", f"{time.monotonic() - started_at:.0f} s")
     return True
 
 
@@ -113,34 +132,50 @@ def plan_replacements(client: Client, options: argparse.Namespace) -> list[api.R
     ]
 
 
-def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
-    """Print the fleet's states until `fault_duration` has passed and every cluster is ready."""
-    fleet, replace_requests = build_fleet(options, is_resized=True), plan_replacements(client, options)
-    started_at, unix_start_time = time.monotonic(), time.time()
-    print_figure("Unix time", f"{unix_start_time:.1f}")
-    apply_fleet(client, fleet, options.hot_hosts)
-    for request in replace_requests:
-        client.call(api.REPLACE, request)
-    while (elapsed := time.monotonic() - started_at) < options.fault_duration + RESIZE_TIMEOUT:
+def wait_for_resize(client: Client, options: argparse.Namespace) -> tuple[float, list[float]]:
+    """Print the fleet's states until the last phase has begun and every cluster is ready.
+
+    Return the seconds after which the fleet became ready for the last time, and each request's duration.
+    """
+    last_phase_offset = max((float(offset) for offset, _ in options.phases), default=0)
+    ready_offset, request_durations = None, []
+    while (offset := time.time() - options.start_time) < last_phase_offset + RESIZE_TIMEOUT:
         with contextlib.suppress(ApiError):
             statuses = client.call(api.STATUS, api.Selection()).clusters
+            request_durations.append(time.time() - options.start_time - offset)
             counts = Counter(f"{status.state} {status.reason_code}".strip() for status in statuses)
             print_figure(
-                f"{elapsed:.0f} s", ", ".join(f"{count} {key}" for key, count in counts.most_common())
+                f"{offset:.0f} s", ", ".join(f"{count} {key}" for key, count in counts.most_common())
             )
-            if all(status.state == "ready" for status in statuses) and elapsed > options.fault_duration:
-                clones = list(read_clones(client, unix_start_time))
-                print_figure("clones", describe_clones(clones, options.clone_budget))
-                clone_count = count_clones(assign_all_changes(options))
-                print_figure("resize", describe_resize(elapsed, clone_count, options.clone_budget))
-                return True
+            is_ready = all(status.state == "ready" for status in statuses)
+            ready_offset = (ready_offset or offset) if is_ready else None
+            if ready_offset and offset > last_phase_offset:
+                return ready_offset, request_durations
         time.sleep(STATUS_INTERVAL)
-    return False
+    raise TimeoutError(f"some clusters are not ready after {offset:.0f} s")
+
+
+def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
+    fleet, replace_requests = build_fleet(options, is_resized=True), plan_replacements(client, options)
+    time.sleep(options.start_time - time.time())
+    apply_fleet(client, fleet, list_hosts(options.inventory, "hot"))
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda request: client.call(api.REPLACE, request), replace_requests))
+    duration, request_durations = wait_for_resize(client, options)
+    print_figure("status requests", describe_durations(request_durations))
+    clones = list(read_clones(client, options.start_time))
+    print_figure("clones", describe_clones(clones, options.clone_budget))
+    clone_count = count_clones(assign_all_changes(options))
+    print_figure("resize", describe_resize(duration, clone_count, options.clone_budget))
+    return True
 
 
 def plan_loads(options: argparse.Namespace, fleet: Fleet) -> list[ClusterLoad]:
-    """Shard 0 has the hot cluster. The other shards, or shard 0 if it is the only one, share the rest."""
-    account = MysqlAccount("app", options.mysql_password_file.read_text().strip(), "app")
+    """The first load machine has the hot cluster. The others, if there are any, share the rest."""
+    load_hosts = list_hosts(options.inventory, "load")
+    if options.host not in load_hosts:
+        sys.exit(f"--host={options.host} is not one of the load machines {load_hosts}")
+    account = read_client_settings(options.config).mysql
     names = [name for name, spec in fleet.clusters.items() if spec.engine == "sim" and name != HOT_CLUSTER]
     loads = list(map(ClusterLoad, names, distribute_rate(options.other_rate, len(names))))
     loads += [
@@ -149,56 +184,64 @@ def plan_loads(options: argparse.Namespace, fleet: Fleet) -> list[ClusterLoad]:
         if spec.engine == "mysql"
     ]
     loads = [replace(load, workload=options.workload) for load in loads]
-    if options.shard > 0:
-        return loads[options.shard - 1 :: options.shard_count - 1]
+    if index := load_hosts.index(options.host):
+        return loads[index - 1 :: len(load_hosts) - 1]
     hot_rate = options.hot_rate or SIM_RATES[options.workload]
     hot_load = ClusterLoad(
         HOT_CLUSTER, hot_rate, connection_count=HOT_CONNECTION_COUNT, workload=options.workload
     )
-    return [hot_load, *(loads if options.shard_count == 1 else [])]
+    return [hot_load, *(loads if len(load_hosts) == 1 else [])]
 
 
 def load_clusters(client: Client, options: argparse.Namespace) -> bool:
-    if not 0 <= options.shard < options.shard_count:
-        sys.exit(f"--shard={options.shard} must be from 0 to {options.shard_count - 1}")
     raise_open_file_limit()
     fleet = build_fleet(options, is_resized=True)
     loads = plan_loads(options, fleet)
+    offsets = [(-BASELINE_DURATION, "baseline"), (0, "resize"), *options.phases]
+    started_at = options.start_time - time.time() + time.monotonic()
+    phases = [Phase(name, started_at + float(offset)) for offset, name in offsets]
     directory = remote_load.InstanceDirectory(client, [load.cluster for load in loads])
-    histories = remote_load.run_load(directory, loads, options.dir)
+
+    def is_finished() -> bool:
+        elapsed = time.monotonic() - phases[-1].started_at
+        return elapsed > RESIZE_TIMEOUT or (
+            elapsed > BASELINE_DURATION and client.call(api.WAIT, api.WaitRequest(timeout=0)).is_ready
+        )
+
+    histories = remote_load.run_load(directory, loads, options.dir, is_finished)
     is_ok = remote_load.check_histories(directory, histories, fleet.clusters)
-    if options.phase_file:
-        phases = remote_load.read_phases(options.phase_file)
-        remote_load.report_latencies(histories, phases, options.dir / "latencies.json")
+    remote_load.report_latencies(histories, phases, options.dir / "latencies.json")
     return is_ok
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "inventory", type=lambda text: read_inventory(Path(text)), help="lines of `HOST ZONE ROLE`"
+    )
     parser.add_argument("--config", type=Path, required=True, help="client settings")
     parser.add_argument("--clusters", type=int, default=400, help="number of simulator clusters")
     parser.add_argument("--mysql-clusters", type=int, default=8, help="number of MySQL clusters")
     parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
-    parser.add_argument(
-        "--hot-host",
+    schedule = argparse.ArgumentParser(add_help=False)
+    schedule.add_argument("--start-time", type=float, required=True, help="Unix time of the resize")
+    schedule.add_argument(
+        "--phase",
+        nargs=2,
         action="append",
         default=[],
-        dest="hot_hosts",
-        metavar="HOST",
-        help="a host with one slot, for the hot cluster; repeat it for each of 7 hosts",
+        dest="phases",
+        metavar=("SECONDS", "NAME"),
+        help="a fault begins or ends this long after --start-time; repeat it in order",
     )
     commands = parser.add_subparsers(required=True)
     commands.add_parser("create", help="create the clusters").set_defaults(run=create_clusters)
-    resize = commands.add_parser("resize", help="change every cluster and wait until all are ready")
+    resize = commands.add_parser("resize", parents=[schedule], help="change every cluster and wait for all")
     resize.set_defaults(run=resize_clusters)
-    resize.add_argument("--fault-duration", type=float, default=0, help="seconds until the last fault ends")
-    load = commands.add_parser("load", help="write until SIGINT or SIGTERM, then check every write")
+    load = commands.add_parser("load", parents=[schedule], help="write during a resize, then check")
     load.set_defaults(run=load_clusters)
+    load.add_argument("--host", required=True, help="this machine's name in the inventory")
     load.add_argument("--dir", type=Path, required=True, help="receives the histories and latencies")
-    load.add_argument("--mysql-password-file", type=Path, required=True, help="of the account `app`")
-    load.add_argument("--phase-file", type=Path, help="lines of `UNIX_TIME NAME`, read after the load")
-    load.add_argument("--shard", type=int, default=0, help="this machine's share of the clusters, from 0")
-    load.add_argument("--shard-count", type=int, default=1, help="number of load machines")
     load.add_argument("--workload", choices=SIM_RATES, default="production")
     load.add_argument("--hot-rate", type=float, help=f"writes/s on the hot cluster; by default {SIM_RATES}")
     load.add_argument("--other-rate", type=float, default=2000, help="writes/s on other simulator clusters")

@@ -7,7 +7,7 @@ import signal
 import statistics
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -61,9 +61,12 @@ class InstanceDirectory:
 
 
 def run_load(
-    directory: InstanceDirectory, loads: Sequence[ClusterLoad], output_directory: Path
+    directory: InstanceDirectory,
+    loads: Sequence[ClusterLoad],
+    output_directory: Path,
+    is_finished: Callable[[], bool],
 ) -> dict[str, History]:
-    """Return after SIGINT or SIGTERM."""
+    """SIGINT or SIGTERM ends the load early."""
     is_stopping = threading.Event()
     directory.update_locations()
     with LoadGenerator(loads, directory.list_instances, output_directory) as generator:
@@ -74,6 +77,8 @@ def run_load(
         while not is_stopping.wait(DISCOVERY_INTERVAL):
             with contextlib.suppress(ApiError):
                 directory.update_locations()
+                if is_finished():
+                    break
         return generator.stop()
 
 
@@ -98,13 +103,6 @@ def check_histories(
         f"{success_count:,} acknowledged writes on {len(histories)} clusters; {len(violations)} violations",
     )
     return not violations
-
-
-def read_phases(path: Path) -> list[Phase]:
-    """Each line has the Unix time at which a phase began, and its name."""
-    clock_offset = time.monotonic() - time.time()
-    rows = [line.split(maxsplit=1) for line in path.read_text().splitlines()]
-    return [Phase(name, float(started_at) + clock_offset) for started_at, name in rows]
 
 
 def report_latencies(histories: Mapping[str, History], phases: Sequence[Phase], output_path: Path) -> None:
