@@ -71,8 +71,7 @@ async def fill_donor(donor: Member, database_count: int, directory: Path) -> Non
             for index in range(database_count):
                 await session.execute(f"CREATE DATABASE IF NOT EXISTS shard_{index}")
         await run_in_databases(donor, database_count, function)
-        async with donor.open_root_session() as session:
-            await session.execute("SHUTDOWN")
+        donor.engine.begin_shutdown()
         await donor.engine.wait_for_exit()
         shutil.copytree(donor.context.data_directory, directory / copy_name)
 
