@@ -105,7 +105,8 @@ async def measure_copy(donor: Member, recipients: list[Member], bases: list[Path
                 meter.sample_usage()
             await asyncio.sleep(POLL_INTERVAL)
         duration = time.monotonic() - started_at
-        status = await chain.source.exchange_update(RelayUpdate())
+        while not (status := await chain.source.exchange_update(RelayUpdate())):
+            await asyncio.sleep(POLL_INTERVAL)
     figures = (
         duration * max_rate / status.offset,
         status.offset / duration / 1e6,

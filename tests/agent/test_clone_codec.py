@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import shutil
+import socket
 import time
 from functools import partial
 
@@ -17,6 +18,7 @@ from ackctl.agent.transfer.relay.messages import MemberReport
 from ackctl.agent.transfer.relay.offers import ANSWER_TIMEOUT, OfferTracker
 from ackctl.engines.clone_stream import CloneStreamError
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
+from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.sim.peer import FrameKind, encode_frame
 
 ENDPOINT = SimCloneEndpoint(password="", link_path="")
@@ -57,12 +59,15 @@ class Link:
         self._disturb()
 
     async def assert_restores(self, stream):
-        reader = asyncio.StreamReader()
-        reader.feed_data(stream)
-        reader.feed_eof()
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            reader = ThreadedSocket(socket.create_connection(listener.getsockname()))
+            writer = ThreadedSocket(listener.accept()[0])
+        writer.queue_bytes(stream)
+        writer.close()
         await encoder.StreamEncoder(self, self.offers, ENDPOINT.parse_stream()).encode_stream(
             reader, is_raw=False
         )
+        reader.close()
         for blocks in self._blocks.values():
             assert b"".join(await asyncio.gather(*blocks)) == stream
 

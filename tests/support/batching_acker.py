@@ -15,15 +15,13 @@ _STALE_ACK = wire.encode_packet(struct.pack("<BQ", _ACK_MARKER, 4) + b"a.000001"
 
 async def _send_acks(connection):
     with contextlib.suppress(OSError):
-        while not connection.writer.is_closing():
-            connection.writer.write(_STALE_ACK * 700)
-            await connection.writer.drain()
-            await asyncio.sleep(0)
+        while True:
+            await connection.socket.write_bytes(_STALE_ACK * 700)
 
 
 async def _discard_events(connection):
     with contextlib.suppress(OSError):
-        while await connection.reader.read(65536):
+        while await connection.socket.read_block(65536):
             pass
 
 
@@ -47,4 +45,4 @@ async def connect_acker(address, user, password, *, reads_events=True, sends_ack
     finally:
         for task in tasks:
             task.cancel()
-        connection.writer.transport.abort()
+        connection.socket.close()

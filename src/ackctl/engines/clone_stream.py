@@ -10,6 +10,8 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
+from ackctl.engines.threaded_socket import ThreadedSocket
+
 SendBytes = Callable[[bytes], Awaitable[None]]
 
 
@@ -29,15 +31,33 @@ class CloneStreamError(Exception):
     """The clone cannot continue."""
 
 
-def write_bytes(writer: asyncio.StreamWriter, data: bytes | bytearray | memoryview) -> None:
+def write_bytes(writer: asyncio.StreamWriter, data: bytes) -> None:
     """uvloop would raise `RuntimeError` for a closed connection."""
     if writer.is_closing():
         raise ConnectionResetError("the connection is closed")
     writer.write(data)
 
 
+async def accept_connections(
+    listener: socket.socket, authenticate_client: Callable[[ThreadedSocket], Awaitable[None]]
+) -> None:
+    """Run until cancelled. A connection is closed if `authenticate_client` raises `OSError`."""
+
+    async def serve_connection(connection: ThreadedSocket) -> None:
+        try:
+            await authenticate_client(connection)
+        except OSError:
+            connection.close()
+
+    listener.setblocking(False)
+    async with asyncio.TaskGroup() as task_group:
+        while True:
+            raw_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+            task_group.create_task(serve_connection(ThreadedSocket(raw_socket)))
+
+
 class DonorConnection(Protocol):
-    reader: asyncio.StreamReader
+    socket: ThreadedSocket
     """The stream that every recipient gets."""
 
     async def send_request(self, request: bytes) -> None: ...
@@ -52,7 +72,7 @@ class RecipientPort(Protocol):
     def submit_request(self, request: bytes) -> None:
         """The donor gets the n-th request once every recipient has submitted its n-th."""
 
-    async def copy_stream(self, writer: asyncio.StreamWriter) -> str:
+    async def copy_stream(self, connection: ThreadedSocket) -> str:
         """Return why the donor's connection ended, after its last byte has been written."""
 
 

@@ -17,12 +17,13 @@ from ackctl.engines.clone_stream import (
     SendBytes,
     StreamParser,
     StreamRange,
+    accept_connections,
 )
-from ackctl.transport.addresses import parse_address
+from ackctl.engines.threaded_socket import ThreadedSocket
 
 RELAY_RATE = 2**63 - 1
 """Tells the donor that the reader is on its host, and sends over its link by itself."""
-READ_BUFFER_SIZE = 64 * 1024
+RECEIVE_BUFFER_SIZE = 128 * 1024
 TIMER_RESOLUTION = 0.001
 QUEUE_DURATION = 0.1
 _BANDWIDTH, _INSTANCE_IDLE_AT, _RELAY_IDLE_AT = range(3)
@@ -33,17 +34,16 @@ _CLONE_FILE, _CLONE_DATA = 8, 9
 
 
 class SimDonorConnection:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, login: bytes) -> None:
-        self.reader = reader
-        self._writer = writer
+    def __init__(self, connection: ThreadedSocket, login: bytes) -> None:
+        self.socket = connection
         self._login = login
 
     async def send_request(self, request: bytes) -> None:
         """The login is the only request."""
-        self._writer.write(self._login)
+        self.socket.queue_bytes(self._login)
 
     async def close(self) -> None:
-        self._writer.close()
+        self.socket.close()
 
 
 def _map_link(path: str) -> "memoryview[float]":
@@ -87,34 +87,36 @@ class SimCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
         return b"*3\r\n$5\r\nCLONE\r\n$%d\r\n%s\r\n" % (len(self.password), self.password.encode())
 
     async def connect_to_donor(self, address: str) -> DonorConnection:
-        reader, writer = await asyncio.open_connection(*parse_address(address), limit=READ_BUFFER_SIZE)
-        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2 * READ_BUFFER_SIZE)
-        return SimDonorConnection(reader, writer, self._get_login_prefix() + b"$19\r\n%d\r\n" % RELAY_RATE)
+        connection = await ThreadedSocket.connect_to(address)
+        connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_SIZE)
+        return SimDonorConnection(connection, self._get_login_prefix() + b"$19\r\n%d\r\n" % RELAY_RATE)
 
     async def serve_recipient(self, listener: socket.socket, port: RecipientPort) -> None:
-        sessions: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
+        sessions: asyncio.Queue[ThreadedSocket] = asyncio.Queue()
 
-        async def authenticate_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async def authenticate_client(client: ThreadedSocket) -> None:
             expected = self._get_login_prefix()
-            with contextlib.suppress(OSError, EOFError):
-                if hmac.compare_digest(await reader.readexactly(len(expected)), expected):
-                    sessions.put_nowait((reader, writer))
-                    return
-            writer.close()
+            if not hmac.compare_digest(await client.read_exactly(len(expected)), expected):
+                raise PermissionError("the client's password is wrong")
+            sessions.put_nowait(client)
 
         async def copy_stream() -> None:
             with contextlib.suppress(OSError):
-                await port.copy_stream(writer)
-                writer.write_eof()
+                await port.copy_stream(connection)
+                connection.socket.shutdown(socket.SHUT_WR)
 
-        with contextlib.closing(await asyncio.start_server(authenticate_client, sock=listener)):
-            reader, writer = await sessions.get()
-        port.submit_request(b"")
-        copy_task = asyncio.create_task(copy_stream())
-        with contextlib.suppress(OSError):
-            while await reader.read(READ_BUFFER_SIZE):
-                pass
-        copy_task.cancel()
+        async with asyncio.TaskGroup() as task_group:
+            accept_task = task_group.create_task(accept_connections(listener, authenticate_client))
+            connection = await sessions.get()
+            accept_task.cancel()
+            await asyncio.wait([accept_task])
+            listener.close()
+            port.submit_request(b"")
+            copy_task = task_group.create_task(copy_stream())
+            with contextlib.suppress(OSError):
+                while await connection.read_block(_FRAME_HEADER.size):
+                    pass
+            copy_task.cancel()
 
     def parse_stream(self) -> StreamParser:
         path, offset = None, 0

@@ -14,6 +14,7 @@ from blake3 import blake3
 from msgspec import Struct
 
 from ackctl.engines.clone_stream import CloneStreamError, StreamParser, StreamRange
+from ackctl.engines.threaded_socket import Buffer
 
 PAGE_SIZE = 16 * 1024
 DIGEST_SIZE = 16
@@ -24,7 +25,6 @@ COMPRESSION_LEVEL = 1
 """Levels up to 9 shrink InnoDB pages no further, at up to 8 times the CPU time."""
 MIN_COMPRESSION_RATIO = 1.05
 
-Buffer = bytes | bytearray | memoryview
 Span = tuple[int, int]
 """A start and an end index in a block."""
 
@@ -90,7 +90,7 @@ class ExtentFinder:
         self._request = next(parser)
         self._partial_field = b""
 
-    def find_extents(self, block: bytes) -> list[Extent]:
+    def find_extents(self, block: Buffer) -> list[Extent]:
         extents, index = [], 0
         while index < len(block):
             request = self._request
@@ -133,13 +133,13 @@ def _iterate_gaps(spans: list[Span], block_size: int) -> Iterator[Span]:
         index = end
 
 
-def create_offer(block: bytes, block_offset: int, extents: list[Extent], key: bytes) -> Offer:
+def create_offer(block: Buffer, block_offset: int, extents: list[Extent], key: bytes) -> Offer:
     view = memoryview(block)
     digests = [compute_digest(view[start:end], key) for start, end in list_pages(extents)]
     return Offer(block_offset, len(block), key, extents, digests)
 
 
-def create_delta(block: bytes, block_offset: int, omitted_spans: list[Span], may_compress: bool) -> Delta:
+def create_delta(block: Buffer, block_offset: int, omitted_spans: list[Span], may_compress: bool) -> Delta:
     view = memoryview(block)
     gaps = _iterate_gaps(omitted_spans, len(block))
     payload = b"".join([view[start:end] for start, end in gaps]) if omitted_spans else block

@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from ackctl.agent.transfer.relay import codec
 from ackctl.agent.transfer.relay.basis import BasisReader
-from ackctl.agent.transfer.relay.codec import BasisBlock, Buffer, Offer
+from ackctl.agent.transfer.relay.codec import BasisBlock, Offer
+from ackctl.engines.threaded_socket import Buffer
 
 DECODING_THREAD_COUNT = 2
 BASIS_THREAD_COUNT = 2

@@ -12,12 +12,12 @@ from ackctl.agent.transfer.relay.codec import PAGE_SIZE, Extent, ExtentFinder, S
 from ackctl.agent.transfer.relay.offers import OfferTracker
 from ackctl.agent.transfer.relay.pacing import TokenBucket
 from ackctl.engines.clone_stream import StreamParser
+from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
 
 THREAD_COUNT = 4
 MAX_BLOCK_SIZE = 1024**2
 BLOCK_DURATION = 0.02
 """A block is at most this many seconds of the cap, so that a slow clone progresses evenly."""
-BLOCK_FILL_TIMEOUT = 0.005
 COMPRESSION_WINDOW = 2 * THREAD_COUNT
 DELTA_WINDOW = 48
 """Blocks between the donor and the link. The source holds them, and each member holds their basis pages."""
@@ -54,17 +54,6 @@ class Backoff:
         self._failure_count = 0 if is_success else self._failure_count + 1
 
 
-async def read_block(reader: asyncio.StreamReader, max_size: int) -> bytes:
-    """Return at least one byte, or none at the end of the stream."""
-    try:
-        async with asyncio.timeout(BLOCK_FILL_TIMEOUT):
-            return await reader.readexactly(max_size)
-    except TimeoutError:
-        return await reader.read(max_size)
-    except asyncio.IncompleteReadError as error:
-        return error.partial
-
-
 class StreamEncoder:
     def __init__(self, sink: FrameSink, offers: OfferTracker, parser: StreamParser) -> None:
         self.data_offset = 0
@@ -77,28 +66,30 @@ class StreamEncoder:
         self._compression_backoff, self._offer_backoff = Backoff(), Backoff()
         self._has_appended = asyncio.Event()
 
-    async def encode_stream(self, reader: asyncio.StreamReader, *, is_raw: bool) -> OSError:
+    async def encode_stream(self, donor: ThreadedSocket, *, is_raw: bool) -> OSError:
         """Return why the donor's stream ended, once the sink has all of it. `is_raw` passes it unchanged."""
         frames: asyncio.Queue[tuple[int, Awaitable[bytes]] | None] = asyncio.Queue()
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._append_frames(frames))
 
-            def submit_block(block: bytes, offset: int) -> None:
+            def submit_block(block: Buffer, offset: int) -> None:
                 extents = self._finder.find_extents(block)
-                encoding = asyncio.sleep(0, block) if is_raw else self._encode_block(block, offset, extents)
+                encoding = (
+                    asyncio.sleep(0, bytes(block))
+                    if is_raw
+                    else self._encode_block(donor, block, offset, extents)
+                )
                 frames.put_nowait((len(block), task_group.create_task(encoding)))
 
             try:
-                await self._read_blocks(reader, submit_block)
+                await self._read_blocks(donor, submit_block)
             except OSError as error:
                 return error
             finally:
                 frames.put_nowait(None)
         return ConnectionResetError("the donor closed it")
 
-    async def _read_blocks(
-        self, reader: asyncio.StreamReader, submit_block: Callable[[bytes, int], None]
-    ) -> None:
+    async def _read_blocks(self, donor: ThreadedSocket, submit_block: Callable[[Buffer, int], None]) -> None:
         offset, bucket = 0, TokenBucket()
         while True:
             max_rate = self._sink.get_max_rate()
@@ -110,7 +101,7 @@ class StreamEncoder:
                 await self._has_appended.wait()
             elif bucket.refill_tokens(data_rate, data_rate * READ_BURST_DURATION, monotonic()) < 0:
                 await asyncio.sleep(READ_BURST_DURATION / 10)
-            elif block := await read_block(reader, block_size):
+            elif block := await donor.read_block(block_size):
                 submit_block(block, offset)
                 offset += len(block)
                 bucket.token_count -= len(block)
@@ -125,10 +116,12 @@ class StreamEncoder:
             self.data_offset += block_size
             self._has_appended.set()
 
-    async def _encode_block(self, block: bytes, offset: int, extents: list[Extent]) -> bytes:
+    async def _encode_block(
+        self, donor: ThreadedSocket, block: Buffer, offset: int, extents: list[Extent]
+    ) -> bytes:
         omitted_spans: list[Span] = []
         if extents and self._offers.is_delta_possible and self._offer_backoff.begin_attempt():
-            omitted_spans = await self._offer_block(block, offset, extents)
+            omitted_spans = await self._offer_block(donor, block, offset, extents)
             self._offer_backoff.add_result(bool(omitted_spans))
         may_compress = self._compression_backoff.begin_attempt()
         delta = await asyncio.get_running_loop().run_in_executor(
@@ -138,11 +131,12 @@ class StreamEncoder:
             self._compression_backoff.add_result(delta.is_compressed)
         return codec.encode_frame(delta)
 
-    async def _offer_block(self, block: bytes, offset: int, extents: list[Extent]) -> list[Span]:
+    async def _offer_block(
+        self, donor: ThreadedSocket, block: Buffer, offset: int, extents: list[Extent]
+    ) -> list[Span]:
         """Return what every member holds. An offer is small, so it passes the frames that wait."""
-        offer = await asyncio.get_running_loop().run_in_executor(
-            self._executor, codec.create_offer, block, offset, extents, self._key
-        )
+        # Reading and hashing each release the GIL for every page, so two threads would slow each other.
+        offer = await donor.run_in_thread(codec.create_offer, block, offset, extents, self._key)
         self._sink.append_frame(codec.encode_frame(offer))
         indexes, pages = await self._offers.add_offer(offset), codec.list_pages(extents)
         return codec.merge_spans(pages[index] for index in indexes)

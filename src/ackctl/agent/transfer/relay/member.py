@@ -10,7 +10,7 @@ from time import monotonic
 import msgspec
 
 from ackctl.agent.transfer.relay.basis import BasisReader
-from ackctl.agent.transfer.relay.codec import FRAME_LENGTH_SIZE, Buffer
+from ackctl.agent.transfer.relay.codec import FRAME_LENGTH_SIZE
 from ackctl.agent.transfer.relay.decoder import FrameDecoder
 from ackctl.agent.transfer.relay.messages import (
     CONNECTION_ERRORS,
@@ -31,6 +31,7 @@ from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION,
 from ackctl.agent.transfer.relay.stream_buffer import StreamBuffer
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.engines.clone_stream import CloneStreamError, write_bytes
+from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
 from ackctl.transport.addresses import parse_address
 
 MIN_REPORT_INTERVAL = 0.005
@@ -106,9 +107,9 @@ class MemberRelay:
         self._requests += (request,)
         self._needs_report.set()
 
-    async def copy_stream(self, writer: asyncio.StreamWriter) -> str:
+    async def copy_stream(self, connection: ThreadedSocket) -> str:
         blocks: BlockQueue = asyncio.Queue(MAX_QUEUED_BLOCK_COUNT)
-        await run_until_first_exit(self._decode_stream(blocks), self._write_blocks(blocks, writer))
+        await run_until_first_exit(self._decode_stream(blocks), self._write_blocks(blocks, connection))
         return self._route.end_cause
 
     async def _decode_stream(self, blocks: BlockQueue) -> None:
@@ -134,11 +135,10 @@ class MemberRelay:
                     await blocks.put((offset, block))
         await blocks.join()
 
-    async def _write_blocks(self, blocks: BlockQueue, writer: asyncio.StreamWriter) -> None:
+    async def _write_blocks(self, blocks: BlockQueue, connection: ThreadedSocket) -> None:
         while True:
             end_offset, future = await blocks.get()
-            write_bytes(writer, block := await future)
-            await writer.drain()
+            await connection.write_bytes(block := await future)
             self._data_offset += len(block)
             self._consumed_offset = end_offset
             if end_offset >= self._reported_offset + REPORT_SIZE:

@@ -121,7 +121,7 @@ class SourceRelay:
         await self._has_donor.wait()
         assert self._donor is not None
         is_raw = self._stream_format is StreamFormat.RAW
-        self._end_stream(await self._encoder.encode_stream(self._donor.reader, is_raw=is_raw))
+        self._end_stream(await self._encoder.encode_stream(self._donor.socket, is_raw=is_raw))
         await asyncio.Future()
 
     def _end_stream(self, error: Exception) -> None:

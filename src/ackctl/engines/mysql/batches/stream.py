@@ -43,7 +43,7 @@ class EventStream:
         """Return the next events, which can be none. Memory is bounded, whatever the size of an event."""
         missing_size = self._get_packet_size() - len(self._buffer) if len(self._buffer) > HEADER_SIZE else 0
         async with asyncio.timeout(TIMEOUTS.replication):
-            data = await self._connection.reader.read(max(READ_SIZE, missing_size))
+            data = await self._connection.socket.read_block(max(READ_SIZE, missing_size))
         if not data:
             raise ConnectionResetError("the source closed the connection")
         self.received_size += len(data)

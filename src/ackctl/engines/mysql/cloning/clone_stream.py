@@ -19,6 +19,7 @@ from ackctl.engines.clone_stream import (
     RecipientPort,
     StreamParser,
     StreamRange,
+    accept_connections,
 )
 from ackctl.engines.mysql.connection.wire import (
     HEADER_SIZE,
@@ -28,6 +29,7 @@ from ackctl.engines.mysql.connection.wire import (
     encode_packet,
     log_in,
 )
+from ackctl.engines.threaded_socket import ThreadedSocket
 
 MAX_NETWORK_TIMEOUT = 2_000_000
 """Seconds. The planner decides when a clone has stalled. MySQL converts this to milliseconds in 31 bits."""
@@ -51,7 +53,7 @@ _FILE_COPY_STAGE = 2
 
 class MysqlDonorConnection:
     def __init__(self, data_connection: PacketConnection, ack_connection: PacketConnection) -> None:
-        self.reader = data_connection.reader
+        self.socket = data_connection.socket
         self._data_connection = data_connection
         self._ack_connection = ack_connection
 
@@ -63,21 +65,21 @@ class MysqlDonorConnection:
 
     async def close(self) -> None:
         """A session that only loses its connection archives redo and blocks DDL for 30 more minutes."""
-        with contextlib.suppress(OSError, EOFError, CloneStreamError):
+        with contextlib.suppress(OSError, CloneStreamError):
             await self._ack_connection.run_command(_EXIT)
             if not await self._exit_clone():
                 # This connection reaches the same server process, so the thread ID cannot have been reused.
                 statement = b"KILL %d" % self._data_connection.thread_id
                 await self._ack_connection.run_command(_COM_QUERY + statement)
-        self._data_connection.writer.close()
-        self._ack_connection.writer.close()
+        self._data_connection.socket.close()
+        self._ack_connection.socket.close()
 
     async def _exit_clone(self) -> bool:
         expected = encode_packet(_COMPLETE)
-        with contextlib.suppress(OSError, EOFError):
+        with contextlib.suppress(OSError):
             self._data_connection.send_packet(_EXIT)
             async with asyncio.timeout(EXIT_TIMEOUT):
-                return await self.reader.readexactly(len(expected)) == expected
+                return await self.socket.read_exactly(len(expected)) == expected
         return False
 
 
@@ -127,8 +129,8 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
 
         async def copy_stream(connection: PacketConnection) -> None:
             nonlocal end_cause
-            with contextlib.suppress(OSError), contextlib.closing(connection.writer):
-                end_cause = await port.copy_stream(connection.writer)
+            with contextlib.suppress(OSError), contextlib.closing(connection.socket):
+                end_cause = await port.copy_stream(connection.socket)
 
         async with asyncio.TaskGroup() as task_group:
             tasks: list[asyncio.Task[object]] = [
@@ -150,20 +152,14 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls.load_cert_chain(self.certificate_path, self.key_path)
 
-        async def authenticate_client(raw_socket: socket.socket) -> None:
-            with contextlib.suppress(OSError, EOFError):
-                connection = await accept_login(raw_socket, tls, self.password.encode())
-                if await connection.read_packet() == _COM_CLONE:
-                    connection.send_reply(OK_PACKET)
-                    connections.put_nowait(connection)
-                else:
-                    connection.writer.close()
+        async def authenticate_client(client: ThreadedSocket) -> None:
+            await accept_login(connection := PacketConnection(client), tls, self.password.encode())
+            if await connection.read_packet() != _COM_CLONE:
+                raise ConnectionAbortedError("the client's first command is not COM_CLONE")
+            connection.send_reply(OK_PACKET)
+            connections.put_nowait(connection)
 
-        listener.setblocking(False)
-        async with asyncio.TaskGroup() as task_group:
-            while True:
-                raw_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
-                task_group.create_task(authenticate_client(raw_socket))
+        await accept_connections(listener, authenticate_client)
 
 
 def _parse_descriptor(descriptor: bytes, paths: dict[int, str]) -> tuple[str | None, int]:
@@ -182,7 +178,7 @@ def _parse_descriptor(descriptor: bytes, paths: dict[int, str]) -> tuple[str | N
 async def _serve_commands(connection: PacketConnection, port: RecipientPort) -> bool:
     """Return, once the connection is closed, whether the recipient had left the clone protocol."""
     command = b""
-    with contextlib.suppress(OSError, EOFError):
+    with contextlib.suppress(OSError):
         while (command := await connection.read_packet()) != _EXIT:
             # The donor would abort the clone of every recipient.
             if command.startswith(_ACK) and (code := int.from_bytes(command[1:5], "little")):

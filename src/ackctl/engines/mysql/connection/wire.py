@@ -1,21 +1,18 @@
 """The packets and both sides of the login of MySQL's client protocol, always with TLS."""
 
-import asyncio
 import contextlib
 import hashlib
 import hmac
 import secrets
-import socket
 import ssl
 import struct
 
-from ackctl.engines.clone_stream import CloneStreamError, write_bytes
-from ackctl.transport.addresses import parse_address
+from ackctl.engines.clone_stream import CloneStreamError
+from ackctl.engines.threaded_socket import ThreadedSocket
 
 OK_PACKET = b"\0\0\0\2\0\0\0"
 ERROR_MARKER = b"\xff"
 HEADER_SIZE = 4
-READ_BUFFER_SIZE = 512 * 1024
 
 _CAPABILITIES = 0x1 | 0x200 | 0x800 | 0x2000 | 0x8000 | 0x80000
 """LONG_PASSWORD, PROTOCOL_41, SSL, TRANSACTIONS, SECURE_CONNECTION and PLUGIN_AUTH."""
@@ -43,19 +40,18 @@ def check_reply(reply: bytes) -> bytes:
 class PacketConnection:
     """Handles only payloads that fit one packet."""
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.reader = reader
-        self.writer = writer
+    def __init__(self, socket: ThreadedSocket) -> None:
+        self.socket = socket
         self.thread_id = 0
         self._sequence_id = 1
 
     async def read_packet(self) -> bytes:
-        header = await self.reader.readexactly(HEADER_SIZE)
+        header = await self.socket.read_exactly(HEADER_SIZE)
         self._sequence_id = header[3]
-        return await self.reader.readexactly(int.from_bytes(header[:3], "little"))
+        return await self.socket.read_exactly(int.from_bytes(header[:3], "little"))
 
     def send_packet(self, payload: bytes, sequence_id: int = 0) -> None:
-        write_bytes(self.writer, encode_packet(payload, sequence_id))
+        self.socket.queue_bytes(encode_packet(payload, sequence_id))
 
     def send_reply(self, payload: bytes) -> None:
         self._sequence_id = (self._sequence_id + 1) % 256
@@ -78,27 +74,21 @@ def _compute_scramble(plugin: bytes, password: bytes, nonce: bytes) -> bytes:
     return bytes(left ^ right for left, right in zip(digest, mask, strict=True))
 
 
-async def _receive_exactly(connection: socket.socket, size: int) -> bytes:
-    """A buffered reader would also consume the start of the TLS handshake."""
-    data = b""
-    while len(data) < size:
-        if not (part := await asyncio.get_running_loop().sock_recv(connection, size - len(data))):
-            raise ConnectionResetError("the peer closed the connection during the login")
-        data += part
-    return data
-
-
 async def log_in(address: str, tls: ssl.SSLContext, user: str, password: bytes) -> PacketConnection:
-    raw_socket = await asyncio.to_thread(socket.create_connection, parse_address(address))
+    connection = PacketConnection(await ThreadedSocket.connect_to(address))
     with contextlib.ExitStack() as cleanup:
-        cleanup.enter_context(raw_socket).setblocking(False)
-        size = int.from_bytes((await _receive_exactly(raw_socket, HEADER_SIZE))[:3], "little")
-        fields = check_reply(await _receive_exactly(raw_socket, size)).partition(b"\0")[2]
-        await asyncio.get_running_loop().sock_sendall(raw_socket, encode_packet(_TLS_REQUEST, 1))
+        cleanup.callback(connection.socket.close)
+        await _send_credentials(connection, tls, user, password)
         cleanup.pop_all()
-    connection = PacketConnection(
-        *await asyncio.open_connection(sock=raw_socket, ssl=tls, server_hostname="", limit=READ_BUFFER_SIZE)
-    )
+    return connection
+
+
+async def _send_credentials(
+    connection: PacketConnection, tls: ssl.SSLContext, user: str, password: bytes
+) -> None:
+    fields = check_reply(await connection.read_packet()).partition(b"\0")[2]
+    connection.send_reply(_TLS_REQUEST)
+    await connection.socket.start_tls(tls, is_server=False)
     connection.thread_id, nonce_start, nonce_end = struct.unpack_from("<I8s19x12s", fields)
     scramble = _compute_scramble(_PLUGIN, password, nonce_start + nonce_end)
     connection.send_reply(b"%s%s\0%c%s%s\0" % (_TLS_REQUEST, user.encode(), len(scramble), scramble, _PLUGIN))
@@ -108,30 +98,21 @@ async def log_in(address: str, tls: ssl.SSLContext, user: str, password: bytes) 
             connection.send_reply(_compute_scramble(plugin, password, nonce[:_NONCE_SIZE]))
         elif reply == _PASSWORD_REQUIRED:
             connection.send_reply(password + b"\0")
-    return connection
 
 
-async def accept_login(raw_socket: socket.socket, tls: ssl.SSLContext, password: bytes) -> PacketConnection:
+async def accept_login(connection: PacketConnection, tls: ssl.SSLContext, password: bytes) -> None:
     """Raise `PermissionError` unless the client proves that it knows `password`."""
-    loop, nonce = asyncio.get_running_loop(), secrets.token_urlsafe(_NONCE_SIZE).encode()[:_NONCE_SIZE]
+    nonce = secrets.token_urlsafe(_NONCE_SIZE).encode()[:_NONCE_SIZE]
     high_capabilities, low_capabilities = divmod(_CAPABILITIES, 1 << 16)
     fields = struct.pack("<I8sxHBH", 1, nonce[:8], low_capabilities, _UTF8MB4_COLLATION, 2)
     fields += struct.pack("<HB10x12sx", high_capabilities, _NONCE_SIZE + 1, nonce[8:])
-    with contextlib.ExitStack() as cleanup:
-        cleanup.enter_context(raw_socket)
-        await loop.sock_sendall(raw_socket, encode_packet(b"\n8.4.0-relay\0%s%s\0" % (fields, _PLUGIN)))
-        await _receive_exactly(raw_socket, HEADER_SIZE + len(_TLS_REQUEST))
-        cleanup.pop_all()
-    reader = asyncio.StreamReader()
-    protocol = asyncio.StreamReaderProtocol(reader)
-    transport, _ = await loop.connect_accepted_socket(lambda: protocol, raw_socket, ssl=tls)
-    connection = PacketConnection(reader, asyncio.StreamWriter(transport, protocol, reader, loop))
+    connection.send_packet(b"\n8.4.0-relay\0%s%s\0" % (fields, _PLUGIN))
+    await connection.socket.read_exactly(HEADER_SIZE + len(_TLS_REQUEST))
+    await connection.socket.start_tls(tls, is_server=True)
     expected = _compute_scramble(_PLUGIN, password, nonce)
     credentials = (await connection.read_packet())[len(_TLS_REQUEST) :].partition(b"\0")[2]
     if not hmac.compare_digest(credentials[1 : 1 + len(expected)], expected):
         connection.send_reply(_ACCESS_DENIED)
-        transport.close()
         raise PermissionError("the client's password is wrong")
     connection.send_reply(_SCRAMBLE_ACCEPTED)
     connection.send_reply(OK_PACKET)
-    return connection
