@@ -16,7 +16,7 @@ from ackctl.transport.settings import SettingsError
 
 VERDICT_PATH = "/v1/instances/{instance}/latency-verdict"
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
-POLL_INTERVAL = 0.05
+POLL_INTERVAL = 0.1
 IDLE_POLL_INTERVAL = 0.5
 CLONE_START_SHARE = 1 / 2
 MAX_COLOCATED_CLUSTER_COUNT = 2

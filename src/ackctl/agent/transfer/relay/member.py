@@ -35,7 +35,7 @@ from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
 from ackctl.transport.addresses import parse_address
 
 MIN_REPORT_INTERVAL = 0.005
-MAX_REPORT_INTERVAL = 0.1
+MAX_REPORT_INTERVAL = 0.2
 REPORT_SIZE = 2 * 1024**2
 """A member reports early when it has a request or an answer, or has consumed this many bytes."""
 MAX_QUEUED_BLOCK_COUNT = 4
@@ -43,6 +43,8 @@ RECONNECT_DELAY = 0.05
 FORWARDING_RATE_FACTOR = 1.25
 """A member that has fallen behind catches up at this multiple of the cap, for at most one buffer."""
 FORWARDING_BURST_DURATION = 0.05
+FORWARDING_SIZE = 64 * 1024
+"""Only the donor's link needs smaller chunks. Each would cost a wakeup on every later hop."""
 
 BlockQueue = asyncio.Queue[tuple[int, Awaitable[Buffer]]]
 """Each block of the donor's stream, after the link offset at which its frame ends."""
@@ -109,31 +111,31 @@ class MemberRelay:
 
     async def copy_stream(self, connection: ThreadedSocket) -> str:
         blocks: BlockQueue = asyncio.Queue(MAX_QUEUED_BLOCK_COUNT)
-        await run_until_first_exit(self._decode_stream(blocks), self._write_blocks(blocks, connection))
+        await run_until_first_exit(
+            self._decode_stream(blocks), self._write_blocks(blocks, connection), self._wait_for_end()
+        )
         return self._route.end_cause
 
+    async def _wait_for_end(self) -> None:
+        while self._consumed_offset != self._route.end_offset:
+            await self._wait_for_route()
+
     async def _decode_stream(self, blocks: BlockQueue) -> None:
-        """Return when the last block has been written."""
         buffer, offset = self._buffer, 0
-        while offset != self._route.end_offset:
-            if offset == buffer.end_offset:
-                await buffer.wait_for_change()
-            elif self._route.stream_format is None:
-                self._needs_report.set()
-                await self._wait_for_route()
-            elif self._route.stream_format is StreamFormat.RAW:
-                chunk = await buffer.read_chunk(offset, MAX_CHUNK_SIZE)
-                offset += len(chunk)
-                await blocks.put((offset, asyncio.create_task(asyncio.sleep(0, chunk))))
-            else:
-                size = int.from_bytes(await buffer.read_chunk(offset, FRAME_LENGTH_SIZE, FRAME_LENGTH_SIZE))
-                block = self._decoder.submit_frame(
-                    await buffer.read_chunk(offset + FRAME_LENGTH_SIZE, size, size)
-                )
-                offset += FRAME_LENGTH_SIZE + size
-                if block:
-                    await blocks.put((offset, block))
-        await blocks.join()
+        await buffer.wait_for_offset(1)
+        while self._route.stream_format is None:
+            self._needs_report.set()
+            await self._wait_for_route()
+        while self._route.stream_format is StreamFormat.RAW:
+            chunk = await buffer.read_chunk(offset, MAX_CHUNK_SIZE)
+            offset += len(chunk)
+            await blocks.put((offset, asyncio.create_task(asyncio.sleep(0, chunk))))
+        while True:
+            size = int.from_bytes(await buffer.read_chunk(offset, FRAME_LENGTH_SIZE, FRAME_LENGTH_SIZE))
+            body = await buffer.read_chunk(offset + FRAME_LENGTH_SIZE, size, size)
+            offset += FRAME_LENGTH_SIZE + size
+            if block := self._decoder.submit_frame(body):
+                await blocks.put((offset, block))
 
     async def _write_blocks(self, blocks: BlockQueue, connection: ThreadedSocket) -> None:
         while True:
@@ -143,7 +145,6 @@ class MemberRelay:
             self._consumed_offset = end_offset
             if end_offset >= self._reported_offset + REPORT_SIZE:
                 self._needs_report.set()
-            blocks.task_done()
 
     def _queue_answer(self, block_offset: int, pages: frozenset[int]) -> None:
         self._answers[block_offset] = pages
@@ -190,9 +191,11 @@ class MemberRelay:
                         if route.removal_cause:
                             return route.removal_cause
                         self._apply_route(route, report)
-                        await asyncio.sleep(MIN_REPORT_INTERVAL)
+                        if self._needs_report.is_set():
+                            await asyncio.sleep(MIN_REPORT_INTERVAL)
                         with contextlib.suppress(TimeoutError):
-                            await asyncio.wait_for(self._needs_report.wait(), MAX_REPORT_INTERVAL)
+                            async with asyncio.timeout(MAX_REPORT_INTERVAL):
+                                await self._needs_report.wait()
             await asyncio.sleep(RECONNECT_DELAY)
 
     def _apply_route(self, route: Route, delivered_report: MemberReport) -> None:
@@ -212,6 +215,8 @@ class MemberRelay:
             address = self._route.upstream_address
             with contextlib.suppress(*CONNECTION_ERRORS):
                 await run_until_first_exit(self._subscribe(address), self._monitor_upstream(address))
+            await asyncio.sleep(RECONNECT_DELAY)
+            self._needs_report.set()
 
     async def _subscribe(self, address: str) -> None:
         async with self._connect(address) as (reader, writer):
@@ -248,9 +253,5 @@ class MemberRelay:
             bucket.token_count -= len(chunk)
             if bucket.token_count < 0:
                 await asyncio.sleep(max(TIMER_RESOLUTION, -bucket.token_count / rate))
-            await self._wait_for_batch(offset)
-
-    async def _wait_for_batch(self, offset: int) -> None:
-        """Only the donor's link needs small chunks. Each would cost a wakeup on every later hop."""
-        if offset == self._buffer.end_offset:
-            await asyncio.sleep(TIMER_RESOLUTION)
+            elif offset == self._buffer.end_offset:
+                await asyncio.sleep(max(TIMER_RESOLUTION, min(FORWARDING_SIZE / rate, MAX_REPORT_INTERVAL)))

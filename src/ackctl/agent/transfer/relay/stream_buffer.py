@@ -9,29 +9,32 @@ class StreamBuffer:
         self.end_offset = 0
         self._chunks: list[bytes] = []
         self._chunk_ends: list[int] = []
-        self._has_changed = asyncio.Event()
+        self._waiters: dict[asyncio.Future[None], int] = {}
 
     def append_chunk(self, chunk: bytes) -> None:
         self.end_offset += len(chunk)
         self._chunks.append(chunk)
         self._chunk_ends.append(self.end_offset)
-        self.notify_waiters()
+        for future, end_offset in self._waiters.items():
+            if end_offset <= self.end_offset and not future.done():
+                future.set_result(None)
 
     def discard_before(self, offset: int) -> None:
         count = bisect.bisect_right(self._chunk_ends, offset)
         del self._chunks[:count], self._chunk_ends[:count]
-        self.notify_waiters()
 
-    def notify_waiters(self) -> None:
-        self._has_changed.set()
-        self._has_changed.clear()
-
-    async def wait_for_change(self) -> None:
-        await self._has_changed.wait()
+    async def wait_for_offset(self, end_offset: int) -> None:
+        """Chunks before `end_offset` do not wake the caller."""
+        if end_offset > self.end_offset:
+            future = asyncio.get_running_loop().create_future()
+            self._waiters[future] = end_offset
+            try:
+                await future
+            finally:
+                del self._waiters[future]
 
     async def read_chunk(self, offset: int, max_size: int, min_size: int = 1) -> bytes:
-        while offset + min_size > self.end_offset:
-            await self.wait_for_change()
+        await self.wait_for_offset(offset + min_size)
         end = min(offset + max_size, self.end_offset)
         first, last = bisect.bisect_right(self._chunk_ends, offset), bisect.bisect_left(self._chunk_ends, end)
         if (start := offset - self._chunk_ends[first] + len(self._chunks[first])) < 0:
