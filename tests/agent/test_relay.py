@@ -23,7 +23,7 @@ NAMES = ("orders-2", "orders-3", "orders-4")
 
 
 async def start_chain(agent, data_size, names=NAMES, **changes):
-    agent.engine_settings = replace(agent.engine_settings, data_size=data_size)
+    agent.engine_settings = replace(agent.engine_settings, data_size=data_size, compression_ratio=1.0)
     await agent.bootstrap_primary()
     chain = CloneChain.from_members(tuple(ChainMember(name, 1) for name in NAMES))
     for name in names:
