@@ -8,6 +8,7 @@ import pytest
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from tests.cli.test_guides import read_blocks
+from tests.scenarios.test_bases import CLONE_RATE, DATA_SIZE, follow_clone, load_random_data
 from tests.support.encryption import decrypt_export, find_files_with_text
 from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
 
@@ -82,7 +83,7 @@ def test_rotation_during_a_clone_and_before_a_reuse_fails_no_write(start_scenari
             assert accounts and not [row for row in accounts if row[2] in old_hashes or row[3]]
             assert not can_log_in_as_root(name, old_login)
         assert len(scenario.get_events("start_clone")) == 1
-        assert not find_files_with_text(scenario.fleet.directory / "nodes", CARD_NUMBER)
+        assert not find_files_with_text(scenario.fleet.directory, CARD_NUMBER)
         assert not scenario.finish()
 
 
@@ -99,3 +100,39 @@ def test_crashed_primary_rejoins_and_exports_no_clear_row(start_scenario):
         assert "### INSERT" in decrypt_export(Path(event.message.rpartition(" ")[2]))
         assert not find_files_with_text(scenario.fleet.directory / "nodes", "### INSERT")
         assert "app/clear is not encrypted" in scenario.wait_for_events("encryption")[0].message
+
+
+def test_interrupted_clone_resumes_as_a_delta_across_a_master_key_rotation(start_scenario):
+    with start_scenario(replicas=1, rate=20, mysql={"encryption": True}) as scenario:
+        scenario.run_as_root(scenario.primary, f"INSERT INTO app.single_write VALUES ('{CARD_NUMBER}')")
+        load_random_data(scenario)
+        scenario.declare(replicas=2, max_clone_rate=CLONE_RATE)
+        assert not follow_clone(scenario, 1, 0.75 * DATA_SIZE).has_basis
+        recipient = scenario.experiment.select_name("recipient")
+        with scenario.inject(faults.Kill(f"host:{recipient}")):
+            assert list((scenario.fleet.get_instance(recipient).directory / "bases").rglob("blobs.ibd"))
+            scenario.run_as_root(scenario.primary, "ALTER INSTANCE ROTATE INNODB MASTER KEY")
+            assert not find_files_with_text(scenario.fleet.directory, CARD_NUMBER)
+
+        retry = follow_clone(scenario, 2)
+        assert retry.has_basis and retry.link_bytes < 0.6 * DATA_SIZE
+        scenario.wait_until_ready()
+        query = "CHECKSUM TABLE app.blobs, app.single_write"
+        assert scenario.run_as_root(recipient, query) == scenario.run_as_root(scenario.primary, query)
+        assert not find_files_with_text(scenario.fleet.directory, CARD_NUMBER)
+
+
+def test_errant_row_is_only_in_the_encrypted_export(start_scenario):
+    with start_scenario(host_count=4, mysql={"encryption": True}) as scenario:
+        errant = scenario.replicas[0]
+        with scenario.inject(faults.Pause(f"agent:{errant}")):
+            scenario.run_as_root(
+                errant,
+                f"SET GLOBAL super_read_only = OFF; INSERT INTO app.single_write VALUES ('{CARD_NUMBER}'); "
+                "SET GLOBAL super_read_only = ON",
+            )
+        (event,) = scenario.wait_for_events("errant_export")
+        assert CARD_NUMBER in decrypt_export(Path(event.message.rpartition(" ")[2]))
+        scenario.wait_until_ready()
+        assert not find_files_with_text(scenario.fleet.directory, CARD_NUMBER)
+        assert not scenario.finish()

@@ -266,9 +266,9 @@ class EngineCluster:
         self._instances.append(instance_class(replace(context, **context_changes)))
         return self._instances[-1]
 
-    async def start_copies(self, count: int) -> list[EngineInstance]:
+    async def start_copies(self, count: int, **context_changes: object) -> list[EngineInstance]:
         """Return fenced instances that hold the same initial data."""
-        instances = [self.create_instance() for _ in range(count)]
+        instances = [self.create_instance(**context_changes) for _ in range(count)]
         if not self._template_directory.exists():
             await instances[0].engine.initialize(is_first_copy=True)
             shutil.copytree(instances[0].context.data_directory, self._template_directory)

@@ -8,7 +8,7 @@ from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.dump_threads import IDLE_DUMP_STATE
-from ackctl.engines.mysql.replica.applier import format_statement
+from ackctl.engines.mysql.redaction import format_statement
 from ackctl.engines.mysql.replica.readers import OPERATOR_USERS_QUERY
 
 _READ_ONLY_ERRORS = (1290, 1836)

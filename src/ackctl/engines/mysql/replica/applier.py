@@ -8,11 +8,11 @@ from pathlib import Path
 from ackctl.engines.interface import get_wall_time
 from ackctl.engines.mysql.clients.locks import list_applier_blockers
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.redaction import format_statement
 from ackctl.protocol.instance.activity import ActivitySample
 
 LONG_TRANSACTION_DURATION = 1.0
 """Seconds after which a transaction's statement, lock waits and CPU time are read."""
-MAX_STATEMENT_LENGTH = 160
 
 _WORKERS = "performance_schema.replication_applier_status_by_worker"
 _TIMES_QUERY = f"""
@@ -42,7 +42,6 @@ _THREADS_QUERY = f"""
 """
 
 _BLOCKED_STATE_PATTERN = re.compile(r"Waiting for .*(lock|flush|clone)|User (lock|sleep)")
-_STRING_LITERAL_PATTERN = re.compile(r"""(['"])(?:\\.|(?!\1).)*+\1?""", re.DOTALL)
 
 
 class ApplierReader:
@@ -106,11 +105,6 @@ async def _sample_long_transaction(session: Session, applied_count: int) -> Acti
         return ActivitySample(blocker=f"{detail}: {state[0].lower()}{state[1:]}")
     cpu_ticks = sum(read_cpu_ticks(thread["os_id"]) for thread in (oldest, *index_builders))
     return ActivitySample(position=(applied_count, cpu_ticks), detail=detail)
-
-
-def format_statement(statement: str) -> str:
-    """Omit string literals, which can hold user data."""
-    return " ".join(_STRING_LITERAL_PATTERN.sub("?", statement).split())[:MAX_STATEMENT_LENGTH]
 
 
 def read_cpu_ticks(os_thread_id: int) -> int:

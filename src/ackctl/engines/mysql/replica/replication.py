@@ -12,6 +12,7 @@ from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
+from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -36,7 +37,7 @@ _COORDINATOR_QUERY = (
 
 async def read_channel(session: Session) -> Row | None:
     rows = await session.execute("SHOW REPLICA STATUS")
-    return rows[0] if rows else None
+    return redact_channel(rows[0]) if rows else None
 
 
 def get_unapplied_set(channel: Row | None) -> GtidSet:

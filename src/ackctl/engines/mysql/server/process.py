@@ -23,6 +23,7 @@ from ackctl.engines.mysql.configuration.files import (
 )
 from ackctl.engines.mysql.connection.sessions import StatementError
 from ackctl.engines.mysql.encryption.keyring import get_linked_program, prepare_keyring
+from ackctl.engines.mysql.redaction import redact_applier_error
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -171,7 +172,7 @@ class ServerProcess:
         """Return the first errors of the last run, which name the cause of a failed start."""
         with contextlib.suppress(FileNotFoundError), self._error_log_path.open(errors="replace") as error_log:
             errors = [line.split("] ", 3)[-1].strip() for line in error_log if "[ERROR]" in line]
-            return f"{' '.join(errors[:3])} (see {self._error_log_path})"
+            return f"{' '.join(map(redact_applier_error, errors[:3]))} (see {self._error_log_path})"
         return "mysqld has not been started"
 
     async def wait_for_exit(self) -> None:
