@@ -91,6 +91,9 @@ _REASONS_BY_PATTERN = {
     "|".join([*FENCING_OPTIONS, "init_file", "init_replica", "grant_tables", "group_replication.*"]): (
         "a server must start fenced, and only the agent may lift the fence"
     ),
+    "log_bin|relay_log|innodb_log_group_home_dir|innodb_undo_directory": (
+        "the logs must be in the data directory, because the agent detects a loss or a restore only there"
+    ),
     "|".join(
         [
             *REPLICATION_OPTIONS,
@@ -102,7 +105,7 @@ _REASONS_BY_PATTERN = {
     (
         "basedir|datadir|port|bind_address|networking|socket|pid_file|log_error|log_error_services|user"
         "|log_error_suppression_list|log_bin_index|relay_log_index|innodb_data_home_dir|innodb_directories"
-        "|innodb_log_group_home_dir|innodb_undo_directory|innodb_doublewrite_dir|daemonize|initialize.*|chroot"
+        "|innodb_doublewrite_dir|daemonize|initialize.*|chroot"
         "|defaults_.*|plugin_load|clone|clone_valid_donor_list|clone_max_data_bandwidth|clone_ssl_.*"
         "|performance_schema|performance_schema_max_thread_(classes|instances)|replica_net_timeout"
     ): "the agent depends on its own value",

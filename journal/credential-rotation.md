@@ -1,0 +1,49 @@
+# Rotating credentials without an outage
+
+**Problem.** In 0.3.0 the daemons read their token and certificates once. Withdrawing one person's access meant a new shared
+token and a restart of every daemon, and a restart of a primary's agent interrupts writes. Certificates could not be revoked,
+and the database passwords derived from a secret that never changed.
+
+The alternatives below were judged from their design, and not built.
+
+## Tokens and certificates
+
+| Option | Result |
+|---|---|
+| Keep credentials in the store, and push them to the agents | An agent needs them to reach a controller, and a lost store would lock everyone out. |
+| Reload on a signal | One more step on each machine, and a machine that misses it fails only at the next phase. |
+| Compare each file's inode, ctime and size at its use (chosen) | Copying the file is the whole procedure. |
+
+A file can be read in mid-copy, and a key and its certificate do not arrive together. An unusable set therefore leaves the
+previous one in effect. A reload alone withdraws nothing, because streams stay open for days. Open connections are checked
+each second, and only those that the new files refuse are ended. Ending all of them would interrupt the leases.
+
+A token file has a line for each holder, and a client sends the first. That gives both a token for each operator and the overlap
+for replacing a shared one. Revocation lists are in `ca.pem`, so no setting or file is new. The cost is that etcd, which accepts
+only certificates there, cannot share the file.
+
+## Database passwords
+
+Account statements are not logged, so each member changes its own accounts, and any two members may be a step apart. One step
+from the old password to the new would refuse a replica that reconnects in between. MySQL's dual passwords permit three
+phases: accept both, use the new one, discard the old one. The record holds the phase, and it advances when every member has
+applied it, so a controller's restart or a failover resumes the rotation. The pinned certificates derive from the same secrets
+and overlap in the same way.
+
+| Case | Measure |
+|---|---|
+| A receiver keeps the password that it started with | The replicas reconnect, one at a time. |
+| A reconnecting replica cannot ack while its dump thread scans the current log | The primary starts a new log first. |
+| A clone's relays keep their secrets, and the clone copies the donor's accounts | A phase waits for running clones. A rotation during a clone of 3 hours takes as long. |
+| A retained copy or restored files miss a rotation | The agent keeps 8 earlier secrets, tries them to log in, and then updates the accounts. |
+| `ALTER USER` would wait for a backup or a long transaction of the applier | It is deferred. |
+| `password_history` refuses a password that the account has already | The statement turns that policy off for ackctl's accounts. |
+| `root` of an adopted server | Changed only if ackctl's password logs in, and not tried if a failed login could lock it. |
+
+This mechanism replaced the switch from the stored replication passwords of 0.2.0, so a running fleet of that release upgrades through 0.3.0.
+
+## Tests
+
+One test runs the commands of the guide on a simulated cluster whose machines have their own files, under writes and during a
+clone. Another rotates the passwords and master keys of an encrypted MySQL cluster under load, during a clone whose recipient is
+then killed, and again while a copy is retained. Neither fails a write or repeats a clone. Latency during a rotation was not measured.
