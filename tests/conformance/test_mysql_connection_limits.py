@@ -36,11 +36,8 @@ async def test_own_connections_have_room_while_clients_are_refused(mysql_cluster
             await wait_until(lambda: root.read_value("SELECT @@global.max_user_connections = %s", limit))
 
         await wait_for_account_limit(1000)
-        # Release 0.2 gave its accounts no limit of their own.
         await root.execute(
-            "SET sql_log_bin = 0; CREATE USER first, second; ALTER USER ackctl_admin@localhost, "
-            "ackctl_marker@localhost, ackctl_clone WITH MAX_USER_CONNECTIONS 0; "
-            "SET GLOBAL max_connections = %s",
+            "SET sql_log_bin = 0; CREATE USER first, second; SET GLOBAL max_connections = %s",
             CLIENT_LIMIT,
         )
         await wait_for_account_limit(CLIENT_LIMIT)

@@ -1,4 +1,4 @@
-"""Runs the code of release 0.2.0, which wrote format version 1, from this repository's history."""
+"""Runs the code of a release from this repository's history."""
 
 import os
 import subprocess
@@ -10,17 +10,19 @@ from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.processes import is_process_alive
 from ackctl.lab.waiting import wait_until
 
-RELEASE_COMMIT = "f8b3790"
+RELEASE_COMMITS = {1: "f8b3790", 2: "ce01863"}
+"""By the format version that the release wrote."""
 REPOSITORY = Path(__file__).parents[2]
 
 
 class OldRelease:
-    def __init__(self, directory):
-        archive = subprocess.check_output(["git", "archive", RELEASE_COMMIT, "src"], cwd=REPOSITORY)
+    def __init__(self, directory, format_version):
+        commit = RELEASE_COMMITS[format_version]
+        archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=REPOSITORY)
         subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
         self.environment = {"PYTHONPATH": str(directory / "src")}
         self.environment["ACKCTL_TOOLS"] = os.environ.get("ACKCTL_TOOLS", str(REPOSITORY / ".tools"))
-        self.run_script("import ackctl.core")
+        assert self.run_script("import ackctl; print(ackctl.__file__)").startswith(str(directory))
 
     def run_script(self, script):
         """Return the standard output."""

@@ -1,4 +1,6 @@
-"""Records that the previous release encodes, in the states whose fields have changed since."""
+"""Records of format version 1, in the states whose fields have changed since."""
+
+import pytest
 
 from ackctl.controller.state.schema import StoredCluster, decode_value
 from ackctl.protocol.record import Importing, Recovering, RequestedRemoval, RequestedReplacement
@@ -29,6 +31,7 @@ for value in (
 """
 
 
+@pytest.mark.parametrize("old_release", [1], indirect=True)
 def test_requests_defects_and_modes_are_migrated(old_release):
     lines = old_release.run_script(OLD_SCRIPT).splitlines()
     *managed, restored, importing = (decode_value(line.encode(), StoredCluster).record for line in lines)

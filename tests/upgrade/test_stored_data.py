@@ -1,4 +1,4 @@
-"""Stores, backups, agent state, data directories, layouts and histories that the previous release wrote."""
+"""Stores, backups, agent state, data directories, layouts and histories that each release wrote."""
 
 import json
 
@@ -13,6 +13,7 @@ from ackctl.lab.load.history import read_histories
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.protocol.record import RequestedReplacement
 from tests.support.fleet_files import format_fleet_file
+from tests.support.old_release import RELEASE_COMMITS
 from tests.support.scenario import CLUSTER
 from tests.support.stored_records import get_config_path, read_record
 
@@ -57,6 +58,7 @@ def assert_writes_are_kept(fleet, engine, write_count):
     assert report.is_ok, report.describe()
 
 
+@pytest.mark.parametrize("old_release", RELEASE_COMMITS, indirect=True)
 @pytest.mark.parametrize(
     ("engine", "store"),
     [

@@ -39,8 +39,7 @@ class CommitSampler:
             positions[ActivityKind.ACK] = (counters.commit_count,)
         elif counters.is_committing:
             positions[ActivityKind.LOG_WRITE] = (counters.commit_count, counters.log_position)
-        # A simulator process of release 0.2.0 has neither counter, which must not read as a stall.
-        if counters.is_source_connected and (counters.received_position or counters.heartbeat_count):
+        if counters.is_source_connected:
             # A receiver always has pending work: a source that has no transaction to send sends heartbeats.
             positions[ActivityKind.RECEIVE] = (counters.received_position, counters.heartbeat_count)
         return {

@@ -76,14 +76,14 @@ class CloneOrder(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     max_rate: int
     stall_timeout: float
     chain: CloneChain | None = None
-    """None, as from release 0.2, stands for a chain of one."""
+    """None, as in format version 1, stands for a chain of one."""
 
 
 class WriteMode(StrEnum):
     WRITABLE = "writable"
     """The gate is open while `ack_count` ackers respond. Heartbeats and barriers are written."""
     GATED = "gated"
-    """The gate is closed and only barriers are written. Only controllers of release 0.2 order this."""
+    """The gate is closed and only barriers are written. Only data of format version 1 has this."""
     READ_ONLY = "read_only"
     """Nothing is written, no commit waits, and `ack_count` is not applied. The allowed replicas attach."""
 

@@ -1,7 +1,6 @@
 """Connects the recipient of a clone to its chain."""
 
 import asyncio
-import http
 
 import aiohttp
 import msgspec
@@ -9,7 +8,7 @@ import msgspec
 from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest, start_relay
 from ackctl.agent.transfer.relay.messages import RelayLimits, RelayStatus, RelayUpdate
-from ackctl.agent.transfer.relay_process import MEMBER_DIRECTORY_NAME, SOURCE_DIRECTORY_PREFIX, RelayProcess
+from ackctl.agent.transfer.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import ChainMember, CloneChain, CloneOrder
 from ackctl.transport.client import get_base_url
@@ -27,9 +26,7 @@ class ChainMembership:
         self._instance = instance
         self._donor = order.donor
         self._request = self._create_request(order)
-        directory = instance.engine.context.runtime_directory
-        self._relay = RelayProcess(directory, MEMBER_DIRECTORY_NAME)
-        self._local_source = RelayProcess(directory, SOURCE_DIRECTORY_PREFIX + self._request.chain_id)
+        self._relay = RelayProcess(instance.engine.context.runtime_directory, MEMBER_DIRECTORY_NAME)
         self._has_new_request = asyncio.Event()
         self._needs_source = asyncio.Event()
         self._source_address: str | None = None
@@ -112,23 +109,10 @@ class ChainMembership:
 
     async def _request_source(self) -> str:
         host, donor = self._instance.host, self._donor
-        if self._local_source.is_started():
-            return await self._ensure_local_source()
         url = get_base_url(host.settings.translate_address(donor.agent_address), host.settings.security.tls)
         url += SOURCE_PATH.format(instance=donor.instance)
         body = msgspec.json.encode(self._request)
         async with host.http_session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
-            if response.status == http.HTTPStatus.NOT_FOUND:
-                return await self._ensure_local_source()
             if not response.ok:
                 raise EngineError((await response.json())["error"])
             return str(await response.json())
-
-    async def _ensure_local_source(self) -> str:
-        """An agent of release 0.2 runs no relay, so the source reads from its donor over the network."""
-        instance, relay = self._instance, self._local_source
-        if not relay.is_started():
-            address = instance.host.settings.translate_address(self._donor.address)
-            start_relay(instance, relay, self._request, address, is_member=False)
-        await relay.exchange_update(RelayUpdate(self._request.limits))
-        return relay.read_settings().peer_address

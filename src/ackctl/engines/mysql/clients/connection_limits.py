@@ -13,14 +13,11 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.configuration.options import (
     IS_OWN_USER,
     MAX_CONNECTION_COUNT,
-    UNLIMITED_CONNECTIONS,
 )
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
-from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 from ackctl.transport.files import write_private_file
 
 RESERVED_CONNECTION_COUNT = 200
@@ -57,22 +54,6 @@ def compute_limits(user_limits: Limits, client_count: int) -> Limits:
     )
 
 
-async def _exempt_own_accounts(reader: SerialSession, control: SerialSession) -> None:
-    """Only a server that has run since release 0.2 has accounts without their own limit."""
-    async with reader.acquire() as session:
-        rows = await session.execute(
-            f"SELECT user AS user, host AS host FROM mysql.user WHERE {IS_OWN_USER} "
-            "AND max_user_connections = 0 AND account_locked = 'N'"
-        )
-        if rows:
-            await require_no_backup_lock(session)
-    for row in rows:
-        async with control.acquire() as session, suspend_super_read_only(session):
-            await session.execute(
-                f"ALTER USER IF EXISTS %s@%s {UNLIMITED_CONNECTIONS}", row["user"], row["host"]
-            )
-
-
 class ConnectionLimiter:
     """Valid for one run of the server."""
 
@@ -101,13 +82,11 @@ class ConnectionLimiter:
         current, user_limits, _ = await self._read_usage(session)
         await self._set_limits(session, user_limits, current, user_limits)
 
-    async def enforce_limits(self, serial_session: SerialSession, control: SerialSession) -> list[str]:
+    async def enforce_limits(self, serial_session: SerialSession) -> list[str]:
         """Return the warnings. A value that the user has changed with SET GLOBAL becomes the new limit."""
         async with serial_session.acquire() as session:
             current, user_limits, client_count = await self._read_usage(session)
         if (expected := compute_limits(user_limits, client_count)) != current:
-            if expected.max_user_connections < RESERVED_CONNECTION_COUNT:
-                await _exempt_own_accounts(serial_session, control)
             async with serial_session.acquire() as session:
                 await self._set_limits(session, user_limits, current, expected)
         if client_count < user_limits.max_connections:

@@ -6,13 +6,11 @@ import time
 from collections.abc import Callable, Mapping
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption.monitor import ENCRYPTION_FLAG
-from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 
 POLL_INTERVAL = 2.0
 DONOR_POLL_INTERVAL = 0.5
@@ -46,17 +44,6 @@ async def find_clone_precondition_error(session: Session, *, has_shared_keyring:
             "set mysql.encryption = true"
         )
     return None
-
-
-async def ensure_relay_privilege(session: Session) -> None:
-    """Grant BACKUP_ADMIN to the local clone account of release 0.2, unless a backup would block that."""
-    query = (
-        "SELECT @@global.skip_name_resolve OR EXISTS (SELECT 1 FROM mysql.global_grants "
-        "WHERE user = %s AND host = 'localhost' AND priv = 'BACKUP_ADMIN')"
-    )
-    if not await session.read_value(query, CLONE_USER) and not await list_backup_lock_holders(session):
-        async with suspend_super_read_only(session):
-            await session.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
 
 
 async def abort_clones(session: Session) -> None:

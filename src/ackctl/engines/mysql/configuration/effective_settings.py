@@ -137,7 +137,7 @@ class SettingsReader:
             variables["init_connect"] = remove_refusal(variables["init_connect"])
             changed_options = dict(self._changed_options)
             if self._uses_default_foreign_keys and files.NATIVE_FOREIGN_KEYS in variables:
-                # A server that release 0.2 or its former service started lacks this default.
+                # A server that its former service started lacks this default.
                 changed_options[files.NATIVE_FOREIGN_KEYS] = "ON"
             self._report = create_report(changed_options, {**variables, **user_variables})
             self._expiry = time.monotonic() + REFRESH_INTERVAL

@@ -7,7 +7,6 @@ from dataclasses import replace
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
-from ackctl.engines.mysql.cloning import donor
 from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.effective_settings import SettingsReader
@@ -56,18 +55,17 @@ class Maintenance:
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
     async def start_tasks(self, control: SerialSession) -> None:
-        # A server that release 0.2 or its former service started has other values.
+        # A server that its former service started has other values.
         async with self._session.acquire() as session:
             await session.execute(
                 "SET GLOBAL log_error_suppression_list = %s, GLOBAL log_error_verbosity = %s",
                 files.LOG_OPTIONS["log_error_suppression_list"],
                 int(files.LOG_OPTIONS["log_error_verbosity"]),
             )
-            await donor.ensure_relay_privilege(session)
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
-                ("connection_limit", lambda: self._limiter.enforce_limits(self._session, control)),
+                ("connection_limit", lambda: self._limiter.enforce_limits(self._session)),
                 ("scheduled_event", self.events.reconcile_events),
                 ("receiver", lambda: self._repair_receiver(control)),
                 ("buffer_pool", self.buffer_pool.dump_page_list),
