@@ -149,6 +149,7 @@ async def test_details_are_complete_and_readable_on_a_phone(page, fleet):
     await expect_texts(
         page.locator("#detail"),
         *("K = 1", "floor 1", "lag 12 ms", "200 MB/s, 2 h 5 min left", "step of payments"),
+        "70 GB sent as a delta at 30 MB/s",
         *("about 2 h 15 min left", "payments-2 → payments-5 → payments-4"),
     )
     await expect(page.locator(".copies td")).to_have_text(

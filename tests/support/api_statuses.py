@@ -11,6 +11,9 @@ CLONE = api.CloneStatus(
     copied_bytes=500 * 10**9,
     total_bytes=2 * 10**12,
     rate=2e8,
+    link_bytes=70 * 10**9,
+    link_rate=3e7,
+    has_basis=True,
     remaining_seconds=7500,
 )
 ROLLOUT = RolloutStatus(

@@ -131,12 +131,14 @@ function createCloneProgress({ name, clone }) {
   }
   const sender = clone.chain[clone.chain.indexOf(name) - 1];
   const remaining = clone.remaining_seconds === null ? "" : `, ${formatDuration(Math.ceil(clone.remaining_seconds))} left`;
+  const sent = `${formatSize(clone.link_bytes)} sent${clone.has_basis ? " as a delta" : ""} at ${formatSize(clone.link_rate)}/s`;
   return [
     createElement("progress", { value: clone.copied_bytes, max: clone.total_bytes || 1 }),
     createElement("div", {}, `from ${sender ?? clone.donor}`),
     clone.stalled_seconds === null
       ? createElement("div", {}, clone.total_bytes ? `${formatSize(clone.rate)}/s${remaining}` : "no progress reported")
       : createElement("div", { class: "error" }, `stalled for ${formatDuration(Math.round(clone.stalled_seconds))}`),
+    clone.link_bytes > 0 && createElement("div", { class: "muted" }, sent),
   ];
 }
 
