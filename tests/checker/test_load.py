@@ -16,7 +16,7 @@ from ackctl.lab.errors import InvalidLabInputError, WaitTimeoutError
 from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, Outcome, distribute_rate
 from ackctl.lab.load.generator import assign_loads
 from ackctl.lab.load.history import read_histories
-from ackctl.lab.load.transfers import compute_payload
+from ackctl.lab.load.transfers import compute_payload, get_payload_text
 from ackctl.lab.load.workload import draw_keys
 from ackctl.lab.waiting import wait_until
 from ackctl.sim.faults import set_faults
@@ -91,7 +91,8 @@ def test_keys_are_skewed() -> None:
 
 
 def test_payloads_range_from_100_to_4000_bytes() -> None:
-    sizes = [len(compute_payload(write_id)) for write_id in range(20_000)]
+    text = get_payload_text(ClusterLoad("payments", 1.0))
+    sizes = [len(compute_payload(write_id, text)) for write_id in range(20_000)]
     assert (min(sizes), max(sizes)) == (100, 4000)
     assert np.mean(sizes) == pytest.approx(380, rel=0.05)
 
@@ -115,5 +116,6 @@ def test_history_of_version_0_2_0_opens() -> None:
 
 @pytest.mark.parametrize(("is_compressible", "min_ratio", "max_ratio"), [(True, 2.5, 3.5), (False, 1.0, 1.4)])
 def test_payloads_compress_like_payments_or_hardly(is_compressible, min_ratio, max_ratio):
-    text = "".join(compute_payload(index, is_compressible=is_compressible) for index in range(2000)).encode()
+    payload_text = get_payload_text(ClusterLoad("payments", 1.0, is_compressible=is_compressible))
+    text = "".join(compute_payload(index, payload_text) for index in range(2000)).encode()
     assert min_ratio < len(text) / len(zstandard.compress(text, 1)) < max_ratio

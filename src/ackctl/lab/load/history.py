@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from ackctl.lab.errors import LabError
 from ackctl.lab.load.workload import ClusterLoad, Workload
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 UNREPORTED_ACK_COUNT = -1
 
 _FIELDS = {
@@ -114,6 +114,7 @@ class _Index(msgspec.Struct):
     texts: list[str]
     workloads: dict[str, Workload] = {}
     """By cluster. Empty in the histories of 0.2.0, which have single-row writes and no file of reads."""
+    compressible_clusters: list[str] = []
 
 
 class HistoryWriter:
@@ -123,6 +124,7 @@ class HistoryWriter:
         self._read_file = path.with_suffix(".reads").open("wb", buffering=1 << 16)
         self._run_id = run_id
         self._workloads = {load.cluster: load.workload for load in loads}
+        self._compressible_clusters = [load.cluster for load in loads if load.is_compressible]
         self._texts: dict[str, int] = {}
 
     def append(
@@ -142,7 +144,12 @@ class HistoryWriter:
         self._read_file.close()
         self._file.close()
         index = _Index(
-            FORMAT_VERSION, self._run_id, list(self._workloads), list(self._texts), self._workloads
+            FORMAT_VERSION,
+            self._run_id,
+            list(self._workloads),
+            list(self._texts),
+            self._workloads,
+            self._compressible_clusters,
         )
         self._path.with_suffix(".json").write_bytes(msgspec.json.encode(index))
 
@@ -152,12 +159,12 @@ def read_histories(directory: Path, loads: Mapping[str, ClusterLoad]) -> dict[st
     texts: dict[str, int] = {}
     parts: dict[str, list[Writes]] = {}
     read_parts: dict[str, list[Reads]] = {}
-    workloads: dict[str, Workload] = {}
+    recorded_loads: dict[str, ClusterLoad] = {}
     run_id = 0
     for path in sorted(directory.glob("*.history")):
         index = msgspec.json.decode(path.with_suffix(".json").read_bytes(), type=_Index)
-        if index.version != FORMAT_VERSION:
-            raise LabError(f"{path} has format version {index.version}; expected {FORMAT_VERSION}")
+        if index.version > FORMAT_VERSION:
+            raise LabError(f"{path} has format version {index.version}; expected at most {FORMAT_VERSION}")
         run_id = index.run_id
         writes = np.fromfile(path, WRITE_DTYPE)
         merged_indexes = np.array([texts.setdefault(text, len(texts)) for text in index.texts], np.uint32)
@@ -167,14 +174,19 @@ def read_histories(directory: Path, loads: Mapping[str, ClusterLoad]) -> dict[st
         if index.workloads:
             reads = np.fromfile(path.with_suffix(".reads"), READ_DTYPE)
         reads["address_index"] = merged_indexes[reads["address_index"]]
-        workloads |= index.workloads
         for cluster_index, cluster in enumerate(index.clusters):
+            recorded_loads[cluster] = msgspec.structs.replace(
+                loads[cluster],
+                workload=index.workloads.get(cluster, "single_row"),
+                is_compressible=cluster in index.compressible_clusters,
+                payload_version=index.version,
+            )
             parts.setdefault(cluster, []).append(writes[writes["cluster_index"] == cluster_index])
             read_parts.setdefault(cluster, []).append(reads[reads["cluster_index"] == cluster_index])
     text_table = list(texts)
     return {
         cluster: History(
-            msgspec.structs.replace(loads[cluster], workload=workloads.get(cluster, "single_row")),
+            recorded_loads[cluster],
             run_id,
             _merge_records(parts[cluster]),
             text_table,

@@ -18,6 +18,7 @@ from ackctl.lab.load.transfers import (
     compute_amount,
     compute_payload,
     compute_updated_keys,
+    get_payload_text,
 )
 from ackctl.lab.load.workload import ClusterLoad
 from ackctl.transport.addresses import parse_address
@@ -45,6 +46,7 @@ class MysqlSession:
     def __init__(self, connection: Any, load: ClusterLoad, run_id: int) -> None:
         self._connection = connection
         self._load = load
+        self._payload_text = get_payload_text(load)
         self._run_id = run_id
 
     async def write(self, key: int, write_id: int) -> Reply:
@@ -85,7 +87,9 @@ class MysqlSession:
             f"SELECT write_id, CRC32(payload) FROM ackctl_entry WHERE run_id = {self._run_id}"
         )
         return [
-            write_id if checksum == crc32(self._compute_payload(write_id).encode()) else CORRUPT_WRITE_ID
+            write_id
+            if checksum == crc32(compute_payload(write_id, self._payload_text).encode())
+            else CORRUPT_WRITE_ID
             for write_id, checksum in rows
         ]
 
@@ -104,9 +108,6 @@ class MysqlSession:
     async def _fetch_rows(self, statements: str) -> Any:
         return (await execute_statements(self._connection, statements)).rows
 
-    def _compute_payload(self, write_id: int) -> str:
-        return compute_payload(write_id, is_compressible=self._load.is_compressible)
-
     def _format_write(self, key: int, write_id: int) -> str:
         run_id = self._run_id
         if self._load.workload == "single_row":
@@ -117,7 +118,7 @@ class MysqlSession:
         accounts = ",".join(f"({run_id},{account},{write_id},{change},1)" for account, change in updates)
         return (
             "BEGIN;INSERT INTO ackctl_entry (run_id,write_id,key_index,payload) "
-            f"VALUES ({run_id},{write_id},{key},'{self._compute_payload(write_id)}');"
+            f"VALUES ({run_id},{write_id},{key},'{compute_payload(write_id, self._payload_text)}');"
             f"INSERT INTO ackctl_account (run_id,key_index,write_id,balance,update_count) VALUES {accounts} "
             "AS new ON DUPLICATE KEY UPDATE write_id=new.write_id,"
             "balance=ackctl_account.balance+new.balance,update_count=ackctl_account.update_count+1;COMMIT"

@@ -13,6 +13,7 @@ from ackctl.lab.load.transfers import (
     Row,
     compute_payload,
     compute_updated_keys,
+    get_payload_text,
 )
 from ackctl.lab.load.workload import ClusterLoad
 from ackctl.transport.addresses import parse_address
@@ -78,6 +79,7 @@ class RespSession:
     def __init__(self, connection: RespConnection, load: ClusterLoad, run_id: int) -> None:
         self._connection = connection
         self._load = load
+        self._payload_text = get_payload_text(load)
         self._key_prefix = f"{run_id:x}:"
 
     async def write(self, key: int, write_id: int) -> Reply:
@@ -122,7 +124,7 @@ class RespSession:
     def _format_value(self, key: int, write_id: int) -> str:
         if self._load.workload != "production" or key < 2 * self._load.key_count:
             return str(write_id)
-        return f"{write_id} {compute_payload(write_id, is_compressible=self._load.is_compressible)}"
+        return f"{write_id} {compute_payload(write_id, self._payload_text)}"
 
     def _parse_value(self, key: int, value: bytes | None) -> int:
         if value is None:

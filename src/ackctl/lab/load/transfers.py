@@ -5,6 +5,7 @@ All of them follow from the write's key and ID, so a history needs to record not
 """
 
 import base64
+import functools
 import random
 from typing import NamedTuple, TypeVar
 
@@ -49,9 +50,12 @@ def compute_amount(write_id: Integers) -> Integers:
     return _hash_write_id(write_id) % MAX_AMOUNT + 1
 
 
-def _create_payload_text(*, is_compressible: bool) -> str:
+@functools.cache
+def _create_payload_text(payload_version: int, *, is_compressible: bool) -> str:
     """Payment records, which compress to about a third, or characters that are all equally likely."""
     generator = random.Random(0)
+    if payload_version == 1:
+        return base64.b64encode(generator.randbytes(1 << 20)).decode()
     if not is_compressible:
         return base64.b64encode(generator.randbytes(_TEXT_SIZE)).decode()
     return "".join(
@@ -61,11 +65,13 @@ def _create_payload_text(*, is_compressible: bool) -> str:
     )
 
 
-_PAYLOAD_TEXTS = {value: _create_payload_text(is_compressible=value) for value in (True, False)}
+def get_payload_text(load: ClusterLoad) -> str:
+    """The first call takes tens of milliseconds, so a session makes it before any write is due."""
+    return _create_payload_text(load.payload_version, is_compressible=load.is_compressible)
 
 
-def compute_payload(write_id: int, *, is_compressible: bool = True) -> str:
-    write_hash, text = _hash_write_id(write_id), _PAYLOAD_TEXTS[is_compressible]
+def compute_payload(write_id: int, text: str) -> str:
+    write_hash = _hash_write_id(write_id)
     offset = write_hash % (len(text) - MAX_PAYLOAD_SIZE)
     return text[offset : offset + _PAYLOAD_SIZES[write_hash % len(_PAYLOAD_SIZES)]]
 

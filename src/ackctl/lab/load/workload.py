@@ -46,6 +46,8 @@ class ClusterLoad(Struct, frozen=True):
     """`production` sends transfers and reads every instance. `single_row` writes one row of 30 bytes."""
     is_compressible: bool = True
     """Whether the payloads of the production workload are payment records or random text."""
+    payload_version: int = 2
+    """1 in a history of format version 1, whose payloads are excerpts of a shorter random text."""
     read_ratio: float = 0.25
     """Reads per write in the production workload, over all instances."""
     partition_count: int | None = None
