@@ -4,32 +4,26 @@ import asyncio
 import contextlib
 import os
 import sys
-from collections.abc import Awaitable
 from pathlib import Path
 
 import msgspec
 import uvloop
 
-from ackctl.engines.mysql.batches import gtid_table
 from ackctl.engines.mysql.batches.builder import (
     BATCH_SIZE,
     MAX_TRANSACTION_SIZE,
-    Batch,
     BatchBuilder,
-    format_binlog_statement,
 )
 from ackctl.engines.mysql.batches.events import FORMAT_DESCRIPTION, TYPE_OFFSET, UnbatchableError
 from ackctl.engines.mysql.batches.messages import LOCK_NAME, Order, Report
-from ackctl.engines.mysql.batches.prefetch import COLD_BATCH_SIZE, Prefetcher
-from ackctl.engines.mysql.batches.stream import EventStream, open_stream
+from ackctl.engines.mysql.batches.pipeline import BatchPipeline
+from ackctl.engines.mysql.batches.prefetch import Prefetcher
+from ackctl.engines.mysql.batches.stream import open_stream
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session, open_connection
-from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.gtid import GtidSet
 
 REPORT_INTERVAL = 0.1
-BATCH_TIMEOUT = 3.0
-"""Seconds. MySQL's applier takes over a slow or blocked batch, and the status then names the cause."""
-MAX_QUEUED_BATCH_COUNT = 1
 
 _SETUP_STATEMENTS = f"""
     SET SESSION sql_log_bin = OFF, rbr_exec_mode = STRICT, transaction_isolation = 'READ-COMMITTED',
@@ -44,72 +38,10 @@ def send_report(report: Report) -> None:
     os.write(sys.stdout.fileno(), msgspec.json.encode(report) + b"\n")
 
 
-class BatchApplier:
-    def __init__(
-        self, session: Session, stream: EventStream, builder: BatchBuilder, prefetcher: Prefetcher
-    ) -> None:
-        self._prefetcher = prefetcher
-        self._session = session
-        self._stream = stream
-        self._builder = builder
-        self._queue: asyncio.Queue[tuple[Batch, Awaitable[object]] | UnbatchableError] = asyncio.Queue(
-            MAX_QUEUED_BATCH_COUNT
-        )
-        self._pending_count = 0
-        """Batches that are queued or being applied."""
-        self._commit_time: float | None = None
-
-    async def receive_batches(self, events: list[bytes]) -> None:
-        """A batch ends early only while the server has none, so the size follows the backlog."""
-        try:
-            while True:
-                for event in events:
-                    self._builder.add_event(event)
-                if not self._pending_count:
-                    self._builder.end_batch()
-                await self._queue_batches()
-                # A read does not yield while data is buffered.
-                await asyncio.sleep(0)
-                events = await self._stream.read_events()
-        except UnbatchableError as error:
-            self._builder.end_batch()
-            await self._queue_batches()
-            await self._queue.put(error)
-
-    async def _queue_batches(self) -> None:
-        while self._builder.batches:
-            self._pending_count += 1
-            batch = self._builder.batches.popleft()
-            await self._queue.put((batch, await self._prefetcher.start_prefetch(batch)))
-        self._builder.batch_size = COLD_BATCH_SIZE if self._prefetcher.is_active else BATCH_SIZE
-
-    async def apply_batches(self) -> None:
-        """After any error the end of the session rolls the batch back."""
-        description, run_set = b"", EMPTY_GTID_SET
-        while isinstance(item := await self._queue.get(), tuple):
-            batch, prefetch = item
-            if (batch_set := batch.get_gtid_set()) & run_set:
-                raise UnbatchableError(f"the source sent {batch_set & run_set} twice")
-            run_set |= batch_set
-            queries = [*batch.format_queries(), f"{gtid_table.format_insert(run_set, batch_set)}; COMMIT"]
-            queries[0] = f"BEGIN; {queries[0]}"
-            if batch.description != description:
-                description = batch.description
-                queries[:0] = [format_binlog_statement(description), "SET gtid_next = AUTOMATIC"]
-            async with asyncio.timeout(BATCH_TIMEOUT):
-                await prefetch
-                for query in queries:
-                    await self._session.execute(query)
-            self._commit_time = batch.commit_time
-            self._pending_count -= 1
-        raise item
-
-    async def send_reports(self) -> None:
-        while True:
-            is_idle = self._builder.is_source_idle and not self._pending_count
-            size = self._stream.received_size
-            send_report(Report(received_size=size, commit_time=self._commit_time, is_idle=is_idle))
-            await asyncio.sleep(REPORT_INTERVAL)
+async def send_reports(pipeline: BatchPipeline) -> None:
+    while True:
+        send_report(pipeline.create_report())
+        await asyncio.sleep(REPORT_INTERVAL)
 
 
 async def run_order(order: Order, may_write: asyncio.Event) -> None:
@@ -131,11 +63,11 @@ async def run_order(order: Order, may_write: asyncio.Event) -> None:
     await may_write.wait()
     # MySQL's applier has continued until now.
     executed_set = GtidSet.parse(await session.read_value("SELECT @@global.gtid_executed"))
-    applier = BatchApplier(session, stream, BatchBuilder(executed_set, max_size), prefetcher)
+    pipeline = BatchPipeline(session, stream, BatchBuilder(executed_set, max_size), prefetcher)
     async with asyncio.TaskGroup() as task_group:
-        task_group.create_task(applier.receive_batches(events))
-        task_group.create_task(applier.apply_batches())
-        task_group.create_task(applier.send_reports())
+        task_group.create_task(pipeline.receive_batches(events))
+        task_group.create_task(pipeline.apply_batches())
+        task_group.create_task(send_reports(pipeline))
 
 
 async def follow_input(reader: asyncio.StreamReader, may_write: asyncio.Event) -> None:

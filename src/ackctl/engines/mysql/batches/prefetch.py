@@ -19,10 +19,10 @@ from ackctl.engines.mysql.connection.sessions import Session, StatementError
 
 SESSION_COUNT = 32
 MIN_QUERY_KEY_COUNT, MAX_QUERY_KEY_COUNT = 32, 256
-EVENTS_PER_YIELD = 32
+DECODED_EVENTS_PER_YIELD = 16
 COLD_BATCH_SIZE = 128 * 1024
 """The prefetched pages of a few batches must stay cached, also in a small buffer pool."""
-SAMPLE_INTERVAL = 0.5
+SAMPLE_INTERVAL = 0.2
 MIN_READS_PER_EVENT = 0.02
 """With fewer page reads, decoding the rows takes longer than waiting for the disk."""
 
@@ -40,7 +40,8 @@ class Prefetcher:
     """Valid while no table changes its definition."""
 
     def __init__(self, catalog_session: Session, open_session: Callable[[], Awaitable[Session]]) -> None:
-        self.is_active = False
+        self.is_active = True
+        """Until the first two samples, only the batch size follows it, because there are no sessions."""
         self._catalog_session = catalog_session
         self._open_session = open_session
         self._session_count = 0
@@ -65,9 +66,10 @@ class Prefetcher:
         """The count includes the reads of the prefetch, so it stays active for as long as it is needed."""
         self._sampled_at, previous_count = time.monotonic(), self._read_count
         self._read_count = int(await self._catalog_session.read_value(_READ_COUNT_QUERY))
-        if previous_count is not None:
-            self.is_active = self._read_count - previous_count > MIN_READS_PER_EVENT * self._event_count
-        self._event_count = 0
+        event_count, self._event_count = self._event_count, 0
+        if previous_count is None:
+            return
+        self.is_active = self._read_count - previous_count > MIN_READS_PER_EVENT * event_count
         while self.is_active and self._session_count < SESSION_COUNT:
             session = await self._open_session()
             await session.execute(_SESSION_SETTINGS)
@@ -92,7 +94,7 @@ class Prefetcher:
                 for images in rows.iterate_rows(event, layout) if indexes else ():
                     for index in indexes:
                         keys[index].update(index.iterate_keys(images))
-                if not event_index % EVENTS_PER_YIELD:
+                if not event_index % DECODED_EVENTS_PER_YIELD:
                     await asyncio.sleep(0)
         key_count = sum(map(len, keys.values()))
         chunk_size = min(max(key_count // SESSION_COUNT, MIN_QUERY_KEY_COUNT), MAX_QUERY_KEY_COUNT)

@@ -14,7 +14,6 @@ from ackctl.protocol.timeouts import TIMEOUTS
 
 HEARTBEAT_PERIOD = 0.1
 READ_SIZE = 32 * 1024
-"""The server waits for its next batch while this process parses, which takes under 1 ms for this size."""
 
 _COM_QUERY, _COM_BINLOG_DUMP_GTID = b"\x03", b"\x1e"
 _PACKET_HEADER = struct.Struct("<I")

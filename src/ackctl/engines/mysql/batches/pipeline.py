@@ -1,0 +1,95 @@
+"""Prepares each batch while the server applies the previous one."""
+
+import asyncio
+from collections.abc import Awaitable
+from typing import NamedTuple
+
+from ackctl.engines.mysql.batches import gtid_table
+from ackctl.engines.mysql.batches.builder import BATCH_SIZE, Batch, BatchBuilder, format_binlog_statement
+from ackctl.engines.mysql.batches.events import UnbatchableError
+from ackctl.engines.mysql.batches.messages import Report
+from ackctl.engines.mysql.batches.prefetch import COLD_BATCH_SIZE, Prefetcher
+from ackctl.engines.mysql.batches.stream import EventStream
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+
+BATCH_TIMEOUT = 3.0
+"""Seconds. MySQL's applier takes over a slow or blocked batch, and the status then names the cause."""
+EVENTS_PER_YIELD = 64
+"""The server waits for a reply or for the rest of a query while this many are parsed."""
+
+
+class _PreparedBatch(NamedTuple):
+    queries: list[str]
+    prefetch: Awaitable[object]
+    commit_time: float
+
+
+class BatchPipeline:
+    def __init__(
+        self, session: Session, stream: EventStream, builder: BatchBuilder, prefetcher: Prefetcher
+    ) -> None:
+        self._session = session
+        self._stream = stream
+        self._builder = builder
+        self._prefetcher = prefetcher
+        self._queue: asyncio.Queue[_PreparedBatch | UnbatchableError] = asyncio.Queue(1)
+        self._pending_count = 0
+        """Batches that are queued or being applied."""
+        self._description = b""
+        self._run_set = EMPTY_GTID_SET
+        self._commit_time: float | None = None
+
+    def create_report(self) -> Report:
+        is_idle = self._builder.is_source_idle and not self._pending_count
+        return Report(
+            received_size=self._stream.received_size, commit_time=self._commit_time, is_idle=is_idle
+        )
+
+    async def receive_batches(self, events: list[bytes]) -> None:
+        """A batch ends early only while the server has none, so the size follows the backlog."""
+        builder = self._builder
+        try:
+            while True:
+                builder.batch_size = COLD_BATCH_SIZE if self._prefetcher.is_active else BATCH_SIZE
+                for start in range(0, len(events), EVENTS_PER_YIELD):
+                    for event in events[start : start + EVENTS_PER_YIELD]:
+                        builder.add_event(event)
+                    await asyncio.sleep(0)
+                if not self._pending_count:
+                    builder.end_batch()
+                await self._queue_batches()
+                events = await self._stream.read_events()
+        except UnbatchableError as error:
+            builder.end_batch()
+            await self._queue_batches()
+            await self._queue.put(error)
+
+    async def _queue_batches(self) -> None:
+        while self._builder.batches:
+            self._pending_count += 1
+            batch = self._builder.batches.popleft()
+            queries, prefetch = self._format_transaction(batch), await self._prefetcher.start_prefetch(batch)
+            await self._queue.put(_PreparedBatch(queries, prefetch, batch.commit_time))
+
+    def _format_transaction(self, batch: Batch) -> list[str]:
+        if repeated_set := (batch_set := batch.get_gtid_set()) & self._run_set:
+            raise ValueError(f"the source sent {repeated_set} twice")
+        self._run_set |= batch_set
+        queries = [*batch.format_queries(), f"{gtid_table.format_insert(self._run_set, batch_set)}; COMMIT"]
+        queries[0] = f"BEGIN; {queries[0]}"
+        if batch.description != self._description:
+            self._description = batch.description
+            queries[:0] = [format_binlog_statement(batch.description), "SET gtid_next = AUTOMATIC"]
+        return queries
+
+    async def apply_batches(self) -> None:
+        """After any error the end of the session rolls the batch back."""
+        while isinstance(batch := await self._queue.get(), _PreparedBatch):
+            async with asyncio.timeout(BATCH_TIMEOUT):
+                await batch.prefetch
+                for query in batch.queries:
+                    await self._session.execute(query)
+            self._commit_time = batch.commit_time
+            self._pending_count -= 1
+        raise batch
