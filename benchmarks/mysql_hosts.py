@@ -243,7 +243,8 @@ class Benchmark:
             if awaits_fault and any(item.copied_bytes > FAULT_SHARE * item.total_bytes for item in clones):
                 awaits_fault = False
                 self.wait_for_fault(resize, status)
-            if resize.ready_after < math.inf:
+            if resize.ready_after < math.inf or elapsed > resize.completed_after + self.options.lag_duration:
+                print_figure(f"  {elapsed:.1f} s", f"{status.reason_code}: {describe_replicas(status)}")
                 break
             time.sleep(POLL_INTERVAL)
         return resize
@@ -350,6 +351,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--workload", choices=("single_row", "production"), default="single_row")
     parser.add_argument("--max-log-size", type=int, default=4096, help="max_log_size in MiB")
     parser.add_argument("--timeout", type=float, default=240, help="seconds for which a resize has its load")
+    parser.add_argument(
+        "--lag-duration", type=float, default=math.inf, help="seconds to follow the lag after a resize"
+    )
     parser.add_argument("--config", type=Path, required=True, help="client settings")
     parser.add_argument("--preload", type=int, default=1000, help="MiB of rows to insert first")
     parser.add_argument("--schema", choices=SCHEMAS, default="payments", help="of the inserted rows")

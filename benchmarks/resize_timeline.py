@@ -16,6 +16,7 @@ class Resize:
     attempts: set[tuple[str, int]] = field(default_factory=set)
     first_byte_after: float = math.inf
     copied_after: float = 0.0
+    raised_after: float = math.inf
     completed_after: float = math.inf
     ready_after: float = math.inf
     state_ends: dict[str, float] = field(default_factory=dict)
@@ -34,6 +35,8 @@ class Resize:
                     self.first_byte_after = min(self.first_byte_after, elapsed)
                 key, size = (clone.donor, clone.attempt), clone.link_bytes or clone.copied_bytes
                 self.link_sizes[key] = max(self.link_sizes.get(key, 0), size)
+        if status.ack_count == status.spec.ack_count:
+            self.raised_after = min(self.raised_after, elapsed)
         if status.completed_generation == status.generation:
             self.completed_after = min(self.completed_after, elapsed)
             if status.state == "ready":
@@ -45,6 +48,7 @@ class Resize:
             "first byte": self.first_byte_after,
             "copied": self.copied_after,
             **{name: self.state_ends.get(name) for name in ("recovering", "catching_up", "warming_up")},
+            "K": self.raised_after,
             "complete": self.completed_after,
             "ready": self.ready_after,
         }
