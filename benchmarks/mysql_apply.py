@@ -6,6 +6,7 @@ It ends with a comparison of all tables' checksums. The copy and its batch worke
 
 import argparse
 import asyncio
+import math
 import os
 import shutil
 import sys
@@ -13,10 +14,12 @@ import tempfile
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
+from unittest import mock
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import ApplierMode
 from ackctl.engines.mysql.engine import MysqlEngine
+from ackctl.engines.mysql.replica import backlog_tuning
 from ackctl.lab.local.mysql import ensure_application_account
 from benchmarks.deployment import CLUSTER
 from benchmarks.engine_cluster import Member
@@ -60,13 +63,26 @@ WORKLOADS = {
     "cold_insert": Workload(INSERT, 200_000, **COLD_DATA),
     "cold_production": Workload(TRANSFER, 80_000, **COLD_DATA),
 }
+
+
+@dataclass(frozen=True)
+class Variant:
+    mode: ApplierMode = ApplierMode.ORDERED
+    worker_count: int = 64
+    preserves_order: bool = True
+    skips_fsync: bool = True
+    has_backlog_tuning: bool = True
+
+
 VARIANTS = {
-    "batches": None,
-    "ordered_64": (64, "ON"),
-    "unordered_8": (8, "OFF"),
-    "unordered_64": (64, "OFF"),
+    "batches": Variant(ApplierMode.BATCHES),
+    "ordered_64": Variant(),
+    "unordered_8": Variant(worker_count=8, preserves_order=False),
+    "unordered_64": Variant(preserves_order=False),
+    "serving": Variant(skips_fsync=False),
+    "serving_untuned": Variant(skips_fsync=False, has_backlog_tuning=False),
 }
-"""The worker count and the commit order of MySQL's applier. Release 0.3 chose between the last two."""
+"""Release 0.3 chose between the two unordered ones."""
 
 
 def create_member(directory: Path, name: str, pool_size: int) -> Member:
@@ -111,23 +127,23 @@ async def prepare_backlog(primary: Member, base_directory: Path, workload: Workl
     await asyncio.gather(*(execute_as_root(primary, call) for _ in range(WRITER_COUNT)))
 
 
-async def measure_variant(primary: Member, replica: Member, variant: str, is_cached: bool) -> float:
+async def measure_variant(primary: Member, replica: Member, variant: Variant, is_cached: bool) -> float:
     """Return the transactions applied in a second."""
     await replica.start_process()
     if is_cached:
         await execute_as_root(replica, "CHECK TABLE app.account, app.entry")
-    if settings := VARIANTS[variant]:
-        await execute_as_root(
-            replica,
-            "SET GLOBAL replica_parallel_workers = {}, replica_preserve_commit_order = {}".format(*settings),
-        )
+    await execute_as_root(
+        replica,
+        f"SET GLOBAL replica_parallel_workers = {variant.worker_count}, "
+        f"replica_preserve_commit_order = {int(variant.preserves_order)}",
+    )
     expected_set = (await primary.engine.read_status()).applied_set
     backlog_count = len(expected_set - (await replica.engine.read_status()).applied_set)
-    await replica.engine.set_skips_fsync(skips_fsync=True)
+    await replica.engine.set_skips_fsync(skips_fsync=variant.skips_fsync)
     started_at = time.monotonic()
     await replica.engine.set_source(primary.address, acking=False)
     while not expected_set <= (await replica.engine.read_status()).applied_set:
-        if not settings:
+        if variant.mode is ApplierMode.BATCHES:
             await replica.engine.set_applier_mode(ApplierMode.BATCHES)
         await asyncio.sleep(POLL_INTERVAL)
     rate = backlog_count / (time.monotonic() - started_at)
@@ -153,7 +169,11 @@ async def measure_workload(directory: Path, name: str, options: argparse.Namespa
         for variant in options.variants * options.rounds:
             shutil.copytree(base_directory, replica.context.data_directory, dirs_exist_ok=True)
             os.sync()
-            rates[variant].append(await measure_variant(primary, replica, variant, "cold" not in name))
+            min_count = backlog_tuning.MIN_BACKLOG_COUNT if VARIANTS[variant].has_backlog_tuning else math.inf
+            with mock.patch.object(backlog_tuning, "MIN_BACKLOG_COUNT", min_count):
+                rate = await measure_variant(primary, replica, VARIANTS[variant], "cold" not in name)
+            rates[variant].append(rate)
+            print(f"  {variant}: {rate:,.0f}", flush=True)
             is_equal &= await execute_as_root(replica, query) == expected_checksums
             await replica.engine.stop()
             await replica.delete_data()

@@ -369,9 +369,8 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--clone-rate", type=float, default=190, help="max_clone_rate in MiB/s")
     parser.add_argument("--offered-rate", type=float, default=24_000, help="writes/s of the saturation run")
-    parser.add_argument(
-        "--rate", type=float, nargs="+", help="writes/s to use instead of half the saturation rate"
-    )
+    parser.add_argument("--saturation-share", type=float, default=0.5, help="the rate of each round")
+    parser.add_argument("--rate", type=float, nargs="+", help="writes/s, instead of --saturation-share")
     parser.add_argument("--connections", type=int, default=400, help="of every run, the saturation run too")
     parser.add_argument("--rounds", type=int, default=3, help="number of pairs of a control and a resize")
     parser.add_argument("--warm-up-duration", type=float, default=10, help="seconds before each round")
@@ -389,7 +388,7 @@ def main() -> int:
         if options.preload:
             benchmark.preload_rows()
         benchmark.apply_spec()
-        rates = options.rate or [benchmark.measure_saturation() / 2]
+        rates = options.rate or [benchmark.measure_saturation() * options.saturation_share]
         for rate in rates * options.rounds:
             for case in options.cases:
                 benchmark.measure_round(rate, case)
