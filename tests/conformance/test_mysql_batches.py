@@ -32,6 +32,10 @@ UNBATCHABLE_SCRIPTS = {
     "XA in one phase": f"XA START 'b'; {INSERT}; XA END 'b'; XA COMMIT 'b' ONE PHASE",
     "a statement after rows": "SET binlog_format = MIXED, transaction_isolation = 'REPEATABLE-READ'; BEGIN; "
     f"INSERT INTO keyless VALUES (9, 0, UUID()); {INSERT}; COMMIT",
+    "statements with context": "SET binlog_format = STATEMENT, transaction_isolation = 'REPEATABLE-READ'; "
+    "SET @name = 77; INSERT INTO audit (name) VALUES (@name + FLOOR(RAND() * 9))",
+    "TRUNCATE and RENAME": "TRUNCATE counters; INSERT INTO counters (name) VALUES (1); "
+    "RENAME TABLE audit TO swapped, swapped TO audit",
     "a tagged GTID": f"SET gtid_next = '{FOREIGN_UUID}:tag:1'; {INSERT}; SET gtid_next = AUTOMATIC",
     "a large event": f"REPLACE INTO items VALUES ('huge', REPEAT('x', {17 * 1024**2}))",
     "many events": "INSERT INTO keyless SELECT 8, 0, REPEAT('x', 60000) FROM types, types AS other LIMIT 80",
@@ -68,12 +72,24 @@ async def finish_catch_up(primary, replica):
     return status
 
 
-async def test_batches_leave_the_same_data_as_the_native_applier(series_cluster):
-    primary, native, batched = await series_cluster.start_members(2, ack_count=None)
-    await primary.execute_as_root(SCHEMA)
-    for replica in (native, batched):
+async def attach_replicas(cluster, schema):
+    primary, *replicas = await cluster.start_members(2, ack_count=None)
+    await primary.execute_as_root(schema)
+    for replica in replicas:
         await replica.attach_to(primary, acking=False)
-        expected_purged_set = (await replica.wait_until_applied(primary)).purged_set
+        await replica.wait_until_applied(primary)
+    return primary, *replicas
+
+
+async def commit_in_batches(primary, replica, scripts):
+    expected_set = await commit_scripts(primary, scripts)
+    status = await advance_batches(replica, lambda status: expected_set <= status.applied_set)
+    assert expected_set and expected_set <= status.purged_set
+
+
+async def test_batches_leave_the_same_data_as_the_native_applier(series_cluster):
+    primary, native, batched = await attach_replicas(series_cluster, SCHEMA)
+    expected_purged_set = (await batched.engine.read_status()).purged_set
 
     for index, (name, script) in enumerate(UNBATCHABLE_SCRIPTS.items()):
         await start_backlog(primary, batched)
@@ -106,6 +122,38 @@ async def test_batches_leave_the_same_data_as_the_native_applier(series_cluster)
         "SELECT GROUP_CONCAT(id ORDER BY id) FROM app.documents WHERE MATCH (body) AGAINST ('word1 word2')"
     )
     assert await batched.execute_as_root(query) == await native.execute_as_root(query)
+
+
+async def test_batches_continue_beside_a_prepared_xa_transaction(series_cluster):
+    primary, native, batched = await attach_replicas(series_cluster, SCHEMA)
+    for index, end in enumerate(("COMMIT", "ROLLBACK")):
+        insert = f"INSERT INTO items VALUES ('{end}', '')"
+        await commit_scripts(primary, [f"XA START 'a'; {insert}; XA END 'a'; XA PREPARE 'a'"])
+        await batched.wait_until_applied(primary)
+        await start_backlog(primary, batched)
+        await commit_in_batches(primary, batched, create_transactions(f"{SEED}:xa:{index}", 60))
+        await batched.restart_process()
+        await batched.attach_to(primary, acking=False)
+        await commit_scripts(primary, [f"XA {end} 'a'"])
+        await finish_catch_up(primary, batched)
+    await native.wait_until_applied(primary)
+    assert await read_contents(batched) == await read_contents(native)
+    assert await batched.execute_as_root("SELECT GROUP_CONCAT(name) FROM app.items") == "COMMIT"
+
+
+async def test_batches_record_gtids_that_the_log_has_out_of_order(mysql_cluster):
+    """Later batches extend the intervals of earlier ones at both ends, and join them."""
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await start_backlog(primary, replica)
+    numbers = [5, 4, 7, 6, 1, 3, 2]
+    for number in numbers:
+        insert = f"INSERT INTO items VALUES ('{number}', '')"
+        script = f"SET gtid_next = '{FOREIGN_UUID}:{number}'; {insert}; SET gtid_next = AUTOMATIC"
+        await commit_in_batches(primary, replica, [script, f"UPDATE items SET value = '{number}'"])
+    await replica.restart_process()
+    expected_set = (await primary.engine.read_status()).applied_set
+    assert (await replica.engine.read_status()).applied_set == expected_set
+    assert await replica.execute_as_root("SELECT COUNT(*) FROM app.items") == len(numbers)
 
 
 async def test_failed_batch_changes_nothing_and_mysql_reports_the_error(mysql_cluster):
@@ -203,9 +251,9 @@ async def cancel_transition(replica, statement_count, monkeypatch):
     return False
 
 
-async def test_gtid_set_matches_the_data_after_each_kill(mysql_cluster, monkeypatch):
+async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeypatch):
     """Each transaction adds one row to a table without a key, so a repeated or lost one changes the count."""
-    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    primary, replica = await series_cluster.start_members(1, ack_count=None)
     await primary.execute_as_root(
         "CREATE TABLE app.ledger (memo VARBINARY(200)); CREATE PROCEDURE app.insert_rows(row_count INT) "
         "WHILE row_count > 0 DO INSERT INTO app.ledger VALUES (RANDOM_BYTES(200)); "

@@ -29,6 +29,10 @@ COLUMNS = {
     "BLOB": lambda rng: create_bytes(rng, 20_000),
     "MEDIUMTEXT": lambda rng: create_text(rng, 1000),
     "LONGBLOB": lambda rng: create_bytes(rng, 100),
+    "MEDIUMBLOB": lambda rng: create_bytes(rng, 100),
+    "TINYTEXT": lambda rng: create_text(rng, 60),
+    "TEXT": lambda rng: create_text(rng, 100),
+    "LONGTEXT": lambda rng: create_text(rng, 100),
     "ENUM('a', 'b', 'c')": lambda rng: rng.randint(1, 3),
     "SET('x', 'y', 'z')": lambda rng: rng.randrange(8),
     "JSON": lambda rng: f"'{json.dumps({'count': rng.randrange(99), 'list': [1, 'a' * 300]})}'",
@@ -63,7 +67,11 @@ SCHEMA = f"""
     CREATE TABLE keyless (name INT, value INT, note TEXT);
     CREATE TABLE partitioned (id INT, value INT, PRIMARY KEY (id, value))
         PARTITION BY HASH (value) PARTITIONS 4;
-    CREATE TABLE documents (id INT PRIMARY KEY, body TEXT, FULLTEXT (body))
+    CREATE TABLE documents (id INT PRIMARY KEY, body TEXT, FULLTEXT (body));
+    CREATE TABLE shapes (id INT PRIMARY KEY, area POLYGON NOT NULL SRID 0, SPATIAL KEY (area),
+        embedding /*!90000 VECTOR(2), unused */ VARBINARY(8)) ROW_FORMAT = COMPRESSED;
+    SET sql_generate_invisible_primary_key = ON; CREATE TABLE generated_key (name INT, value INT);
+    SET sql_generate_invisible_primary_key = OFF
 """
 SESSION_SETTINGS = {
     "binlog_row_image": ("FULL", "MINIMAL", "NOBLOB"),
@@ -71,6 +79,7 @@ SESSION_SETTINGS = {
     "binlog_transaction_compression": ("OFF", "OFF", "ON"),
     "binlog_rows_query_log_events": ("OFF", "ON"),
     "foreign_key_checks": ("ON", "ON", "ON", "OFF"),
+    "unique_checks": ("ON", "ON", "OFF"),
     "time_zone": ("'+00:00'", "'+09:00'"),
     "sql_mode": ("DEFAULT", "'NO_AUTO_VALUE_ON_ZERO,NO_BACKSLASH_ESCAPES,PAD_CHAR_TO_FULL_LENGTH'"),
     "auto_increment_increment": (1, 1, 5),
@@ -116,6 +125,10 @@ def create_statement(rng):
             f"REPLACE INTO partitioned VALUES ({key}, {value})",
             f"UPDATE IGNORE partitioned SET value = value + 1 WHERE id = {key}",
             f"REPLACE INTO documents VALUES ({key}, 'word{value % 7} common')",
+            f"REPLACE INTO shapes (id, area, embedding) VALUES ({key}, "
+            f"ST_BUFFER(POINT({key}, {value}), 1), _binary '{value:08}')",
+            f"INSERT INTO generated_key VALUES ({key}, 0); "
+            f"UPDATE generated_key SET value = {value} WHERE name = {value % 30}",
             f"UPDATE parents JOIN counters ON name = parents.id "
             f"SET parents.value = {value}, counters.value = 0",
             f"SAVEPOINT first; INSERT INTO audit (name) VALUES ({key}); SAVEPOINT second; "

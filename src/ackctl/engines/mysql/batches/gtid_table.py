@@ -14,11 +14,14 @@ _QUERY = """
 
 
 def format_insert(run_set: GtidSet, batch_set: GtidSet) -> str:
-    """`run_set` has all batches so far, and includes `batch_set`. A growing interval keeps its row."""
+    """`run_set` has all batches so far, and includes `batch_set`. A growing interval keeps its row.
+
+    A log can have GTIDs out of order, so a batch can also extend the start of an interval, or fill a gap.
+    """
     rows = ", ".join(
         f"('{origin}', {first}, {last}, '')"
         for origin, first, last in run_set.iterate_intervals()
-        if (origin, last) in batch_set
+        if batch_set & GtidSet.from_intervals([(origin, first, last)])
     )
     return (
         "INSERT INTO mysql.gtid_executed (source_uuid, interval_start, interval_end, gtid_tag) "
