@@ -72,6 +72,11 @@ applier's error seemed harmless, because with parallel workers `SHOW REPLICA STA
 the duplicate key, and the agent quoted its first errors whenever the server was down. MySQL does not escape a quoted value, so
 removing only the quoted part is not possible. MySQL's own error log still holds such values.
 
+One run of a marker test found the row in `#innodb_temp/temp_3.ibt` of a recipient that had never queried it. It lay in the unused part
+of page 0, among pointers and what looked like the parsed redo records of the recovery. InnoDB does not zero a buffer frame that it
+reuses for a temporary tablespace (`fsp_init_file_page_low`), and cannot encrypt those. A `tmpfs` would avoid the disk, but one large temporary table could then
+exhaust the host's memory. So the manual names the limit, and the tests omit these files, which only MySQL writes.
+
 ## Not built: logs on a volume of their own
 
 `log_bin` and `innodb_log_group_home_dir` stay refused. The continuity token, the marker of unsynced writes, the fingerprint

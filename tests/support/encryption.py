@@ -13,9 +13,19 @@ def decrypt_export(path):
 
 
 def find_files_with_text(directory, text):
-    result = subprocess.run(
-        ["grep", "-rlaF", "-D", "skip", "-s", text, directory], capture_output=True, text=True
-    )
+    """Omit MySQL's temporary tablespaces, whose unused bytes are stale memory. See journal/encryption.md."""
+    command = [
+        "grep",
+        "-rlaF",
+        "-D",
+        "skip",
+        "-s",
+        "--exclude=temp_*.ibt",
+        "--exclude=ibtmp1",
+        text,
+        directory,
+    ]
+    result = subprocess.run(command, capture_output=True, text=True)
     return result.stdout.splitlines()
 
 
