@@ -88,6 +88,28 @@ def test_cancel_brings_back_a_copy_that_was_removed_by_name(delay):
     assert "reuse_instance" in kinds and "complete_resize" in kinds and "add_instance" not in kinds
 
 
+def test_regrowth_that_raises_k_reuses_a_copy_in_the_primarys_zone_and_it_acks_only_at_the_new_k():
+    cluster = PlannedCluster("a1 b1 c1 a2 b2 c2 b3", replicas=4, ack_count=2)
+    cluster.declare(replicas=2, ack_count=1, removal_retention=DAY)
+    cluster.run_for(5)
+    zone = cluster.record.primary_instance.placement.zone
+    (name,) = (
+        item.name
+        for item in cluster.record.instances.values()
+        if item.is_removed and item.placement.zone == zone
+    )
+    cluster.declare(replicas=4, ack_count=2)
+    taken_steps = cluster.run_for(5)
+    kinds = [step.kind for step in taken_steps]
+    assert kinds.count("reuse_instance") == 2 and "add_instance" not in kinds
+    acking_index = next(
+        index
+        for index, step in enumerate(taken_steps)
+        if (step.kind, getattr(step, "member", [0])[0]) == ("start_acking", name)
+    )
+    assert kinds.index("raise_ack_count") < acking_index
+
+
 def test_repair_reuses_a_copy():
     cluster = create_shrunk_cluster()
     cluster.record = steps.ScheduleReplacement("db-2", ReplacementCause.WIPED).apply(

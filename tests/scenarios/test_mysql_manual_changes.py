@@ -2,7 +2,9 @@
 
 import pytest
 
+from ackctl.agent.storage.position_file import LogPosition, PositionFile
 from ackctl.lab import faults
+from ackctl.lab.waiting import wait_until
 from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
@@ -52,3 +54,40 @@ def test_failover_does_not_count_a_replica_that_has_discarded_its_relay_log(
         scenario.wait_for_events("restart")
         outage.heal()
         scenario.fleet.run_command("unhold", CLUSTER, acker)
+
+
+def test_relay_log_that_is_discarded_while_the_agent_is_down_counts_only_once_it_is_received_again(
+    start_scenario,
+):
+    def has_loss(name):
+        return PositionFile(
+            scenario.fleet.get_instance(name).directory, LogPosition()
+        ).current.continuity.has_loss
+
+    with start_scenario(replicas=1, host_count=2) as scenario:
+        primary, (acker,) = scenario.primary, scenario.replicas
+        with scenario.inject(faults.Kill(f"agent:{acker}")):
+            scenario.wait_for_writes()
+            scenario.run_as_root(acker, "STOP REPLICA; RESET REPLICA")
+        scenario.wait_for_events("relay_log_discarded")
+        wait_until(lambda: not has_loss(acker), "the replica to receive the transactions again")
+        scenario.wait_for_writes()
+        assert not scenario.get_events("restart")
+
+        with scenario.inject(faults.Kill(f"agent:{acker}")):
+            # The replica applies all that its agent has seen, so only unobserved transactions are lost.
+            scenario.wait_for_writes(100)
+            scenario.run_as_root(acker, "STOP REPLICA SQL_THREAD")
+            scenario.wait_for_writes(100)
+            outage = scenario.inject(faults.Kill(f"host:{primary}"))
+            # The checker samples the acker's set after a success, so the set must outlast the last one.
+            assert_throughout(1, lambda: scenario.run_as_root(acker, "SHOW REPLICA STATUS"))
+            scenario.run_as_root(acker, "STOP REPLICA; RESET REPLICA")
+        with outage:
+            status = scenario.wait_for_status(
+                lambda status: (
+                    (status.state == "blocked" and status.reason_code == "failover_unsafe")
+                    or status.primary == acker
+                )
+            )
+            assert status.primary == primary and len(scenario.get_events("relay_log_discarded")) == 2

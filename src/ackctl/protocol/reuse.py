@@ -7,7 +7,7 @@ from ackctl.config.units import format_duration
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.durations import CloneDurations
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.log.replication import can_replicate_from
+from ackctl.protocol.log.replication import can_replicate_from, get_applied_position
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.reasons import Reason
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
@@ -98,12 +98,11 @@ def _get_stopped_observation(view: ClusterView, copy: InstanceRecord) -> Observa
 
 def _get_applied_set(view: ClusterView, copy: InstanceRecord) -> GtidSet:
     observation = _get_stopped_observation(view, copy)
-    return (copy.retained_set or EMPTY_GTID_SET) | (
-        observation.applied_set if observation else EMPTY_GTID_SET
-    )
+    observed_set = get_applied_position(observation) if observation else EMPTY_GTID_SET
+    return (copy.retained_set or EMPTY_GTID_SET) | observed_set
 
 
-def _find_copy_obstacle(view: ClusterView, copy: InstanceRecord) -> Reason | None:
+def _find_permanent_reason(view: ClusterView, copy: InstanceRecord) -> Reason | None:
     """Return what rules out the copy at any load and on any host."""
     if copy.reuse_obstacle:
         return CopyReplaced(copy.reuse_obstacle)
@@ -115,8 +114,7 @@ def _find_copy_obstacle(view: ClusterView, copy: InstanceRecord) -> Reason | Non
             CopyUnverifiable(observation.error) if observation and observation.error else CopyUnverifiable()
         )
     primary = view.primary_observation
-    # `retained_set` omits the no-ops, so a missing one is found only after the start.
-    if primary and not can_replicate_from(_get_applied_set(view, copy) | view.record.no_op_set, primary):
+    if primary and not can_replicate_from(_get_applied_set(view, copy), primary):
         return BacklogPurged()
     return None
 
@@ -136,7 +134,7 @@ def assess_copy(view: ClusterView, copy: InstanceRecord, resources: Resources) -
 def assess_data(view: ClusterView, copy: InstanceRecord) -> Reason:
     """Like `assess_copy`, on a suitable host."""
     primary = view.primary_observation
-    if reason := _find_copy_obstacle(view, copy):
+    if reason := _find_permanent_reason(view, copy):
         return reason
     if primary is None:
         return PrimaryUnobserved()
@@ -151,7 +149,7 @@ def assess_data(view: ClusterView, copy: InstanceRecord) -> Reason:
 
 def may_reuse_win(view: ClusterView, copy: InstanceRecord) -> bool:
     """A purge is final, so this ignores what can pass: the present load and the state of the host."""
-    if _find_copy_obstacle(view, copy):
+    if _find_permanent_reason(view, copy):
         return False
     if view.primary_observation is None:
         return True

@@ -111,7 +111,7 @@ class ClusterView(ClusterEvidence):
         ackers = list(filter(self.is_acker, self.replicas))
         local_count = sum(acker.placement.zone == zone for acker in ackers)
         staying_count = sum(not (acker.replacement_cause or self.has_acker_failed(acker)) for acker in ackers)
-        has_spare = staying_count > max(record.ack_count, record.spec.ack_count)
+        has_spare = staying_count > record.ack_count and staying_count >= record.spec.ack_count
         return zone if has_spare and local_count == record.ack_count - 1 else None
 
     def has_ack_quorum(self) -> bool:

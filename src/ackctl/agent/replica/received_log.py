@@ -3,16 +3,31 @@
 MySQL deletes the relay log on RESET REPLICA, and on a change of the source while the applier is stopped.
 """
 
+import contextlib
+
+import aiohttp
+import msgspec
 from msgspec.structs import replace
 
 from ackctl.agent.replica.log_continuity import continue_log
 from ackctl.agent.storage.position_file import read_uptime
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import EngineError
-from ackctl.protocol.configuration import ReplicaRole
-from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log.continuity import needs_restart, should_discard_relay_log, update_continuity
+from ackctl.protocol.configuration import Peer, ReplicaRole
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log.continuity import (
+    LogContinuity,
+    bound_unknown_loss,
+    needs_restart,
+    should_discard_relay_log,
+    update_continuity,
+)
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError
+
+SOURCE_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
 
 
 async def track_received_log(instance: Instance, status: EngineStatus) -> None:
@@ -21,27 +36,46 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     if previous is None or previous.incarnation != status.incarnation:
         directory = instance.engine.context.data_directory
         previous = continue_log(previous, status.incarnation, directory, status.held_set)
-    # An unsynced copy has acknowledged nothing that it has not applied.
-    logged_set = status.held_set if status.is_read_only and not status.skips_fsync else status.applied_set
-    continuity = update_continuity(previous, status.held_set, logged_set, read_uptime())
+    continuity = update_continuity(previous, status, read_uptime())
     instance.position_file.save(continuity=continuity)
     if instance.state_file.current.log_continuity:
         instance.state_file.update(log_continuity=None)
     if lost_set := continuity.discarded_set - previous.discarded_set:
         instance.add_notice("relay_log_discarded", f"it has lost the received transactions {lost_set}")
+    elif continuity.has_unknown_loss and not previous.has_unknown_loss:
+        instance.add_notice("relay_log_discarded", "it may have lost received transactions")
     if needs_restart(continuity, instance.configuration.role):
         await instance.engine.stop()
-        raise EngineError(f"the process was stopped, because it has lost {continuity.discarded_set}")
+        raise EngineError("the process was stopped, because it has discarded its relay log")
+
+
+def expect_relay_log_reset(instance: Instance) -> None:
+    """Call before a change of the role, in which the driver may discard a relay log that is fully applied."""
+    if continuity := instance.position_file.current.continuity:
+        instance.position_file.save(continuity=replace(continuity, relay_log_set=EMPTY_GTID_SET))
+
+
+async def _fetch_held_set(instance: Instance, source: Peer) -> GtidSet | None:
+    settings = instance.host.settings
+    with contextlib.suppress(aiohttp.ClientError, TimeoutError, SettingsError, msgspec.DecodeError):
+        url = get_base_url(settings.translate_address(source.agent_address), settings.security.tls)
+        request = instance.host.http_session.get(f"{url}/v1/instances", timeout=SOURCE_REQUEST_TIMEOUT)
+        async with request as response:
+            for observation in msgspec.json.decode(await response.read(), type=list[Observation]):
+                if observation.instance == source.instance and observation.state is InstanceState.RUNNING:
+                    return observation.held_set
+    return None
 
 
 class RelayLogRepair:
-    """Receives the transactions of a damaged relay log again. Valid for one run of the process."""
+    """Receives the transactions of a damaged or discarded relay log again. Valid for one incarnation."""
 
     def __init__(self, instance: Instance) -> None:
         self._instance = instance
         self._has_attempted = False
         """A second failure suggests that the source sends unreadable events."""
         self._may_have_copies = True
+        self._first_source_set: GtidSet | None = None
 
     def is_needed(self, status: EngineStatus) -> bool:
         is_possible = not (self._has_attempted or self._instance.is_receiver_paused)
@@ -56,15 +90,25 @@ class RelayLogRepair:
                 position_file.save(continuity=replace(continuity, discarded_set=discarded_set))
 
         self._has_attempted = self._may_have_copies = True
+        expect_relay_log_reset(self._instance)
         self._instance.add_notice("relay_log_damaged", "its relay log is unreadable, and is received again")
         await self._instance.engine.discard_relay_log(record_loss)
 
-    async def delete_obsolete_copies(self, role: ReplicaRole, status: EngineStatus) -> None:
-        """A replica serves only after it has caught up, which covers the losses of earlier runs."""
+    async def track_losses(self, role: ReplicaRole, status: EngineStatus) -> None:
         continuity = self._instance.position_file.current.continuity
-        is_complete = (
-            role.serving and status.is_applier_running and not (continuity and continuity.discarded_set)
-        )
+        if continuity and continuity.has_unknown_loss and role.source and status.is_source_connected:
+            await self._bound_unknown_loss(continuity, role.source)
+        # A replica serves only after it has caught up, which covers the losses of earlier runs.
+        is_complete = role.serving and status.is_applier_running and not (continuity and continuity.has_loss)
         if self._may_have_copies and is_complete:
             await self._instance.engine.delete_relay_log_copies()
             self._may_have_copies = False
+
+    async def _bound_unknown_loss(self, continuity: LogContinuity, source: Peer) -> None:
+        """The source's first answer may have been read before the discard, but a different one was not."""
+        source_set = await _fetch_held_set(self._instance, source)
+        if self._first_source_set is None:
+            self._first_source_set = source_set
+        elif source_set and source_set != self._first_source_set:
+            self._instance.position_file.save(continuity=bound_unknown_loss(continuity, source_set))
+            self._first_source_set = None

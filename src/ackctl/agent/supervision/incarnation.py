@@ -252,7 +252,7 @@ class IncarnationMonitor:
         else:
             if await self._repair.enforce_policy(self._role, status):
                 status = await self._read_status()
-            await self._relay_log_repair.delete_obsolete_copies(self._role, status)
+            await self._relay_log_repair.track_losses(self._role, status)
             await self._replica_monitor.enforce_policy(
                 self._role, status, is_source_leased=self._is_source_leased()
             )

@@ -6,6 +6,7 @@ import time
 
 from ackctl.agent.primary.admission import wait_for_admission
 from ackctl.agent.primary.predecessor import close_predecessor_gate
+from ackctl.agent.replica.received_log import expect_relay_log_reset
 from ackctl.agent.replica.replica_monitor import end_blocking_sessions
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.supervision.clients import ROUTING_DELAY
@@ -59,6 +60,7 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
 
 
 async def apply_role(instance: Instance, role: Role, status: EngineStatus) -> None:
+    expect_relay_log_reset(instance)
     source_address = get_source_address(instance.host.settings, role)
     is_prepared = _get_demotion(instance) is not None
     transition = plan_transition(role, source_address, status, is_demotion_prepared=is_prepared)

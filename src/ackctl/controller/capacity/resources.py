@@ -6,6 +6,8 @@ import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 
+from msgspec.structs import replace
+
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import EngineName
 from ackctl.controller.capacity.claims import (
@@ -239,10 +241,14 @@ class FleetResources:
             return f"has MySQL {version}"
         if self.should_evict(copy):
             return "is low on disk space"
-        ranks = rank_zones(record, {self.hosts[host].spec.zone: 0 for host in hosts})
-        if ranks[self.hosts[name].spec.zone].risks > min(ranks.values()).risks:
-            return "is in a zone that must wait until another has more members"
-        return None
+        # A risk that the zone has at only one of the present and the declared K is not worth a clone.
+        for ack_count in {record.ack_count, record.spec.ack_count}:
+            ranks = rank_zones(
+                replace(record, ack_count=ack_count), {self.hosts[host].spec.zone: 0 for host in hosts}
+            )
+            if ranks[self.hosts[name].spec.zone].risks <= min(ranks.values()).risks:
+                return None
+        return "is in a zone that must wait until another has more members"
 
     def _explain_exclusion(self, record: ClusterRecord, name: str) -> str:
         if (host := self.hosts.get(name)) is None or name in self.unreachable_since:

@@ -208,6 +208,7 @@ class StatusReader:
             held_set=held_set,
             applied_set=applied_set,
             purged_set=purged_set,
+            relay_log_set=received_set,
             no_op_set=self._no_op_reader.no_op_set,
             data_size=self._data_size,
             activities=self._commit_sampler.create_samples(commit_counters)

@@ -28,10 +28,18 @@ class LogContinuity(Struct, frozen=True):
     """The transactions that the process has received, has lost since, and has not received again."""
     logged_set: GtidSet = EMPTY_GTID_SET
     """What its log had at the last observation."""
+    relay_log_set: GtidSet = EMPTY_GTID_SET
+    """What its relay log had then, if it went on to ack more."""
+    has_unknown_loss: bool = False
+    """It has discarded its relay log, to which it may have added transactions after the last observation."""
     observed_at: float = 0.0
     """The time of that observation, in seconds since the boot."""
     is_outdated: bool = False
     """The process may have received much more than `logged_set`."""
+
+    @property
+    def has_loss(self) -> bool:
+        return self.has_unknown_loss or bool(self.discarded_set)
 
 
 def find_predecessors(
@@ -40,19 +48,30 @@ def find_predecessors(
     """`token_identity` and `held_set` are what a new incarnation has at its first observation."""
     if previous is None or not token_identity or token_identity != previous.token_identity:
         return ()
-    if previous.discarded_set or previous.is_outdated or not previous.logged_set <= held_set:
+    if previous.has_loss or previous.is_outdated or not previous.logged_set <= held_set:
         return ()
     return (*previous.predecessors, previous.incarnation)[-MAX_PREDECESSOR_COUNT:]
 
 
-def update_continuity(
-    continuity: LogContinuity, held_set: GtidSet, logged_set: GtidSet, now: float
-) -> LogContinuity:
-    """Add an observation of the same incarnation. A primary holds commits that it has not logged yet."""
-    discarded_set = (continuity.discarded_set | continuity.logged_set) - held_set
+def update_continuity(continuity: LogContinuity, status: EngineStatus, now: float) -> LogContinuity:
+    """Add an observation of the same incarnation."""
+    # A primary holds commits that it has not logged yet, and an unsynced copy has acknowledged nothing.
+    is_synced_replica = status.is_read_only and not status.skips_fsync
     return replace(
-        continuity, discarded_set=discarded_set, logged_set=logged_set, observed_at=now, is_outdated=False
+        continuity,
+        discarded_set=(continuity.discarded_set | continuity.logged_set) - status.held_set,
+        logged_set=status.held_set if is_synced_replica else status.applied_set,
+        relay_log_set=status.relay_log_set if status.is_acking else EMPTY_GTID_SET,
+        has_unknown_loss=continuity.has_unknown_loss or not continuity.relay_log_set <= status.relay_log_set,
+        observed_at=now,
+        is_outdated=False,
     )
+
+
+def bound_unknown_loss(continuity: LogContinuity, source_set: GtidSet) -> LogContinuity:
+    """`source_set` is what the source held at any time after the discard."""
+    discarded_set = continuity.discarded_set | (source_set - continuity.logged_set)
+    return replace(continuity, discarded_set=discarded_set, has_unknown_loss=False)
 
 
 def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
@@ -63,7 +82,7 @@ def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
 
 def needs_restart(continuity: LogContinuity, role: Role) -> bool:
     """Without a source the loss stays, and a confirmed fence would make the incarnation count in rule 9."""
-    return bool(continuity.discarded_set) and not (isinstance(role, ReplicaRole) and role.source)
+    return continuity.has_loss and not (isinstance(role, ReplicaRole) and role.source)
 
 
 def should_discard_relay_log(status: EngineStatus, configuration: Configuration) -> bool:
