@@ -1,5 +1,7 @@
 """The choice between a retained copy and a clone of 2 TB, which takes 10,000 s."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -108,6 +110,28 @@ def test_regrowth_that_raises_k_reuses_a_copy_in_the_primarys_zone_and_it_acks_o
         if (step.kind, getattr(step, "member", [0])[0]) == ("start_acking", name)
     )
     assert kinds.index("raise_ack_count") < acking_index
+
+
+@pytest.mark.parametrize(
+    "hosts",
+    [
+        "a1 b1 c1 a2 b2 c2 b3",
+        "a1 b1 c1 a2 b2 c2 a3 b3 c3",
+        "a1 a2 a3 a4 a5 a6 a7",
+        "a1 b1 a2 b2 a3 b3 a4 b4",
+        "a1 b1 c1 d1 a2 b2 c2 d2",
+    ],
+)
+def test_regrowth_to_the_earlier_size_reuses_every_copy(hosts):
+    sizes = [(replicas, ack_count) for replicas in range(1, 6) for ack_count in (1, 2)[:replicas]]
+    for large, small in itertools.product(sizes, repeat=2):
+        if large[0] > small[0] and large[1] >= small[1]:
+            cluster = PlannedCluster(hosts, replicas=large[0], ack_count=large[1])
+            cluster.declare(replicas=small[0], ack_count=small[1], removal_retention=DAY)
+            cluster.run_for(5)
+            cluster.declare(replicas=large[0], ack_count=large[1])
+            kinds = get_kinds(cluster.run_for(5))
+            assert "complete_resize" in kinds and "add_instance" not in kinds, (large, small)
 
 
 def test_repair_reuses_a_copy():

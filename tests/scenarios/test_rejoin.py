@@ -58,6 +58,20 @@ def test_primary_rejoins_after_a_crash_a_power_loss_and_an_ordered_failover(star
             primary = wait_for_rejoin(scenario, primary)
 
 
+@pytest.mark.mysql
+@pytest.mark.parametrize("engine", ["mysql"])
+def test_primary_with_a_compressed_tail_rejoins(start_scenario):
+    options = {"binlog_transaction_compression": "ON"}
+    with start_scenario(rate=0.001, commit_timeout="2s", mysql={"options": options}) as scenario:
+        with scenario.inject(faults.Partition(tuple(scenario.replicas), peers=scenario.primary)):
+            assert scenario.write(scenario.primary) != SUCCESS
+            scenario.inject(faults.Kill(scenario.primary))
+            (event,) = scenario.wait_for_events("tail_cut")
+        wait_for_rejoin(scenario, scenario.primary)
+        export = Path(event.message.rpartition(" ")[2]).read_text()
+        assert "compression_type=ZSTD" in export and export.count("INSERT INTO `app`.`single_write`") == 1
+
+
 def test_replica_that_has_applied_unacknowledged_markers_is_not_errant(start_scenario):
     with start_scenario(replicas=3, ack_count=2, ack_floor=1, rate=0.001) as scenario:
         minority, majority = (scenario.primary, scenario.replicas[0]), scenario.replicas[1:]

@@ -7,7 +7,6 @@ import contextlib
 
 import aiohttp
 import msgspec
-from msgspec.structs import replace
 
 from ackctl.agent.replica.log_continuity import continue_log
 from ackctl.agent.storage.position_file import read_uptime
@@ -18,6 +17,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.continuity import (
     LogContinuity,
     bound_unknown_loss,
+    expect_discard,
     needs_restart,
     should_discard_relay_log,
     update_continuity,
@@ -49,10 +49,10 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
         raise EngineError("the process was stopped, because it has discarded its relay log")
 
 
-def expect_relay_log_reset(instance: Instance) -> None:
-    """Call before a change of the role, in which the driver may discard a relay log that is fully applied."""
+def expect_relay_log_reset(instance: Instance, unapplied_set: GtidSet = EMPTY_GTID_SET) -> None:
+    """Also call before a change of the role, in which the driver may discard a fully applied relay log."""
     if continuity := instance.position_file.current.continuity:
-        instance.position_file.save(continuity=replace(continuity, relay_log_set=EMPTY_GTID_SET))
+        instance.position_file.save(continuity=expect_discard(continuity, unapplied_set))
 
 
 async def _fetch_held_set(instance: Instance, source: Peer) -> GtidSet | None:
@@ -82,15 +82,10 @@ class RelayLogRepair:
         return is_possible and should_discard_relay_log(status, self._instance.configuration)
 
     async def discard_log(self, status: EngineStatus) -> None:
-        position_file = self._instance.position_file
-
         async def record_loss(lost_set: GtidSet) -> None:
-            if continuity := position_file.current.continuity:
-                discarded_set = continuity.discarded_set | lost_set
-                position_file.save(continuity=replace(continuity, discarded_set=discarded_set))
+            expect_relay_log_reset(self._instance, lost_set)
 
         self._has_attempted = self._may_have_copies = True
-        expect_relay_log_reset(self._instance)
         self._instance.add_notice("relay_log_damaged", "its relay log is unreadable, and is received again")
         await self._instance.engine.discard_relay_log(record_loss)
 

@@ -2,12 +2,11 @@
 
 from msgspec.structs import replace
 
-from ackctl.lab.model import database, durations, log_tail, safety
+from ackctl.lab.model import database, durations, log_tail, relay_log, safety
 from ackctl.lab.model.gate import decide_node_gate
 from ackctl.lab.model.state import (
     ACKS_FAIL,
     AGENT_DOWN,
-    APPLIER_STALLED,
     ISOLATED,
     LOG_FAILED,
     PAUSED,
@@ -32,8 +31,6 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.instance.activity import Activity, ActivityKind
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
-from ackctl.protocol.log import continuity
-from ackctl.protocol.log.continuity import LogContinuity
 from ackctl.protocol.node.gate_policy import (
     Closed,
     CloseGate,
@@ -76,7 +73,11 @@ def supervise_instance(world: World, name: str) -> bool:
     """Take the next step toward the accepted configuration."""
     node = world.nodes[name]
     configuration = node.configuration
-    if configuration is None or node.confirmed_version == configuration.version or not is_agent_up(node):
+    if configuration is None or not is_agent_up(node):
+        return False
+    if relay_log.repair_relay_log(world, node):
+        return True
+    if node.confirmed_version == configuration.version:
         return False
     if not configuration.is_supervised:
         return _remove_instance(world, node, configuration)
@@ -97,30 +98,11 @@ def supervise_instance(world: World, name: str) -> bool:
         node.start_count += 1
         node.fingerprint = None
         node.incarnation = create_incarnation_id(node)
-        _continue_log(world, node)
+        relay_log.continue_log(world, node)
         log_tail.track_commits(world, node, configuration.tail_order)
         database.append_transactions(world, node, 0)
         return True
     return PAUSED not in node.conditions and _apply_configuration(world, node, configuration)
-
-
-def _continue_log(world: World, node: Node) -> None:
-    logged_set = convert_to_gtid_set(world.origins, node.observed_log)
-    previous = LogContinuity(
-        str(node.observed_incarnation), node.predecessors, "token", logged_set=logged_set
-    )
-    held_set = convert_to_gtid_set(world.origins, node.held)
-    node.predecessors = continuity.find_predecessors(previous, "token" * node.has_token, held_set)
-    node.observed_incarnation, node.observed_log, node.has_token = node.incarnation, node.held, True
-
-
-def store_position(node: Node) -> None:
-    """Call with each report."""
-    if database.is_running(node):
-        is_primary = isinstance(node.role, PrimaryRole)
-        node.observed_log = node.applied if is_primary or node.is_unsynced else node.held
-        if is_primary:
-            node.observed_commits = node.applied & ~node.released
 
 
 def has_fingerprint_mismatch(node: Node) -> bool:
@@ -209,6 +191,7 @@ def _apply_configuration(world: World, node: Node, configuration: Configuration)
         safety.record_effective_ack_count(world, node, configuration.version, role)
         apply_primary_role(world, node, role)
     node.confirmed_version = configuration.version
+    relay_log.store_position(world, node)
     return True
 
 
@@ -391,7 +374,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         confirmed_version=node.confirmed_version,
         incarnation=node.incarnation,
         peer_address=node.name,
-        continued_incarnations=node.predecessors,
+        continued_incarnations=node.continuity.predecessors if node.continuity else (),
         is_lease_granted=node.role == FENCED_ROLE and _is_lease_granted(world),
         late_replicas=node.gate_phase.late_replicas if isinstance(node.gate_phase, Closed) else frozenset(),
         data_size=durations.DATA_SIZE * world.is_full_size,
@@ -408,7 +391,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         lag_seconds=FULL_SIZE_LAG * bool(world.is_full_size and source.held & ~node.applied)
         if source
         else None,
-        is_applier_failed=APPLIER_STALLED in node.conditions and not is_primary and node.held != node.applied,
+        is_applier_failed=database.is_applier_stalled(node) and not is_primary and node.held != node.applied,
         barrier_set=convert_to_gtid_set(origins, node.barrier) if node.barrier else None,
         connected_replicas=frozenset([replica.name for replica in replicas]),
         connected_acker_count=sum(map(database.is_acking, replicas)),

@@ -1,7 +1,7 @@
 """The modelled controllers and their streams. Every decision comes from the real planner and guard."""
 
 from ackctl.controller.capacity.zones import count_members
-from ackctl.lab.model import agent, disk, durations, safety
+from ackctl.lab.model import agent, disk, durations, relay_log, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
     CONFIGURATIONS_HELD,
@@ -155,12 +155,12 @@ def deliver_configurations(world: World, record: ClusterRecord, names: tuple[str
 
 def send_report(world: World, name: str, controller_index: int) -> bool:
     node = world.nodes[name]
-    if REPORTS_HELD in node.conditions:
+    if REPORTS_HELD in node.conditions or (is_reachable(node) and relay_log.awaits_status(node)):
         return False
     observation = agent.observe_instance(world, node) if is_reachable(node) else None
     is_changed = deliver_report(world, name, controller_index, observation)
     if is_changed and observation:
-        agent.store_position(node)
+        relay_log.store_position(world, node)
     return is_changed
 
 

@@ -24,6 +24,10 @@ def can_log(node: Node) -> bool:
     return is_running(node) and LOG_FAILED not in node.conditions
 
 
+def is_applier_stalled(node: Node) -> bool:
+    return APPLIER_STALLED in node.conditions or bool(node.unreadable)
+
+
 def can_reach(node: Node, peer: Node) -> bool:
     return is_running(peer) and (ISOLATED in node.conditions) == (ISOLATED in peer.conditions)
 
@@ -155,7 +159,7 @@ def apply_transactions(world: World, name: str) -> bool:
     node = world.nodes[name]
     if node.held == node.applied or not isinstance(node.role, ReplicaRole):
         return False
-    if not can_log(node) or APPLIER_STALLED in node.conditions:
+    if not can_log(node) or is_applier_stalled(node):
         return False
     if node.held & ~node.applied & world.long_transaction:
         has_begun = durations.begin_work(world, node, ActivityKind.APPLY, node.start_count)

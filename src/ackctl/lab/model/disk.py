@@ -98,6 +98,7 @@ def apply_in_batches(world: World, name: str) -> bool:
     if not (node.is_unsynced and database.is_running(node)) or node.held == node.purged:
         return False
     node.held = node.purged = node.applied
+    node.unreadable = 0
     return True
 
 

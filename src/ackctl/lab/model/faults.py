@@ -1,7 +1,16 @@
 """What the environment can do to a cluster. Each function is an action."""
 
 from ackctl.lab.model import agent, controller, database
-from ackctl.lab.model.state import AGENT_DOWN, AGENT_UNREACHABLE, ISOLATED, PAUSED, Node, World, Write
+from ackctl.lab.model.state import (
+    AGENT_DOWN,
+    AGENT_UNREACHABLE,
+    ISOLATED,
+    PAUSED,
+    Node,
+    World,
+    Write,
+    convert_to_gtid_set,
+)
 from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
 from ackctl.protocol.observation import Exposure
 
@@ -68,6 +77,7 @@ def _truncate_disk(world: World, node: Node, retained: int) -> None:
     node.lost |= node.held & ~retained
     node.has_token, node.observed_commits = False, 0
     node.proven_commits &= retained
+    node.unreadable &= retained
     node.held, node.applied, node.purged = (
         node.held & retained,
         node.applied & retained,
@@ -108,7 +118,7 @@ def roll_back_log(world: World, name: str) -> bool:
     if isinstance(node.role, PrimaryRole) or not restore_old_disk(world, name, 2):
         return False
     node.has_token = has_token
-    if not node.observed_log & ~node.held:
+    if node.continuity and node.continuity.logged_set <= convert_to_gtid_set(world.origins, node.held):
         node.undetected_loss |= held & ~node.held
     return True
 

@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 
 from ackctl.config.spec import MAX_REPLICA_COUNT
-from ackctl.lab.model import commands, controller, database, disk, faults, liveness, restore, state
+from ackctl.lab.model import commands, controller, database, disk, faults, liveness, relay_log, restore, state
 from ackctl.lab.model.execution import Execution, TracedExecution, list_system_actions
 from ackctl.lab.model.state import Action
 from ackctl.protocol.disk import DiskPressure
@@ -19,6 +19,8 @@ FIRST_FULL_SIZE_SEED = 10**9
 """Schedules from this seed on have the durations in `model.durations`."""
 PURGING_SEED_INTERVAL = 5
 """In the schedules whose seed is a multiple of this, agents purge their logs and disks fill up."""
+RELAY_LOG_SEED_INTERVAL = 7
+"""In the schedules whose seed is a multiple of this, relay logs are damaged and discarded."""
 ROUND_DURATION = 0.002
 PERMANENT_CONDITIONS = (
     state.PAUSED,
@@ -62,6 +64,7 @@ class RandomSchedule:
             self.world.log_file_size = self.world.record.spec.get_max_log_size() // generator.choice(
                 (1, 3, 100)
             )
+        self._has_relay_log_faults = seed % RELAY_LOG_SEED_INTERVAL == 0
         self._sent_holds: list[LogHold] = []
         self._stored_records: list[ClusterRecord] = []
         self._sent_observations: list[Observation] = []
@@ -152,6 +155,9 @@ class RandomSchedule:
         for name, node in world.nodes.items():
             if node.is_gate_open and draw() < self._write_probability:
                 actions.insert(int(draw() ** 2 * len(actions)), (database.submit_write, (name,)))
+        if self._has_relay_log_faults and world.record.instances and draw() < 0.3:
+            fault = self._random.choice((relay_log.discard_relay_log, relay_log.damage_relay_log))
+            actions.insert(int(draw() * len(actions)), (fault, (self._choose_name(),)))
         self.execution.run_actions(actions)
         world.now += ROUND_DURATION
         if world.store and draw() < 0.5:

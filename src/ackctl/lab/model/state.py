@@ -16,6 +16,7 @@ from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Role, Vers
 from ackctl.protocol.disk import DiskPressure
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.log.continuity import LogContinuity
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.node.gate_policy import Closed, Open
 from ackctl.protocol.observation import CloneProgress, Exposure, Observation
@@ -94,10 +95,7 @@ class Node(Struct):
     has_had_data: bool = False
     exposure: Exposure | None = None
     released_at: Version | None = None
-    predecessors: tuple[str, ...] = ()
-    observed_incarnation: str | None = None
-    observed_log: int = 0
-    """What the log of `observed_incarnation` had at the agent's last report."""
+    continuity: LogContinuity | None = None
     observed_commits: int = 0
     """The commits with acks that the agent has reported since the last reboot."""
     lost_commits: int = 0
@@ -112,12 +110,18 @@ class Node(Struct):
     held: int = 0
     applied: int = 0
     purged: int = 0
+    relay_log_base: int = 0
+    """What it had applied when its relay log was last discarded."""
+    unreadable: int = 0
+    """The part of `held` that a damaged relay log cannot deliver."""
+    unobserved_discard: int = 0
+    """What its relay log has lost since the agent's last status."""
     disk_pressure: DiskPressure = DiskPressure.NONE
     is_corrupt: bool = False
     """The rows differ from what the GTID sets imply."""
     is_unsynced: bool = False
     has_token: bool = False
-    """No reboot or restore has changed the token of `observed_incarnation`."""
+    """No reboot or restore has changed the token of `continuity`."""
     crashed_primary: str | None = None
     """The incarnation that has ended as a primary, until the next recovery."""
     prepared: int = 0

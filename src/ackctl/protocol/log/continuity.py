@@ -68,6 +68,12 @@ def update_continuity(continuity: LogContinuity, status: EngineStatus, now: floa
     )
 
 
+def expect_discard(continuity: LogContinuity, unapplied_set: GtidSet) -> LogContinuity:
+    """The agent itself discards the relay log, with the receiver stopped, so the loss is known."""
+    discarded_set = continuity.discarded_set | unapplied_set
+    return replace(continuity, discarded_set=discarded_set, relay_log_set=EMPTY_GTID_SET)
+
+
 def bound_unknown_loss(continuity: LogContinuity, source_set: GtidSet) -> LogContinuity:
     """`source_set` is what the source held at any time after the discard."""
     discarded_set = continuity.discarded_set | (source_set - continuity.logged_set)

@@ -1,0 +1,116 @@
+"""Relay logs that are discarded or damaged, and a mutant of each decision in `protocol.log.continuity`."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.lab.model import agent, controller, database, faults, liveness, relay_log
+from ackctl.lab.model.execution import Execution
+from ackctl.lab.model.state import ISOLATED, ViolationError
+from ackctl.protocol.log import continuity
+from ackctl.protocol.reasons import FailoverUnsafe
+from tests.model.test_restarted_ackers import commit_write
+
+UPDATE_CONTINUITY = continuity.update_continuity
+
+
+def keep_continuity(previous, *_):
+    return previous
+
+
+def ignore_unknown_loss(*arguments):
+    return replace(UPDATE_CONTINUITY(*arguments), has_unknown_loss=False)
+
+
+def discard_unobserved_write():
+    """The agent of db-2, the only acker, reads one status after the discard, and then the primary is lost."""
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    assert relay_log.discard_relay_log(world, "db-2")
+    agent.supervise_instance(world, "db-2")
+    return fail_over(world)
+
+
+def discard_observed_write():
+    """The receiver is disconnected, so the agent can ask no source about the loss."""
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    controller.send_report(world, "db-2", 0)
+    faults.add_condition(world, "db-1", ISOLATED)
+    assert relay_log.discard_relay_log(world, "db-2")
+    agent.supervise_instance(world, "db-2")
+    faults.kill_process(world, "db-2")
+    return fail_over(world)
+
+
+def discard_damaged_write():
+    """The agent discards the relay log before it has reported the write."""
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    assert relay_log.damage_relay_log(world, "db-2")
+    agent.supervise_instance(world, "db-2")
+    assert not world.nodes["db-2"].unreadable
+    return fail_over(world)
+
+
+def fail_over(world):
+    faults.partition_host(world, "db-1")
+    liveness.run_until_idle(Execution(world))
+    return world
+
+
+@pytest.mark.parametrize("run", [discard_unobserved_write, discard_observed_write, discard_damaged_write])
+def test_failover_is_blocked_after_the_only_acker_has_discarded_a_write(run):
+    assert isinstance(run().controllers[0].outcome.reason, FailoverUnsafe)
+
+
+@pytest.mark.parametrize(
+    ("run", "name", "mutant"),
+    [
+        (discard_unobserved_write, "update_continuity", ignore_unknown_loss),
+        (
+            discard_unobserved_write,
+            "bound_unknown_loss",
+            lambda previous, _: replace(previous, has_unknown_loss=False),
+        ),
+        (discard_unobserved_write, "needs_restart", lambda *_: False),
+        (discard_observed_write, "update_continuity", keep_continuity),
+        (
+            discard_observed_write,
+            "find_predecessors",
+            lambda previous, *_: (previous.incarnation,) if previous else (),
+        ),
+        (discard_damaged_write, "needs_restart", lambda *_: False),
+    ],
+)
+def test_mutant_loses_the_discarded_write(run, name, mutant):
+    liveness.create_ready_world(1, 1, 1)  # The cached world must not come from the mutant.
+    with (
+        mock.patch.object(continuity, name, mutant),
+        pytest.raises(ViolationError, match="^(promise 1|invariant): "),
+    ):
+        liveness.check_completion(Execution(run()))
+
+
+@pytest.mark.parametrize("fault", [relay_log.discard_relay_log, relay_log.damage_relay_log])
+def test_replica_that_has_received_the_write_again_is_promoted(fault):
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    assert fault(world, "db-2")
+    assert liveness.check_completion(Execution(world)) == "ready"
+    assert world.record.last_instance_number == 2
+    assert fail_over(world).record.primary.incarnation == "db-2-run1"
+
+
+@pytest.mark.parametrize("is_mutant", [False, True])
+def test_damaged_relay_log_of_a_fenced_replica_stays_as_evidence(is_mutant):
+    world = liveness.create_ready_world(2, 1, 1)
+    commit_write(world, "db-2", "db-3")
+    database.apply_transactions(world, "db-3")
+    assert relay_log.damage_relay_log(world, "db-2")
+    mutant = mock.Mock(side_effect=lambda status, _: status.is_relay_log_damaged)
+    decide = mutant if is_mutant else continuity.should_discard_relay_log
+    with mock.patch.object(continuity, "should_discard_relay_log", decide):
+        fail_over(world)
+    assert world.record.primary.instance == ("db-1" if is_mutant else "db-3")
