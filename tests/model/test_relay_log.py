@@ -8,15 +8,20 @@ from msgspec.structs import replace
 from ackctl.lab.model import agent, controller, database, faults, liveness, relay_log
 from ackctl.lab.model.execution import Execution
 from ackctl.lab.model.state import ISOLATED, ViolationError
+from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.log import continuity
 from ackctl.protocol.reasons import FailoverUnsafe
 from tests.model.test_restarted_ackers import commit_write
 
-UPDATE_CONTINUITY = continuity.update_continuity
+UPDATE_CONTINUITY, FIND_PREDECESSORS = continuity.update_continuity, continuity.find_predecessors
 
 
-def keep_continuity(previous, *_):
-    return previous
+def ignore_relay_log(previous, token_identity, held_set, _):
+    return FIND_PREDECESSORS(previous, token_identity, held_set, held_set)
+
+
+def ignore_every_loss(*arguments):
+    return replace(ignore_unknown_loss(*arguments), discarded_set=EMPTY_GTID_SET)
 
 
 def ignore_unknown_loss(*arguments):
@@ -29,6 +34,14 @@ def discard_unobserved_write():
     commit_write(world, "db-2")
     assert relay_log.discard_relay_log(world, "db-2")
     agent.supervise_instance(world, "db-2")
+    return fail_over(world)
+
+
+def discard_write_and_restart():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    assert relay_log.discard_relay_log(world, "db-2")
+    faults.kill_process(world, "db-2")
     return fail_over(world)
 
 
@@ -60,7 +73,10 @@ def fail_over(world):
     return world
 
 
-@pytest.mark.parametrize("run", [discard_unobserved_write, discard_observed_write, discard_damaged_write])
+@pytest.mark.parametrize(
+    "run",
+    [discard_unobserved_write, discard_write_and_restart, discard_observed_write, discard_damaged_write],
+)
 def test_failover_is_blocked_after_the_only_acker_has_discarded_a_write(run):
     assert isinstance(run().controllers[0].outcome.reason, FailoverUnsafe)
 
@@ -75,12 +91,13 @@ def test_failover_is_blocked_after_the_only_acker_has_discarded_a_write(run):
             lambda previous, _: replace(previous, has_unknown_loss=False),
         ),
         (discard_unobserved_write, "needs_restart", lambda *_: False),
-        (discard_observed_write, "update_continuity", keep_continuity),
+        (discard_observed_write, "update_continuity", ignore_every_loss),
         (
             discard_observed_write,
             "find_predecessors",
             lambda previous, *_: (previous.incarnation,) if previous else (),
         ),
+        (discard_write_and_restart, "find_predecessors", ignore_relay_log),
         (discard_damaged_write, "needs_restart", lambda *_: False),
     ],
 )
@@ -88,7 +105,7 @@ def test_mutant_loses_the_discarded_write(run, name, mutant):
     liveness.create_ready_world(1, 1, 1)  # The cached world must not come from the mutant.
     with (
         mock.patch.object(continuity, name, mutant),
-        pytest.raises(ViolationError, match="^(promise 1|invariant): "),
+        pytest.raises(ViolationError, match=r"^(promise 1|invariant): "),
     ):
         liveness.check_completion(Execution(run()))
 
@@ -114,3 +131,23 @@ def test_damaged_relay_log_of_a_fenced_replica_stays_as_evidence(is_mutant):
     with mock.patch.object(continuity, "should_discard_relay_log", decide):
         fail_over(world)
     assert world.record.primary.instance == ("db-1" if is_mutant else "db-3")
+
+
+@pytest.mark.parametrize(
+    ("lose_writes", "restart"),
+    [(faults.roll_back_log, faults.kill_process), (faults.cut_power, faults.cut_power)],
+    ids=["rollback", "power loss"],
+)
+def test_loss_of_unobserved_acks_leaves_no_evidence_without_the_primary(lose_writes, restart):
+    """docs/limits.md depends on this: no decision can be right for both worlds."""
+    worlds = damaged, intact = [liveness.create_ready_world(1, 1, 1) for _ in range(2)]
+    for _ in range(2):
+        commit_write(damaged, "db-2")
+        commit_write(intact)
+    assert lose_writes(damaged, "db-2") and restart(intact, "db-2")
+    assert len(damaged.acknowledged_writes) == len(intact.acknowledged_writes) + 2
+    for world in worlds:
+        fail_over(world)
+    assert damaged.record == intact.record
+    assert damaged.controllers[0] == intact.controllers[0]
+    assert damaged.nodes["db-2"].continuity == intact.nodes["db-2"].continuity

@@ -91,3 +91,23 @@ def test_relay_log_that_is_discarded_while_the_agent_is_down_counts_only_once_it
                 )
             )
             assert status.primary == primary and len(scenario.get_events("relay_log_discarded")) == 2
+
+
+def test_replica_that_restarts_after_an_unobserved_discard_of_its_relay_log_does_not_count(start_scenario):
+    with start_scenario(replicas=1, host_count=2) as scenario:
+        primary, (acker,) = scenario.primary, scenario.replicas
+        with scenario.inject(faults.Kill(f"agent:{acker}")):
+            # The replica applies all that its agent has seen, so only unobserved transactions are lost.
+            scenario.wait_for_writes(100)
+            scenario.run_as_root(acker, "STOP REPLICA SQL_THREAD")
+            scenario.wait_for_writes(100)
+            outage = scenario.inject(faults.Kill(f"host:{primary}"))
+            # The checker samples the acker's set after a success, so the set must outlast the last one.
+            assert_throughout(1, lambda: scenario.run_as_root(acker, "SHOW REPLICA STATUS"))
+            scenario.run_as_root(acker, "STOP REPLICA; RESET REPLICA")
+            scenario.inject(faults.Kill(acker))
+        with outage:
+            status = scenario.wait_for_status(
+                lambda status: "restarted, and may have lost" in status.reason or status.primary == acker
+            )
+            assert status.primary == primary

@@ -70,6 +70,7 @@ def test_primary_with_a_compressed_tail_rejoins(start_scenario):
         wait_for_rejoin(scenario, scenario.primary)
         export = Path(event.message.rpartition(" ")[2]).read_text()
         assert "compression_type=ZSTD" in export and export.count("INSERT INTO `app`.`single_write`") == 1
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)
 
 
 def test_replica_that_has_applied_unacknowledged_markers_is_not_errant(start_scenario):

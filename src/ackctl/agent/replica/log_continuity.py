@@ -16,9 +16,13 @@ def _read_token_identity(token_path: Path) -> str:
 
 
 def continue_log(
-    previous: LogContinuity | None, incarnation: str, data_directory: Path, held_set: GtidSet = EMPTY_GTID_SET
+    previous: LogContinuity | None,
+    incarnation: str,
+    data_directory: Path,
+    held_set: GtidSet = EMPTY_GTID_SET,
+    relay_log_set: GtidSet = EMPTY_GTID_SET,
 ) -> LogContinuity:
-    """Renew the token for `incarnation`, which holds `held_set`."""
+    """Renew the token for `incarnation`, whose first status has these sets."""
     token_path = data_directory / TOKEN_FILE_NAME
     found_identity = new_identity = ""
     with contextlib.suppress(OSError):
@@ -26,4 +30,5 @@ def continue_log(
     with contextlib.suppress(OSError):
         token_path.touch()
         new_identity = _read_token_identity(token_path)
-    return LogContinuity(incarnation, find_predecessors(previous, found_identity, held_set), new_identity)
+    predecessors = find_predecessors(previous, found_identity, held_set, relay_log_set)
+    return LogContinuity(incarnation, predecessors, new_identity)

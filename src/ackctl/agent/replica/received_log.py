@@ -35,7 +35,9 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     previous = instance.position_file.current.continuity
     if previous is None or previous.incarnation != status.incarnation:
         directory = instance.engine.context.data_directory
-        previous = continue_log(previous, status.incarnation, directory, status.held_set)
+        previous = continue_log(
+            previous, status.incarnation, directory, status.held_set, status.relay_log_set
+        )
     continuity = update_continuity(previous, status, read_uptime())
     instance.position_file.save(continuity=continuity)
     if instance.state_file.current.log_continuity:

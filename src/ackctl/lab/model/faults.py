@@ -78,6 +78,7 @@ def _truncate_disk(world: World, node: Node, retained: int) -> None:
     node.has_token, node.observed_commits = False, 0
     node.proven_commits &= retained
     node.unreadable &= retained
+    node.relay_log_base &= retained
     node.held, node.applied, node.purged = (
         node.held & retained,
         node.applied & retained,

@@ -39,12 +39,12 @@ def _read_status(world: World, node: Node) -> EngineStatus:
 
 def continue_log(world: World, node: Node) -> None:
     """Call when an incarnation starts."""
-    held_set = convert_to_gtid_set(world.origins, node.held)
-    predecessors = continuity.find_predecessors(node.continuity, TOKEN_IDENTITY * node.has_token, held_set)
-    if predecessors:
-        node.undetected_loss |= node.unobserved_discard & ~node.held
+    status = _read_status(world, node)
+    predecessors = continuity.find_predecessors(
+        node.continuity, TOKEN_IDENTITY * node.has_token, status.held_set, status.relay_log_set
+    )
     node.continuity = LogContinuity(str(node.incarnation), predecessors, TOKEN_IDENTITY)
-    node.has_token, node.unobserved_discard, node.relay_log_base = True, 0, 0
+    node.has_token = True
     store_position(world, node)
 
 
@@ -52,14 +52,14 @@ def store_position(world: World, node: Node) -> None:
     """Call with each status that the agent reads."""
     if node.continuity and database.is_running(node):
         node.continuity = continuity.update_continuity(node.continuity, _read_status(world, node), 0.0)
-        node.unobserved_discard = 0
+        node.is_discard_unobserved = False
         if isinstance(node.role, PrimaryRole):
             node.observed_commits = node.applied & ~node.released
 
 
 def awaits_status(node: Node) -> bool:
     """The agent compares each status with the previous one before it reports it."""
-    return bool(node.unobserved_discard) and database.is_running(node)
+    return node.is_discard_unobserved and database.is_running(node)
 
 
 def repair_relay_log(world: World, node: Node) -> bool:
@@ -124,6 +124,6 @@ def discard_relay_log(world: World, name: str) -> bool:
     if node.continuity is None or (node.relay_log_base and not node.continuity.relay_log_set):
         return False
     if backlog := _fail_backlog(world, node):
-        node.unobserved_discard |= backlog
+        node.is_discard_unobserved = True
         _drop_backlog(node)
     return bool(backlog)

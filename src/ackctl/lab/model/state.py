@@ -114,8 +114,8 @@ class Node(Struct):
     """What it had applied when its relay log was last discarded."""
     unreadable: int = 0
     """The part of `held` that a damaged relay log cannot deliver."""
-    unobserved_discard: int = 0
-    """What its relay log has lost since the agent's last status."""
+    is_discard_unobserved: bool = False
+    """Its relay log was discarded after the agent's last status."""
     disk_pressure: DiskPressure = DiskPressure.NONE
     is_corrupt: bool = False
     """The rows differ from what the GTID sets imply."""

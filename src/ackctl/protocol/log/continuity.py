@@ -43,12 +43,13 @@ class LogContinuity(Struct, frozen=True):
 
 
 def find_predecessors(
-    previous: LogContinuity | None, token_identity: str, held_set: GtidSet
+    previous: LogContinuity | None, token_identity: str, held_set: GtidSet, relay_log_set: GtidSet
 ) -> tuple[str, ...]:
-    """`token_identity` and `held_set` are what a new incarnation has at its first observation."""
+    """`token_identity` and the sets are what a new incarnation has at its first observation."""
     if previous is None or not token_identity or token_identity != previous.token_identity:
         return ()
-    if previous.has_loss or previous.is_outdated or not previous.logged_set <= held_set:
+    is_intact = previous.logged_set <= held_set and previous.relay_log_set <= relay_log_set
+    if previous.has_loss or previous.is_outdated or not is_intact:
         return ()
     return (*previous.predecessors, previous.incarnation)[-MAX_PREDECESSOR_COUNT:]
 

@@ -24,7 +24,7 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     applied_set: GtidSet
     purged_set: GtidSet
     relay_log_set: GtidSet = EMPTY_GTID_SET
-    """What the receiver has written since the relay log was last discarded. A purge leaves it."""
+    """What the receiver has written since the relay log was last discarded. A purge or restart keeps it."""
     no_op_set: GtidSet = EMPTY_GTID_SET
     """The transactions that the instance has logged as a replica and that change no data."""
     data_size: int
