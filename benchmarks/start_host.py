@@ -13,10 +13,12 @@ from pathlib import Path
 import msgspec
 import tomli_w
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from ackctl.lab.local.mysql import ensure_application_account, get_bootstrap_path
 from ackctl.lab.tools import find_program
-from ackctl.transport.authority import create_authority, issue_certificate
+from ackctl.transport.authority import AUTHORITY_NAME, issue_certificate
+from ackctl.transport.certificates import encode_key, sign_authority
 from ackctl.transport.files import write_private_file
 
 SECRET_VARIABLE = "ACKCTL_BENCHMARK_SECRET"
@@ -28,7 +30,13 @@ def write_settings(directory: Path, host: str, controller_host: str, secret: str
     def derive_secret(purpose: str) -> str:
         return hmac.digest(secret.encode(), purpose.encode(), "sha256").hex()[:48]
 
-    create_authority(directory, ec.derive_private_key(int(derive_secret("authority"), 16), ec.SECP256R1()))
+    # `create_authority` chooses a random subject, which the other machines would not know.
+    key = ec.derive_private_key(int(derive_secret("authority"), 16), ec.SECP256R1())
+    write_private_file(directory / f"{AUTHORITY_NAME}.key", encode_key(key))
+    write_private_file(
+        directory / f"{AUTHORITY_NAME}.pem",
+        sign_authority("ackctl benchmark", key).public_bytes(Encoding.PEM),
+    )
     write_private_file(directory / "token", derive_secret("token"))
     write_private_file(directory / "mysql.password", derive_secret("mysql")[:30])
     account = ensure_application_account(directory)
