@@ -175,7 +175,17 @@ no lease. Only the proxy can prevent that. The options, of which only the last w
 | A Lua task that polls the servers' states | HAProxy 2.6 has no server events, and `get_stats` builds about 100 fields for each of 18 slots for each cluster. |
 | A second step in the successor's health check | Chosen. The agent names the deposed primaries in a header, a Lua service ends their sessions, and only then does the check pass. |
 
-An HAProxy process that a reload has replaced runs no checks, so its sessions are not covered.
+That step missed two kinds of session. A test with mock agents and HAProxy 2.6.12 shows both.
+
+**Sessions of a process that a reload has replaced.** It runs no checks, and keeps its sessions for hours. `hard-stop-after` would only
+shorten that, and would end running writes at each reload. The replaced process now asks the current one for the deposed primaries every 50 ms.
+While any process asks, a successor's check fails for 250 ms. This orders the two by time only, but both run on one host.
+
+**Sessions that had waited in the queue.** I expected the new test to pass without a reload, and it failed. `shut_sess`, and
+`shutdown sessions server` too, ended a session that was connected directly, and left one that a server had taken from the backend's queue when it
+came up. After any switchover or failover, a pool's connections are of that kind. They now wait in the queue of the placeholder server instead.
+The Lua step marks the primary as up and puts the placeholder into maintenance for an instant, so that `option redispatch` balances them
+like new connections. All of them are then ended. I did not measure the stall of a switchover again.
 
 ## Errors 2013 and 1184 in planned work
 

@@ -1,24 +1,103 @@
 -- Ends the sessions on a deposed primary. It is the last step of its successor's health check, so the
 -- successor gets no connection before that. A suspended mysqld would answer those sessions when it resumes.
+--
+-- A process that a reload has replaced keeps its sessions and runs no checks, so it polls the current one.
+
+local POLL_INTERVAL_MS = 50
+-- While a replaced process polls, a successor's check fails for this long.
+local PROPAGATION_DELAY_MS = 250
+local POLLER_TIMEOUT_MS = 1000
 
 -- By backend and server: the instance that last passed its check there.
 local instances = {}
+-- By name of a deposed primary: the time from which its successor's check may pass.
+local deadlines = {}
+local polled_at = 0
+
+local function get_time_ms()
+  local now = core.now()
+  return now.sec * 1000 + now.usec // 1000
+end
+
+local function end_sessions(backend, deposed_names, excluded_server)
+  for server, instance in pairs(instances[backend]) do
+    if server ~= excluded_server and deposed_names[instance] then
+      core.backends[backend].servers[server]:check_force_down()
+      core.backends[backend].servers[server]:shut_sess()
+      instances[backend][server] = nil
+    end
+  end
+end
+
+-- A server that enters maintenance redispatches its queue, so the primary must be up before that.
+local function admit_connections(backend, server)
+  local servers = core.backends[backend].servers
+  servers[server]:check_force_up()
+  if servers.queue and servers.queue:get_stats().qcur > 0 then
+    servers.queue:set_maint()
+    servers.queue:set_ready()
+  end
+end
+
+local function parse_names(text)
+  local names = {}
+  for name in text:gmatch("%S+") do
+    names[name] = true
+  end
+  return names
+end
 
 core.register_service("end_deposed_sessions", "http", function(request)
   local function get_header(name)
     return request.headers[name] and request.headers[name][0] or ""
   end
   local backend, server = get_header("x-haproxy-server-state"):match("name=([^/]+)/([^;]+)")
+  local deposed_names, now, status = parse_names(get_header("x-ackctl-deposed")), get_time_ms(), 200
   instances[backend] = instances[backend] or {}
   instances[backend][server] = get_header("x-ackctl-instance")
-  local deposed_names = " " .. get_header("x-ackctl-deposed") .. " "
-  for other_server, instance in pairs(instances[backend]) do
-    if other_server ~= server and instance ~= "" and deposed_names:find(" " .. instance .. " ", 1, true) then
-      core.backends[backend].servers[other_server]:check_force_down()
-      core.backends[backend].servers[other_server]:shut_sess()
-      instances[backend][other_server] = nil
+  end_sessions(backend, deposed_names, server)
+  for name in pairs(deposed_names) do
+    deadlines[name] = deadlines[name] or (now - polled_at < POLLER_TIMEOUT_MS and now + PROPAGATION_DELAY_MS or 0)
+    if now < deadlines[name] then
+      status = 503
     end
   end
+  if status == 200 then
+    admit_connections(backend, server)
+  end
+  request:set_status(status)
+  request:start_response()
+end)
+
+core.register_service("list_deposed_primaries", "http", function(request)
+  polled_at = get_time_ms()
   request:set_status(200)
   request:start_response()
+  for name in pairs(deadlines) do
+    request:send(name .. "\n")
+  end
+end)
+
+local function fetch_deposed_names()
+  local socket = core.tcp()
+  socket:settimeout(POLLER_TIMEOUT_MS / 1000)
+  local response = socket:connect(os.getenv("ACKCTL_CHECKS"))
+    and socket:send("GET /deposed HTTP/1.0\r\n\r\n")
+    and socket:receive("*a")
+  socket:close()
+  return parse_names(response and response:match("^HTTP/1%.%d 200 .-\r\n\r\n(.*)") or "")
+end
+
+core.register_task(function()
+  -- The process that this one replaces has had no time to poll yet.
+  polled_at = get_time_ms()
+  while true do
+    core.msleep(POLL_INTERVAL_MS)
+    if core.get_info().Stopping == 1 then
+      local deposed_names = fetch_deposed_names()
+      for backend in pairs(instances) do
+        end_sessions(backend, deposed_names)
+      end
+    end
+  end
 end)
