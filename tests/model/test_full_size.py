@@ -12,7 +12,7 @@ from ackctl.protocol.record_updates import update_instance
 from tests.model.test_regressions import run_until
 
 
-@pytest.mark.parametrize("seed", [1517001868, 1517079864, 1801032225])
+@pytest.mark.parametrize("seed", [1517001868, 1517079864, 1801032225, 1884158257])
 def test_seed_that_has_failed(seed):
     trace, is_passed = replay_seed(seed)
     assert is_passed, "\n".join(trace)

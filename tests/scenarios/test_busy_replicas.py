@@ -132,14 +132,8 @@ def test_failover_ends_the_locks_that_block_every_candidate(start_scenario):
         outage.heal()
 
 
-@pytest.mark.parametrize(
-    ("fault_type", "controller_fault_type"),
-    [
-        (faults.StallApplier, faults.Kill),
-        (faults.HoldReadLock, faults.Kill),
-        (faults.StallApplier, faults.Pause),
-    ],
-)
+@pytest.mark.parametrize("fault_type", [faults.StallApplier, faults.HoldReadLock])
+@pytest.mark.parametrize("controller_fault_type", [faults.Kill, faults.Pause])
 def test_failover_does_not_wait_for_the_blocked_replica_that_received_most(
     start_scenario, fault_type, controller_fault_type
 ):

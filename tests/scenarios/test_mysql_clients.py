@@ -82,6 +82,27 @@ def test_xa_transaction_cannot_commit_on_the_former_primary(start_scenario):
 
 @pytest.mark.mysql
 @pytest.mark.parametrize("engine", ["mysql"])
+def test_preparing_session_delays_a_switchover_only_until_its_xa_transaction_commits(start_scenario):
+    with start_scenario(replicas=2, ack_floor=1, host_count=3, drain_timeout="10m") as scenario:
+        target = scenario.replicas[0]
+
+        async def commit_during_switchover():
+            with contextlib.closing(await open_application_session(scenario)) as session:
+                await session.execute(
+                    "XA START 'a'; INSERT INTO app.single_write VALUES ('xa'); DO SLEEP(1.1); "
+                    "XA END 'a'; XA PREPARE 'a'"
+                )
+                await asyncio.to_thread(scenario.fleet.run_command, "switchover", CLUSTER, "--to", target)
+                await asyncio.to_thread(scenario.wait_for_status, lambda item: "of user app" in item.reason)
+                await asyncio.to_thread(scenario.run_as_root, scenario.primary, "XA COMMIT 'a'")
+                await asyncio.to_thread(scenario.wait_for_status, lambda item: item.primary == target)
+
+        asyncio.run(commit_during_switchover())
+        assert scenario.run_as_root(target, "SELECT 1 FROM app.single_write WHERE id = 'xa'")
+
+
+@pytest.mark.mysql
+@pytest.mark.parametrize("engine", ["mysql"])
 def test_abandoned_transaction_does_not_block_the_applier_of_the_former_primary(start_scenario):
     with start_scenario(replicas=2, ack_floor=1, host_count=3, drain_timeout="2s") as scenario:
         target, insert = scenario.replicas[0], "INSERT INTO app.single_write VALUES ('contended')"
