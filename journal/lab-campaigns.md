@@ -81,7 +81,7 @@ All seeds were new, and each campaign had an 8-core machine. The source of the t
 | Simulator | 4bb1b36 | 7320000 | 161 | 18 of 18 |
 | MySQL 8.4 | 4bb1b36 | 7321000, 7322000 | 95 | **11 of 12** |
 
-- **Seed 7310009 blocked, which is open.** The cluster had one replica. An ordered failover left unacknowledged commits on the old primary, and the new
+- **Seed 7310009 blocked**, and [now passes](election.md). The cluster had one replica. An ordered failover left unacknowledged commits on the old primary, and the new
   primary's disk was rolled back just after its promotion. The only copy with the checkpoint was then errant, so no promotion was provably safe.
   The status advised `failover --accept-data-loss`. In three runs that command promoted the rolled-back copy and lost 296 to 309 acknowledged writes.
   874c89b prefers an errant copy that holds the checkpoint, and three runs with it lost none.

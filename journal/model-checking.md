@@ -180,6 +180,6 @@ A primary that dies before its first transaction is replicated therefore fails o
 | With the durations of 2 TB | 20,000 (1874100000) | 60,000 (1884100000) | **1** |
 | `exhaustive --faults 1 --writes 1 --delays 0` | 22,411,479 states, in 5,568 CPU seconds | | 0 |
 
-Seed 1884158257 fails the liveness check at both commits, and is open. During a failover a replica logged a no-op, purged it and was promoted.
+Seed 1884158257 fails the liveness check at both commits, and [now passes](election.md). During a failover a replica logged a no-op, purged it and was promoted.
 The other replicas, and a clone of one of them, lacked that GTID and never connected. Each was replaced as `lost` after `replace_after`, until no host
 had a free slot. No write was lost.

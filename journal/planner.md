@@ -132,18 +132,38 @@ With a wrong `mysqld_path`, a new instance was replaced every 15 s, 21 times in 
 `resizing`. From the fourth failure in sequence the cluster is now `blocked`, and waits `replace_after` between
 attempts. It keeps the short delay while too few replicas ack, since another host may work.
 
+## Typed health, and a table of priorities
+
+An instance's health was English text, which the planner compared with `None`. "Not connected" therefore meant both a new replica that
+had yet to connect and one that had lost its source, and a growth whose replica needed over 3 s to connect showed `instance_unhealthy`. `HealthState`
+now separates `CONNECTING` from `DISCONNECTED`. Both start the timer of `replace_after`, so a replica that never connects is still replaced.
+The first fix changed only the cluster's reason. The status of a real failover still listed its new replica as `disconnected`, so the
+instance's state uses the same value now.
+
+The order of the operations was the order of the calls in one function. `planner/priorities.py` has it as a table, with the reason for each position.
+
+## Raising K beside a failed or an outpaced replica
+
+Rule 6 waited for every replica to apply a barrier. Two cases never met that, although the raise is safe in both. Its safety
+comes from the barrier at the new K, and the first barrier only protects latency.
+
+| Case | Wait | Now |
+|---|---|---|
+| A replica from before the resize has failed | `replace_after`, and then a clone | It is not awaited. K ready ackers are still required. |
+| A replica caught up in batches, and MySQL's applier then falls behind again | Until the load falls | It has to receive the barrier, because an ack needs only the receiver. It must have caught up once, and no lock or statement may hold its applier. |
+
 ## The resulting policy
 
 | Subject | Behavior |
 |---|---|
 | Write gate | The agent closes it, without a controller, when fewer than K ackers are connected, a commit has made no progress for `commit_timeout`, or the lease expires. Waiting writes end with an unknown outcome. It opens when a heartbeat commits. |
-| Failed acker | After 3 s, or at once if its process exited or the gate closed for lack of its acks. When the primary reports a closed gate, K falls to what can be met, down to `ack_floor`. It is restored when enough ackers have caught up and answer in time. |
+| Failed acker | After 3 s, or at once if its process exited or the gate closed for lack of its acks. When the primary reports a closed gate, it is denied, and K then falls to the number of working ackers, if that meets `ack_floor`. It is restored when enough ackers have caught up and answer in time. |
 | Acker that fails repeatedly | If it fails again before it confirms that it acks, the next attempts follow after 10, 60 and 300 s (`ack_retry_delayed`). It is then unhealthy until it restarts or is replaced. There is no delay while fewer than K ackers work. |
 | Caught up | The replica has applied a barrier, written after it attached, within `max_replica_lag` of the request. It stays so through a switchover, after which the former primary counts too. |
-| Failover starts | The primary's process exits, its log fails or stalls, the controller and the replicas have both lost it, or an operator orders it. The fences are lifted if the same incarnation returns first. |
+| Failover starts | The primary's process exits, its log fails or stalls, the controller and the replicas have both lost it, [too few replicas can replicate from it](election.md), or an operator orders it. The fences are lifted if the same incarnation returns first. |
 | Primary without an agent | It keeps committing, but fails its health checks. If the replicas' agents have lost that agent too, a failover starts after 9 s, provided that the replicas alone can meet rule 9 and `ack_floor`. |
 | K after a promotion | The last value that a barrier confirmed. A raise in progress is repeated afterward, except that K stays at a floor that it has reached (rule 12). |
 | Restarted primary | It is promoted again if the floor needs it. The failover waits for it up to 10 s if its host is silent, and for as long as its recovery progresses. |
 | Replacement | A replica that is errant, wiped or behind the purged log is rebuilt at once. One that is unhealthy is replaced after `replace_after`, or after 10 s if writes are stopped. A start or recovery that progresses is not unhealthy. Unless writes are stopped, the recipient of a clone also gets as long as that clone has run. |
 | No-op | A transaction that a replica logged and that changes no data. The record lists it, and every rule ignores it. |
-| Errant instance | It is never an acker or donor, and a candidate only for `--accept-data-loss` when no other copy is left. Its extra transactions are exported before it is stopped. |
+| Errant instance | It is never an acker or donor. It is a candidate only as [the primary that was just deposed](election.md), or for `--accept-data-loss`. Its extra transactions are exported before it is stopped. |
