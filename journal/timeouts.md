@@ -49,6 +49,10 @@ and `tests/protocol/test_timeouts.py` has their inequalities, each named by what
 requires a violation, so no value in the structure is unconstrained. All inequalities held at the existing values. I did not derive one value
 from another, because most relations have slack that a derivation would hide.
 
+A second pass over the constants of `protocol/`, the agent and the reconciler found five more with such a relation: the election's penalty for a
+rebuild, the preemption of locks, the gap that ends a log's continuity, the age of a long write, and the renewal of a controller's lease. Their
+six inequalities held too. The agent's `ROUTING_DELAY` depends on HAProxy's configuration, not on a value here, and stays beside its code.
+
 ## Open
 
 - The throttle's baseline is frozen while a clone runs. If load rises over 3 hours, the clone can stay at `MIN_SHARE`,

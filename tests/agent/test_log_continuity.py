@@ -9,8 +9,8 @@ from ackctl.agent.replica.log_continuity import continue_log
 from ackctl.agent.storage import position_file
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log.continuity import MAX_UNOBSERVED_DURATION
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.timeouts import TIMEOUTS
 from tests.support.agent_harness import REPLICA
 
 LOST_SET = GtidSet.parse("3e11fa47-71ca-11e1-9e33-c80aa9429562:1")
@@ -86,7 +86,7 @@ async def test_process_that_ended_during_a_long_absence_of_the_agent_is_not_cont
     first = agent.observations[REPLICA].incarnation
     await agent.stop_agent()
     agent.signal_process(REPLICA, signal.SIGKILL)
-    uptime = position_file.read_uptime() + MAX_UNOBSERVED_DURATION + 1
+    uptime = position_file.read_uptime() + TIMEOUTS.max_unobserved_duration + 1
     monkeypatch.setattr(position_file, "read_uptime", lambda: uptime)
     await agent.start_agent()
     assert (await wait_for_successor(agent, first)).continued_incarnations == ()

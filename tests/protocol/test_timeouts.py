@@ -54,6 +54,14 @@ def evaluate_inequalities(t):
         "an ordinary failover is never reported as blocked": t.fence + t.grant < t.failover,
         "a failover outlasts the stop of a connecting receiver": t.fence + t.replication < t.failover,
         "an operator sees the wait for a primary's host": t.failover < t.host_return,
+        "one late renewal does not cost a controller its shards": (
+            2 * t.controller_lease_renewal_interval < t.controller_lease
+        ),
+        "a failover to a ready replica ends no session": t.fence + t.grant <= t.lock_preemption,
+        "a lock is ended before its replica is passed over": t.lock_preemption < t.rebuild_penalty,
+        "a stuck candidate is passed over before the failover blocks": t.rebuild_penalty < t.failover,
+        "a restart of the agent keeps a log continuous": t.agent_return < t.max_unobserved_duration,
+        "a write that did not delay a switchover has time to end": t.long_write < t.running_write,
         "a switchover outlasts its wait for running writes": t.running_write < t.switchover,
     }
 

@@ -112,7 +112,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """It has applied such a barrier without fsyncs. With them it may be unable to follow the primary."""
     is_timing_recorded: bool = False
     is_unsynced: bool = False
-    """An earlier configuration had a relaxed role, and no flush is confirmed since."""
+    """An earlier configuration had `skips_fsync`, and no flush is confirmed since."""
     required_barrier: Version | None = None
     """The lowest barrier version that counts as evidence for this instance's next step."""
     unhealthy_since: float | None = None

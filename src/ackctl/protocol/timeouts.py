@@ -62,6 +62,7 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     """The default of the controller's `host_timeout`."""
     controller_lease: int = 3
     """The default of the controller's `lease_ttl`."""
+    controller_lease_renewal_interval: float = 0.5
     controller_probe: float = 4.0
     """While its primary's agent is lost, a replica serves only if a controller answers in this time."""
     recovery_deferral: float = 10.0
@@ -78,12 +79,20 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     """The wait for reachable replicas beyond the quorum. One that is passed over may need a rebuild."""
     failover: float = 5.0
     """After this long a failover reports `blocked`, or passes over a candidate that cannot apply."""
+    lock_preemption: float = 3.0
+    """A lock may block a fenced applier for this long."""
+    rebuild_penalty: float = 4.5
+    """An election accepts this long without writes to avoid the rebuild of one replica."""
+    max_unobserved_duration: float = 30.0
+    """A process that has ended in a longer gap between its agent's observations counts as a failed copy."""
     host_return: float = 10.0
     """The wait for a needed primary whose host does not answer. Its recovery has no time limit."""
     urgent_replacement: float = 10.0
     """Takes the role of `replace_after` while writes are stopped."""
 
     # Switchover
+    long_write: float = 1.0
+    """A switchover does not begin while a write is this old."""
     running_write: float = 1.25
     """A planned change to read-only waits this long for running writes. New writes are queued meanwhile."""
     switchover: float = 5.0

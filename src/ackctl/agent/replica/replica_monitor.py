@@ -24,8 +24,6 @@ MAX_UNVERIFIED_LAG = 0.5
 """A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
 MIN_BATCHED_BACKLOG_COUNT = 2000
 """Received transactions. The engine's applier finishes fewer before batches could start."""
-LOCK_PREEMPTION_DELAY = 3.0
-"""Seconds for which a lock may block a fenced applier. A failover to a ready replica takes less."""
 
 
 class ReplicaMonitor:
@@ -97,7 +95,7 @@ class ReplicaMonitor:
         sample = status.activities.get(ActivityKind.APPLY)
         if role.source or sample is None or sample.blocker is None:
             self._unblocked_at = now
-        elif now - self._unblocked_at >= LOCK_PREEMPTION_DELAY:
+        elif now - self._unblocked_at >= TIMEOUTS.lock_preemption:
             await end_blocking_sessions(self._instance, f"the fenced applier ({sample.blocker})")
 
     async def _measure_clock_offset(self, source: Peer) -> None:

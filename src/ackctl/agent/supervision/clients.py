@@ -7,8 +7,8 @@ from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import ClientSession
 from ackctl.protocol.configuration import Preparation, PreparationKind, ReplicaRole, Role
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.timeouts import TIMEOUTS
 
-LONG_WRITE_DURATION = 1.0
 ROUTING_DELAY = 1.0
 """Seconds for which a load balancer may send new connections after the health check has begun to fail."""
 HEALTH_CHECK_MAX_AGE = 10.0
@@ -25,7 +25,7 @@ def _find_demotion_blocker(sessions: list[ClientSession]) -> str | None:
             for session in sessions
             if session.holds_backup_lock
             or session.may_run_schema_change
-            or (session.is_writing and session.duration >= LONG_WRITE_DURATION)
+            or (session.is_writing and session.duration >= TIMEOUTS.long_write)
         ]
     )
 

@@ -16,10 +16,10 @@ import structlog
 
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import CONTROLLER_PREFIX, StoredController, create_put
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.store.interface import LeaseExpiredError, StoreError
 
 SHARD_COUNT = 1024
-RENEWAL_INTERVAL = 0.5
 
 logger = structlog.get_logger()
 
@@ -76,7 +76,7 @@ class Membership:
                 continue
             except (StoreError, TimeoutError) as error:
                 logger.warning("lease renewal failed", error=repr(error))
-            await asyncio.sleep(RENEWAL_INTERVAL)
+            await asyncio.sleep(TIMEOUTS.controller_lease_renewal_interval)
 
     async def revoke_lease(self) -> None:
         if self._lease_id is not None:

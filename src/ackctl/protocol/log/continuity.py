@@ -12,10 +12,9 @@ from msgspec.structs import replace
 from ackctl.protocol.configuration import Configuration, ReplicaRole, Role
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.timeouts import TIMEOUTS
 
 MAX_PREDECESSOR_COUNT = 8
-MAX_UNOBSERVED_DURATION = 30.0
-"""It covers a restart of the agent. A process that has ended in a longer gap counts as a failed copy."""
 
 
 class LogContinuity(Struct, frozen=True):
@@ -83,7 +82,7 @@ def bound_unknown_loss(continuity: LogContinuity, source_set: GtidSet) -> LogCon
 
 def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
     """Call when the agent starts, and when it finds that the process has ended."""
-    is_outdated = now - continuity.observed_at > MAX_UNOBSERVED_DURATION
+    is_outdated = now - continuity.observed_at > TIMEOUTS.max_unobserved_duration
     return replace(continuity, is_outdated=True) if is_outdated else continuity
 
 

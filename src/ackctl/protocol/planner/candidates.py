@@ -7,12 +7,11 @@ from typing import NamedTuple
 from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.versions import is_older
 from ackctl.protocol.view import ClusterView
 
-REBUILD_PENALTY = 4.5
-"""Seconds without writes that are accepted to avoid the rebuild of a replica that is ahead."""
-NEWER_SERIES_PENALTY = 2 * REBUILD_PENALTY
+NEWER_SERIES_PENALTY = 2 * TIMEOUTS.rebuild_penalty
 """An older replica may be unable to follow a newer primary, and its host cannot clone one."""
 
 
@@ -71,7 +70,7 @@ def _estimate_apply_time(evidence: Observation, elapsed: float) -> float:
     backlog_count = len(evidence.held_set - evidence.applied_set)
     if not backlog_count:
         return 0.0
-    if evidence.is_applier_failed and elapsed >= REBUILD_PENALTY:
+    if evidence.is_applier_failed and elapsed >= TIMEOUTS.rebuild_penalty:
         return math.inf
     return min(max(elapsed, 0.0), backlog_count / evidence.apply_rate if evidence.apply_rate else math.inf)
 
@@ -95,4 +94,4 @@ def _estimate_rebuild_cost(
     )
     needs_clone = not meets_floor(view, candidate, usable_replicas)
     clone_time = successor.data_size / view.record.spec.max_clone_rate if needs_clone else 0.0
-    return REBUILD_PENALTY * (len(others) - len(followers)) + clone_time
+    return TIMEOUTS.rebuild_penalty * (len(others) - len(followers)) + clone_time

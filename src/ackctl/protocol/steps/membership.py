@@ -126,7 +126,7 @@ class UpdateCloneStall(Step, frozen=True):
         return f"{'start' if self.is_stalled else 'stop'} the stall timer of the clone of {self.instance}"
 
 
-def _release_donor(record: ClusterRecord, recipient: str, now: float) -> ClusterRecord:
+def _abandon_clone_at_donor(record: ClusterRecord, recipient: str, now: float) -> ClusterRecord:
     order = record.instances[recipient].clone_order
     donor = record.instances.get(order.donor.instance) if order else None
     other_orders = (item.clone_order for item in record.instances.values() if item.name != recipient)
@@ -146,7 +146,7 @@ class FailClone(Step, frozen=True):
     copied_bytes: int = 0
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = _release_donor(record, self.instance, now)
+        record = _abandon_clone_at_donor(record, self.instance, now)
         recipient = record.instances[self.instance]
         failed_donors, partial_copy = (*recipient.failed_donors, self.donor), recipient.partial_copy
         if self.copied_bytes > (partial_copy.copied_bytes * MIN_PROGRESS_FACTOR if partial_copy else 0):
@@ -285,7 +285,7 @@ class DiscardInstance(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = _release_donor(record, self.instance, now)
+        record = _abandon_clone_at_donor(record, self.instance, now)
         return record_updates.configure_instance(
             record, self.instance, lifecycle=Lifecycle.DELETED, provisioning=None
         )

@@ -46,8 +46,8 @@ def _order_tail_cut(record: ClusterRecord, checkpoint: GtidSet) -> ClusterRecord
     if primary is None or failover is None or failover.accepts_data_loss:
         return record
     instance = record.instances[primary.instance]
-    is_released = record.primary_role is None and instance.configuration.tail_order != HoldTail()
-    if is_released or instance.member != primary:
+    may_be_committed = record.primary_role is None and instance.configuration.tail_order != HoldTail()
+    if may_be_committed or instance.member != primary:
         return record
     order = CutTail.from_checkpoint(primary.incarnation, checkpoint)
     return record_updates.configure_instance(record, primary.instance, tail_order=order)

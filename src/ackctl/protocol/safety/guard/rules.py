@@ -195,7 +195,7 @@ def _check_no_ops(view: ClusterEvidence, after: ClusterRecord) -> None:
 
 
 def _check_syncs(view: ClusterEvidence, after: ClusterRecord) -> None:
-    """Rule 14: from a relaxed role until a confirmed flush, an instance does not count as a copy."""
+    """Rule 14: from `skips_fsync` until a confirmed flush, an instance does not count as a copy."""
     for name, old in view.record.instances.items():
         new = after.instances.get(name, old)
         if old.is_durable and new.is_durable:
