@@ -76,6 +76,7 @@ class Variant:
 
 VARIANTS = {
     "batches": Variant(ApplierMode.BATCHES),
+    "batches_untuned": Variant(ApplierMode.BATCHES, has_backlog_tuning=False),
     "ordered_64": Variant(),
     "unordered_8": Variant(worker_count=8, preserves_order=False),
     "unordered_64": Variant(preserves_order=False),

@@ -28,10 +28,11 @@ REPORT_INTERVAL = 0.1
 _SETUP_STATEMENTS = f"""
     SET SESSION sql_log_bin = OFF, rbr_exec_mode = STRICT, transaction_isolation = 'READ-COMMITTED',
         transaction_read_only = OFF, completion_type = NO_CHAIN, sql_select_limit = 1, max_execution_time = 0,
-        foreign_key_checks = ON, unique_checks = ON, wait_timeout = 86400;
+        foreign_key_checks = ON, unique_checks = ON, wait_timeout = 86400, character_set_client = binary;
     SELECT GET_LOCK('{LOCK_NAME}', 0) AS is_locked, @@server_uuid AS server_uuid,
         @@max_allowed_packet AS packet_size, @@global.gtid_executed AS gtid_executed
 """
+"""All queries are ASCII. With a binary character set the server neither decodes nor converts their text."""
 
 
 def send_report(report: Report) -> None:
