@@ -123,6 +123,18 @@ async def test_drain_ends_readers_and_spares_backups(mysql_cluster):
     async with replica.open_app_session() as monitor:
         await replica.engine.set_draining(is_draining=True)
         assert await monitor.read_value("SELECT @custom") == 1
+    await replica.execute_as_root(
+        "SET sql_log_bin = 0; REVOKE PROCESS ON *.* FROM app; GRANT SELECT ON *.* TO app; "
+        "CREATE ROLE backups, operations; GRANT RELOAD ON *.* TO backups; GRANT backups TO operations"
+    )
+    await replica.engine.set_draining(is_draining=True)
+    with pytest.raises((EngineError, MySQLError)):
+        await replica.read_row("key")
+    await replica.execute_as_root("SET sql_log_bin = 0; GRANT operations TO app")
+    await replica.engine.set_draining(is_draining=True)
+    async with replica.open_app_session() as backup:
+        await replica.engine.set_draining(is_draining=True)
+        await backup.execute("TABLE items")
     await replica.engine.set_draining(is_draining=False)
     assert await replica.execute_as_root("SELECT @@init_connect") == "SET @custom = 1"
 

@@ -5,17 +5,17 @@ import time
 from ackctl.engines.mysql.clients.locks import list_explicit_lock_holders
 from ackctl.engines.mysql.connection.sessions import Session
 
-_REFUSAL = (
-    "SET /* ackctl: draining */ @ackctl_draining = (SELECT 1 UNION SELECT 2 WHERE NOT EXISTS (SELECT 1 "
-    "FROM information_schema.user_privileges WHERE privilege_type IN ('PROCESS', 'RELOAD')));"
-)
-"""As a prefix of init_connect, it fails for a reader. The server skips it for CONNECTION_ADMIN and SUPER."""
-
-OPERATOR_USERS_QUERY = (
-    "SELECT user FROM (SELECT user FROM mysql.user WHERE 'Y' IN (process_priv, reload_priv, super_priv) "
-    "UNION SELECT user FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN') AS operators"
-)
-"""Without the derived table, the server would run the UNION once for each session."""
+_REFUSAL_PREFIX = "SET /* ackctl: draining */"
+_OPERATORS_QUERY = """
+    WITH RECURSIVE operators (user, host) AS (
+        SELECT user, host FROM mysql.user WHERE 'Y' IN (process_priv, reload_priv, super_priv)
+        UNION SELECT user, host FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN'
+        UNION SELECT to_user, to_host FROM mysql.role_edges
+            JOIN operators ON (from_user, from_host) = (operators.user, operators.host))
+    SELECT user, host FROM operators
+"""
+"""The accounts of administrators, backups and monitoring, by their own privileges or those of their roles."""
+OPERATOR_USERS_QUERY = f"SELECT user FROM ({_OPERATORS_QUERY}) AS accounts"
 _READERS_QUERY = f"""
     SELECT processlist_id AS id
     FROM performance_schema.threads
@@ -29,11 +29,26 @@ _READERS_QUERY = f"""
 
 
 def is_draining(init_connect: str) -> bool:
-    return init_connect.startswith(_REFUSAL)
+    return init_connect.startswith(_REFUSAL_PREFIX)
 
 
 def remove_refusal(init_connect: str) -> str:
-    return init_connect.removeprefix(_REFUSAL)
+    return init_connect.partition(";")[2] if is_draining(init_connect) else init_connect
+
+
+async def _create_refusal(session: Session) -> str:
+    """Return a statement that fails for a reader. The server skips init_connect for CONNECTION_ADMIN."""
+    rows = await session.execute(
+        f"SELECT HEX(CONCAT(user, '@', host)) AS account FROM ({_OPERATORS_QUERY}) AS accounts ORDER BY 1"
+    )
+    accounts = ", ".join(f"'{row['account']}'" for row in rows)
+    # That table shows a grant at once, but none of a role. It can show other accounts too.
+    condition = (
+        f"HEX(CURRENT_USER()) NOT IN ({accounts}) AND NOT EXISTS (SELECT 1 "
+        "FROM information_schema.user_privileges WHERE privilege_type IN ('PROCESS', 'RELOAD') "
+        "AND BINARY REPLACE(grantee, CHAR(39 USING ascii), '') = CURRENT_USER())"
+    )
+    return f"{_REFUSAL_PREFIX} @ackctl_draining = (SELECT 1 UNION SELECT 2 WHERE {condition});"
 
 
 class ReaderDrain:
@@ -46,9 +61,9 @@ class ReaderDrain:
 
     async def set_draining(self, session: Session, *, is_enabled: bool) -> None:
         init_connect = await session.read_value("SELECT @@global.init_connect") or ""
-        if is_draining(init_connect) != is_enabled:
-            prefix = _REFUSAL if is_enabled else ""
-            await session.execute("SET GLOBAL init_connect = %s", prefix + remove_refusal(init_connect))
+        refusal = await _create_refusal(session) if is_enabled else ""
+        if (expected_value := refusal + remove_refusal(init_connect)) != init_connect:
+            await session.execute("SET GLOBAL init_connect = %s", expected_value)
         if not is_enabled:
             self._started_at, self._backup_session_ids = None, set()
             return
