@@ -1,14 +1,22 @@
 """`ackctl restart` under load."""
 
+import asyncio
+import contextlib
+from collections import Counter
+from uuid import uuid4
+
 import pytest
+from asyncmy.errors import MySQLError
 
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.tools import install_package
-from tests.support.scenario import CLUSTER
+from ackctl.transport.addresses import parse_address
+from tests.support.scenario import CLUSTER, SUCCESS
 
 mysql_only = pytest.mark.parametrize("engine", [pytest.param("mysql", marks=pytest.mark.mysql)])
 DRAIN_TIMEOUT = "5s"
 """The idle connections of the load delay the restart of the former primary for this long."""
+READ_ONLY_ERROR = 1290
 OUTAGE_EVENT_KINDS = ("gate_closed", "start_failover", "degrade_ack_count", "lower_ack_count")
 
 
@@ -39,6 +47,37 @@ def test_restart_applies_pending_options_with_a_temporary_replica(start_scenario
             scenario.addresses, ()
         )
         assert_only_outage_is_one_switchover(scenario)
+
+
+@mysql_only
+def test_restart_closes_no_connection_that_a_client_has_opened_for_a_write(start_scenario):
+    with start_scenario(rate=50, drain_timeout=DRAIN_TIMEOUT) as scenario:
+        routed_name, outcomes = scenario.primary, Counter()
+
+        async def write_on_new_connections(restart):
+            while not restart.done():
+                with contextlib.suppress(MySQLError, OSError, RuntimeError):
+                    address = parse_address(scenario.addresses[routed_name])
+                    async with await scenario.connect_as_application(*address) as connection:
+                        await asyncio.sleep(0.15)
+                        try:
+                            await connection.query(f"INSERT INTO app.single_write VALUES ('{uuid4().hex}')")
+                            outcomes[SUCCESS] += 1
+                        except MySQLError as error:
+                            outcomes[error.args[0]] += 1
+
+        async def run_clients():
+            nonlocal routed_name
+            restart = scenario.executor.submit(scenario.fleet.run_command, "restart", CLUSTER, "--wait")
+            clients = asyncio.gather(*(write_on_new_connections(restart) for _ in range(16)))
+            while not restart.done():
+                routed_name = (await asyncio.to_thread(scenario.get_status)).primary or routed_name
+                await asyncio.sleep(0.2)
+            await clients
+            restart.result()
+
+        asyncio.run(run_clients())
+        assert outcomes.keys() - {READ_ONLY_ERROR} == {SUCCESS}
 
 
 @mysql_only

@@ -113,6 +113,9 @@ class ClientMonitor:
         is_routed = now - instance.routed_at < HEALTH_CHECK_MAX_AGE
         if is_routed and now - (instance.drain_started_at or now) < ROUTING_DELAY:
             return "load balancers to notice its failed health check"
+        if now - self._writable_at <= ROUTING_DELAY + WRITER_POLL_INTERVAL:
+            # `_writer_ids` is not complete yet, and the first statement of such a session is a write.
+            return "clients to notice the switchover"
         sessions = await instance.engine.list_client_sessions()
         idle_ids = {session.session_id for session in sessions if session.is_idle} - self._writer_ids
         operator_ids = {session.session_id for session in sessions if session.is_operator}
