@@ -197,7 +197,7 @@ async def test_long_path_works_and_a_bad_option_is_named(mysql_cluster, tmp_path
         data_directory=directory / "data", runtime_directory=directory / "run"
     )
     await instance.engine.stop()
-    settings = MysqlSettings({"no_such_option": "1"})
+    settings = MysqlSettings({"innodb_no_such_option": "1"})
     instance.engine = instance.engine_class(replace(instance.context, settings=settings))
-    with pytest.raises(EngineError, match="unknown variable 'no_such_option=1'"):
+    with pytest.raises(EngineError, match="unknown variable 'innodb_no_such_option=1'"):
         await instance.start_process()
