@@ -171,6 +171,7 @@ async def test_channel_that_requires_row_events_is_converted_without_a_loss(mysq
         ("--\nCREATE TABLE jobs (\n  repair DATE)", False),
         ("--\nFLUSH STATUS", True),
         ("BEGIN", False),
+        ("TRUNCATE TABLE `app`.`cache`", False),
     ],
 )
 def test_only_maintenance_statements_are_no_ops(statement, expected):

@@ -6,6 +6,7 @@ from ackctl.lab.model import agent, commands, controller, database, faults, live
 from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
 from ackctl.protocol.reasons import FailoverUnsafe
+from ackctl.protocol.steps import MarkErrant
 
 
 def run_until(world, predicate):
@@ -133,7 +134,20 @@ def test_recovery_keeps_the_writes_of_a_replica_that_left_the_allow_list():
     world = liveness.create_ready_world(1, 1, 1)
     commit_write(world)
     faults.write_errant_transaction(world, "db-2")
+    # The planner would keep the only acker until its replacement acks.
+    errant_set = state.convert_to_sparse_set(world, world.nodes["db-2"].held & ~world.nodes["db-1"].held)
+    controller.store_record(world, MarkErrant("db-2", errant_set).apply(world.record, world.now))
     assert_recovery_with_an_empty_allow_list_blocks_an_old_primary(world)
+
+
+def test_last_acker_that_has_written_acks_until_its_replacement_does():
+    world = liveness.create_ready_world(1, 1, 1)
+    faults.write_errant_transaction(world, "db-2")
+    run_until(world, lambda: world.record.instances["db-2"].replacement_cause)
+    commit_write(world)
+    run_until(world, lambda: world.record.instances["db-2"].is_defective)
+    assert world.nodes["db-3"].role.acking
+    assert liveness.check_completion(Execution(world)) == "ready"
 
 
 def test_second_recovery_keeps_the_writes_of_a_paused_acker():

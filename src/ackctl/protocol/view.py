@@ -170,7 +170,9 @@ class ClusterView(ClusterEvidence):
 
     def get_valid_copy(self, name: str) -> InstanceRecord | None:
         instance = self.record.instances.get(name)
-        return None if instance is None or instance.is_defective or instance.is_removed else instance
+        if instance is None or instance.is_defective or instance.is_removed:
+            return None
+        return None if self.is_errant_acker(instance) else instance
 
     def get_donor_names(self) -> set[str]:
         return {order.donor.instance for instance in self.instances if (order := instance.clone_order)}

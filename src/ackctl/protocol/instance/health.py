@@ -26,6 +26,7 @@ class HealthState(Enum):
     LOG_FAILED = "it cannot write its log or read its data"
     CONFIGURATION_FAILED = "its agent cannot apply its configuration"
     ACKS_FAILED = f"it has failed as an acker {len(ACK_RETRY_DELAYS) + 1} times; restart it to retry"
+    ERRANT = "it has transactions that the primary lacks, and acks only until its replacement does"
     APPLIER_FAILED = "its applier makes no progress"
     CONNECTING = "it has not connected to the primary yet"
     """It has not caught up since its start or the last failover, and reports no error."""
@@ -78,6 +79,8 @@ def _assess_replica(cluster: ClusterEvidence, replica: InstanceRecord, observati
         return Health(HealthState.CONFIGURATION_FAILED, observation.error)
     if replica.ack_failure_count > len(ACK_RETRY_DELAYS):
         return Health(HealthState.ACKS_FAILED)
+    if cluster.is_errant_acker(replica):
+        return Health(HealthState.ERRANT)
     if observation.is_applier_failed:
         return Health(HealthState.APPLIER_FAILED, observation.error)
     if observation.is_source_connected or cluster.is_detached_for_restart(replica):

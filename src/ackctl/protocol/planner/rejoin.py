@@ -7,13 +7,14 @@ from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.failure_detection import can_failover_restore_writes
 from ackctl.protocol.reasons import AwaitingApply, AwaitingConfirmation, Blocked, CommittedWritesLost, Wait
-from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.record import InstanceRecord, ReplacementCause
 from ackctl.protocol.steps import (
     ExamineTransactions,
     FenceInstance,
     FenceIsolatedPrimary,
     MarkErrant,
     RecoverPrimary,
+    ScheduleReplacement,
 )
 from ackctl.protocol.steps.tail import RecordLostCommits
 from ackctl.protocol.view import ClusterView
@@ -53,8 +54,25 @@ def precedes_cut(view: ClusterView, instance: InstanceRecord, observation: Obser
     return is_fence_pending or configuration.incarnation != order.incarnation
 
 
+def _is_last_acker(view: ClusterView, instance: InstanceRecord, errant_set: GtidSet) -> bool:
+    """A replica that has written by itself still stores what it acks. It does so until another one can."""
+    switchover = view.record.switchover
+    return (
+        view.is_acker(instance)
+        and not (switchover and switchover.target == instance.name)
+        and not errant_set.exclude_uuid(str(instance.configuration.incarnation))
+        and view.primary_observation is not None
+        and not (view.record.failover or view.has_acker_failed(instance))
+        and view.count_available_ackers() <= view.record.spec.ack_floor
+    )
+
+
 def plan_divergence(view: ClusterView, instance: InstanceRecord, errant_set: GtidSet) -> Decisions:
     """Mark the instance errant, unless its agent finds only markers of deposed primaries in `errant_set`."""
+    if _is_last_acker(view, instance, errant_set):
+        if instance.detected_cause is not ReplacementCause.LOST:
+            yield ScheduleReplacement(instance.name, ReplacementCause.LOST, f"it has written {errant_set}")
+        return
     primary_origins = dict(view.record.durability.checkpoint.entries).keys()
     may_be_markers = (
         len(errant_set) <= MAX_MARKER_COUNT and dict(errant_set.entries).keys() <= primary_origins

@@ -190,6 +190,12 @@ class ClusterEvidence:
     def is_acker(self, instance: InstanceRecord) -> bool:
         return instance.member in self.active_members
 
+    def is_errant_acker(self, instance: InstanceRecord) -> bool:
+        if instance.detected_cause is not ReplacementCause.LOST or not self.is_acker(instance):
+            return False
+        observation = self.get_live_observation(instance)
+        return observation is not None and bool(self.get_errant_set(observation))
+
     def is_ack_eligible(self, instance: InstanceRecord) -> bool:
         if not self.record.spec.cross_zone_acks or self.primary is None:
             return True
