@@ -345,7 +345,9 @@ async def test_preparation_for_a_promotion_causes_no_deadlock_of_the_applier(mys
     assert await replica.execute_as_root(query) == 0
 
 
-async def test_source_does_not_change_under_an_applier_that_has_failed_and_is_still_exiting(mysql_cluster):
+async def test_source_change_keeps_the_relay_log_of_a_failed_applier_that_is_still_exiting(
+    mysql_cluster,
+):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)
     await primary.execute_as_root("SET sql_log_bin = OFF; CREATE TABLE app.unlogged (id INT PRIMARY KEY)")
@@ -358,9 +360,6 @@ async def test_source_does_not_change_under_an_applier_that_has_failed_and_is_st
     async def read_exiting_channel(session):
         return await read_channel(session) | {"Replica_SQL_Running": "Yes"}
 
-    with (
-        mock.patch("ackctl.engines.mysql.replica.replication.read_channel", read_exiting_channel),
-        pytest.raises(EngineError, match="would discard"),
-    ):
+    with mock.patch("ackctl.engines.mysql.replica.replication.read_channel", read_exiting_channel):
         await replica.engine.set_source(replica.address, acking=False)
     assert (await replica.engine.read_status()).held_set == held_set

@@ -139,7 +139,7 @@ async def test_promotion_rolls_back_a_partly_received_transaction(mysql_cluster)
     assert (await replica.engine.read_status()).replication_error is None
 
 
-async def test_source_change_is_refused_while_it_would_delete_the_relay_log(mysql_cluster):
+async def test_replica_with_a_failed_applier_changes_its_source_and_keeps_its_relay_log(mysql_cluster):
     primary, replica, other = await mysql_cluster.start_members(2, ack_count=1)
     await replica.attach_to(primary)
     await replica.execute_as_root(
@@ -148,9 +148,17 @@ async def test_source_change_is_refused_while_it_would_delete_the_relay_log(mysq
     assert await primary.write_row("key")
     status = await replica.wait_for_status(lambda status: not status.is_applier_running)
     assert status.replication_error and status.unsafe_settings == ("super_read_only=0",)
-    with pytest.raises(EngineError, match="would discard"):
-        await replica.engine.set_source(other.address, acking=False)
-    assert (await replica.engine.read_status()).held_set == status.held_set
+    assert "app.items" in status.replication_error
+    await replica.engine.set_source(other.address, acking=False)
+    changed_status = await replica.wait_for_status(lambda status: not status.is_applier_running)
+    assert (changed_status.source_address, changed_status.held_set) == (other.address, status.held_set)
+
+    await replica.execute_as_root(
+        "SET sql_log_bin = OFF; CREATE TABLE app.items (name VARCHAR(64) PRIMARY KEY, value LONGTEXT)"
+    )
+    await replica.detach()
+    await replica.wait_until_applied(primary)
+    assert await replica.read_row("key") == "value"
 
 
 async def test_drifted_settings_are_restored_and_persisted_ones_are_ignored(mysql_cluster):

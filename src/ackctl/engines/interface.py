@@ -393,6 +393,10 @@ class Engine(ABC):
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         """True disables the engine's own purging, which is unpaced and ignores what other members need."""
 
+    async def try_start_applier(self) -> bool:
+        """Leave the receiver running. Return False if only `set_source` can start the applier."""
+        return False
+
     @abstractmethod
     async def read_log_inventory(self) -> LogInventory:
         """This, `read_previous_set` and `purge_log` may run concurrently with any other operation."""

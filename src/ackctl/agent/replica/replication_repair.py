@@ -8,6 +8,8 @@ from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.supervision.roles import get_source_address
 from ackctl.agent.timing import Backoff
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole, Role
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from ackctl.protocol.node.engine_status import EngineStatus
 
 MAX_REPAIR_DELAY = 5.0
@@ -19,6 +21,9 @@ class ReplicationRepair:
         self._instance = instance
         self._settings = instance.host.settings
         self._has_paused_receiver = False
+        self._retried_set: GtidSet | None = None
+        """The applied set at the last restart of a failed applier."""
+        self._repeated_error: str | None = None
 
     def is_held(self, role: ReplicaRole) -> bool:
         """A failover fences the replica, and may need all that it has received."""
@@ -26,6 +31,20 @@ class ReplicationRepair:
 
     def is_receiver_missing(self, role: Role, status: EngineStatus) -> bool:
         return status.source_address is None and get_source_address(self._settings, role) is not None
+
+    def add_applier_error(self, status: EngineStatus) -> EngineStatus:
+        """Report an applier that has failed twice at one transaction as failed during its retries too.
+
+        Each retry would otherwise restart the timeout for the replacement.
+        """
+        if status.applied_set != self._retried_set or ActivityKind.APPLY not in status.activities:
+            self._retried_set = self._repeated_error = None
+        elif not status.is_applier_running:
+            self._repeated_error = status.replication_error
+        if self._repeated_error is None:
+            return status
+        activities = status.activities | {ActivityKind.APPLY: ActivitySample(error=self._repeated_error)}
+        return replace(status, activities=activities, replication_error=self._repeated_error)
 
     def add_pause_error(self, role: Role, status: EngineStatus) -> EngineStatus:
         """Return `status`, with a `replication_error` if the receiver is still paused."""
@@ -53,8 +72,11 @@ class ReplicationRepair:
                     self._instance.add_notice(
                         "applier_restarted", "restarting the stopped applier; `ackctl hold` leaves it stopped"
                     )
-                source_address = get_source_address(self._settings, role)
-                await self._instance.engine.set_source(source_address, acking=role.acking)
+                if not status.is_applier_running and status.replication_error:
+                    self._retried_set = status.applied_set
+                engine = self._instance.engine
+                if status.source_address is None or not await engine.try_start_applier():
+                    await engine.set_source(get_source_address(self._settings, role), acking=role.acking)
                 return True
         elif now > self.backoff.retry_at + MAX_REPAIR_DELAY:
             self.backoff.reset()

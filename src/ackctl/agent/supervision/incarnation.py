@@ -186,7 +186,8 @@ class IncarnationMonitor:
     async def _read_status(self) -> EngineStatus:
         self._gate.collect_barrier()
         read_at = time.monotonic()
-        status = self._track_activities(await self._instance.engine.read_status(), read_at)
+        status = self._repair.add_applier_error(await self._instance.engine.read_status())
+        status = self._track_activities(status, read_at)
         self._cancel_unresponsive_timer()
         state_file = self._instance.state_file
         if status.skips_fsync:
@@ -384,7 +385,8 @@ class IncarnationMonitor:
         else:
             self._commit_meter = None
             activity = self._activities.get(ActivityKind.APPLY)
-            is_applier_stalled = activity is not None and activity.state is ActivityState.STALLED
+            failed_states = (ActivityState.STALLED, ActivityState.FAILED)
+            is_applier_stalled = activity is not None and activity.state in failed_states
             is_applier_stopped = not status.is_applier_running and (has_backlog or bool(self._role.source))
             role_fields = {
                 "is_source_connected": status.is_source_connected,

@@ -434,6 +434,10 @@ class MysqlEngine(Engine):
             await self._connection.batch_runner.stop_batches(session)
             await replication.set_source(session, self.context, address, acking=acking)
 
+    async def try_start_applier(self) -> bool:
+        async with self._connection.control.acquire() as session:
+            return await replication.try_start_applier(session)
+
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         async with self._connection.control.acquire() as session:
             await session.execute(

@@ -20,6 +20,7 @@ from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.applier import ApplierReader
+from ackctl.engines.mysql.replica.applier_error import add_worker_error
 from ackctl.engines.mysql.replica.damaged_relay_log import is_replaceable
 from ackctl.engines.mysql.replica.filters import FILTER_SETTING, list_filters
 from ackctl.engines.mysql.replica.no_ops import NoOpReader
@@ -173,7 +174,7 @@ class StatusReader:
         if keeps_readers:
             variables |= {"read_only": 0, "offline_mode": 1}
         counters = {row["Variable_name"].removeprefix("Rpl_semi_sync_"): row["Value"] for row in counter_rows}
-        channel = redact_channel(channels[0]) if channels else {}
+        channel = await add_worker_error(session, redact_channel(channels[0])) if channels else {}
         is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
         is_semi_sync = variables["rpl_semi_sync_source_enabled"] and counters["source_status"] == "ON"
         applied_set = GtidSet.parse(variables["gtid_executed"])

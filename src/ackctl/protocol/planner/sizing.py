@@ -1,6 +1,8 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.config.units import format_size
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
+from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.planner.cloning import (
     estimate_partial_copy_seconds,
     find_clone_precondition_error,
@@ -83,6 +85,7 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     # A replacement on another host would copy those pages again.
     has_partial_copy = has_pages or instance.partial_copy is not None
     is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
+    is_urgent |= instance.has_data and _have_all_appliers_failed(view)
     if error and record.provisioning_failure_count >= MAX_PROVISIONING_FAILURES:
         yield Blocked(ProvisioningFailed(instance.name, host, record.provisioning_failure_count, error))
         is_urgent &= record.established_ack_count > 0
@@ -103,6 +106,16 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     else:
         cause = ReplacementCause.LOST if instance.has_data else ReplacementCause.PROVISIONING_FAILED
         yield ScheduleReplacement(instance.name, cause, view.get_health(instance).describe())
+
+
+def _have_all_appliers_failed(view: ClusterView) -> bool:
+    """The cause is then a logged statement, which no retry passes, and a failover has no candidate."""
+    activities = (
+        view.get_activity(replica, ActivityKind.APPLY) for replica in view.get_attachable_replicas()
+    )
+    return all(activity and activity.state is ActivityState.FAILED for activity in activities) and any(
+        view.get_health(replica).state is HealthState.APPLIER_FAILED for replica in view.replicas
+    )
 
 
 def _has_exhausted_attempts(view: ClusterView, recipient: InstanceRecord) -> bool:

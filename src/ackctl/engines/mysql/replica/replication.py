@@ -86,27 +86,32 @@ async def configure_source(
     await session.execute(
         "SET GLOBAL rpl_semi_sync_replica_enabled = %s", int(acking and address is not None)
     )
-    if channel is None or channel["Replica_SQL_Running"] == "No":
-        await session.execute("START REPLICA SQL_THREAD")
-    if address is None:
-        return
-    host, port = parse_address(address)
-    authority_path = get_authority_path(context)
-    source = (host, port, authority_path)
-    if (
+    source = (*parse_address(address), get_authority_path(context)) if address else None
+    if source and (
         not channel
         or (channel["Source_Host"], channel["Source_Port"], channel["Source_SSL_CA_File"]) != source
     ):
-        await _require_working_applier(
-            session, was_running=not channel or channel["Replica_SQL_Running"] == "Yes"
-        )
-        await session.execute(
-            "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
-        )
+        async with _keep_relay_log(session):
+            await session.execute(
+                "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
+            )
+    elif channel is None or channel["Replica_SQL_Running"] == "No":
+        await session.execute("START REPLICA SQL_THREAD")
+    if address is None:
+        return
     is_applier_stable = not channel or _is_applier_working(channel) or not get_unapplied_set(channel)
     # With an applier that is about to fail, the change would delete the relay log.
     if is_applier_stable and await has_stored_password(session):
         await session.execute("CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = ''")
+
+
+async def try_start_applier(session: Session) -> bool:
+    """A restart of the receiver would interrupt the acks at each retry of a failed applier."""
+    channel = await read_channel(session)
+    if channel is None or list_filters(channel) or await _needs_conversion(session, channel):
+        return False
+    await session.execute("START REPLICA SQL_THREAD")
+    return True
 
 
 async def _is_reset(session: Session, channel: Row) -> bool:
@@ -124,14 +129,15 @@ async def has_stored_password(session: Session) -> bool:
 
 async def store_password(session: Session, context: InstanceContext) -> None:
     """Store the password that the receiver has in memory, so that a plain START REPLICA works."""
-    if (channel := await read_channel(session)) is None or await has_stored_password(session):
+    if await read_channel(session) is None or await has_stored_password(session):
         return
-    await _require_working_applier(session, was_running=channel["Replica_SQL_Running"] == "Yes")
     password = derive_password(context, get_replica_user(context, context.instance))
-    await session.execute(
-        "STOP REPLICA IO_THREAD; CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s; START REPLICA IO_THREAD",
-        password,
-    )
+    async with _keep_relay_log(session):
+        await session.execute(
+            "STOP REPLICA IO_THREAD; CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s; "
+            "START REPLICA IO_THREAD",
+            password,
+        )
 
 
 async def start_receiver(session: Session, context: InstanceContext) -> None:
@@ -204,14 +210,14 @@ async def change_account(session: Session, context: InstanceContext) -> None:
 
     Its earlier TLS and bind options are reset, because the test of the new login does not use them.
     """
-    await _require_working_applier(session, was_running=True)
-    await session.execute(
-        f"CHANGE REPLICATION SOURCE TO {_LOGIN_OPTIONS}, SOURCE_SSL_VERIFY_SERVER_CERT = 0, "
-        "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = '', SOURCE_SSL_CAPATH = '', SOURCE_SSL_CRL = '', "
-        "SOURCE_SSL_CRLPATH = '', SOURCE_SSL_CIPHER = '', SOURCE_TLS_VERSION = '', "
-        "SOURCE_TLS_CIPHERSUITES = NULL, SOURCE_BIND = ''",
-        *_get_login_values(context),
-    )
+    async with _keep_relay_log(session):
+        await session.execute(
+            f"CHANGE REPLICATION SOURCE TO {_LOGIN_OPTIONS}, SOURCE_SSL_VERIFY_SERVER_CERT = 0, "
+            "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = '', SOURCE_SSL_CAPATH = '', SOURCE_SSL_CRL = '', "
+            "SOURCE_SSL_CRLPATH = '', SOURCE_SSL_CIPHER = '', SOURCE_TLS_VERSION = '', "
+            "SOURCE_TLS_CIPHERSUITES = NULL, SOURCE_BIND = ''",
+            *_get_login_values(context),
+        )
 
 
 def _is_applier_working(channel: Row) -> bool:
@@ -219,22 +225,39 @@ def _is_applier_working(channel: Row) -> bool:
     return bool(channel["Replica_SQL_Running"] == "Yes" and not channel["Last_SQL_Error"])
 
 
-async def _require_working_applier(session: Session, *, was_running: bool) -> None:
-    """CHANGE REPLICATION SOURCE deletes the relay log unless the applier is running.
+@contextlib.asynccontextmanager
+async def _keep_relay_log(session: Session) -> AsyncIterator[None]:
+    """Start the applier. CHANGE REPLICATION SOURCE deletes the relay log unless the applier is running.
 
-    An applier that was just started may be about to fail again, so it must first apply a transaction.
+    A stopped applier could fail again at once, so it sleeps before its first event while this session holds
+    a lock. GET_LOCK itself never waits in an applier.
     """
-    initial_set = None
-    while (channel := await read_channel(session)) and (unapplied_set := get_unapplied_set(channel)):
-        if not _is_applier_working(channel):
-            raise EngineError(
-                f"cannot change the source: that would discard {unapplied_set}, which the applier "
-                f"failed to apply: {channel['Last_SQL_Error']}"
-            )
-        initial_set = initial_set or unapplied_set
-        if was_running or unapplied_set != initial_set:
-            return
-        await asyncio.sleep(POLL_INTERVAL)
+    channel = await read_channel(session)
+    is_working = channel is not None and _is_applier_working(channel)
+    if is_working or not (unapplied_set := get_unapplied_set(channel)):
+        if not is_working:
+            await session.execute("START REPLICA SQL_THREAD")
+        yield
+        return
+    lock_name = f"ackctl_applier_{session.thread_id}"
+    await session.execute(
+        "STOP REPLICA SQL_THREAD; DO GET_LOCK(%s, 0); SET GLOBAL init_replica = %s",
+        lock_name,
+        f"DO BENCHMARK(6000, IS_FREE_LOCK('{lock_name}') OR SLEEP(0.01))",
+    )
+    try:
+        await session.execute("START REPLICA SQL_THREAD")
+        while not await session.list_threads("user = 'system user' AND state = 'User sleep'"):
+            if (channel := await read_channel(session)) and channel["Replica_SQL_Running"] == "No":
+                raise EngineError(
+                    f"cannot change the source: that would discard {unapplied_set}, because the applier "
+                    f"does not start: {channel['Last_SQL_Error']}"
+                )
+            await asyncio.sleep(POLL_INTERVAL)
+        yield
+    finally:
+        if session.is_open:
+            await session.execute("DO RELEASE_LOCK(%s); SET GLOBAL init_replica = ''", lock_name)
 
 
 async def discard_partial_transaction(session: Session) -> None:
@@ -259,15 +282,21 @@ async def discard_partial_transaction(session: Session) -> None:
             await session.execute("STOP REPLICA; RESET REPLICA ALL")
 
 
+async def _needs_conversion(session: Session, channel: Row) -> bool:
+    return not channel["Auto_Position"] or bool(
+        await session.read_value(
+            "SELECT gtid_only AND privilege_checks_username IS NULL "
+            "FROM mysql.slave_master_info JOIN mysql.slave_relay_log_info"
+        )
+    )
+
+
 async def _permit_statement_events(session: Session, context: InstanceContext, channel: Row) -> bool:
     """Replace a channel of ackctl 0.2, which requires row events. Return whether the channel has changed.
 
     The receiver must be stopped. The replacement deletes the relay log, so the applier must finish it first.
     """
-    if channel["Auto_Position"] and not await session.read_value(
-        "SELECT gtid_only AND privilege_checks_username IS NULL "
-        "FROM mysql.slave_master_info JOIN mysql.slave_relay_log_info"
-    ):
+    if not await _needs_conversion(session, channel):
         return False
     # The server refuses to stop the applier during a backup, and the receiver must not wait for its end.
     if channel["Auto_Position"] and await list_backup_lock_holders(session):
