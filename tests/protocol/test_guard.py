@@ -249,6 +249,7 @@ REMOVAL_REFUSALS = [
     Refusal("db-1 may be needed as primary", [configure_instance("db-1", lifecycle=Lifecycle.STOPPED)]),
     Refusal("db-4 may be needed as primary", [STOP], REMOVAL + FAILOVER[:1]),
     Refusal("db-4 is in ack_set", [STOP], REMOVAL[:1]),
+    Refusal("db-4 may hold data that a clone omits", [STOP], REMOVAL, {"db-1": {"may_omit_data": True}}),
     Refusal("no barrier was written for the removal", [STOP], REMOVAL[:2]),
     Refusal("the primary has not applied barrier", [STOP], REMOVAL, {"db-1": UNAPPLIED}),
     Refusal(

@@ -200,6 +200,10 @@ class Engine(ABC):
         """Return why no new instance can clone this one, with the remedy."""
         return None
 
+    async def find_omitted_data(self) -> str | None:
+        """Return the current value of `EngineStatus.omitted_data_error`, which can be a minute old."""
+        return None
+
     async def abort_donor_sessions(self) -> None:
         """End what earlier clones of this instance have left on it."""
         return
@@ -389,13 +393,13 @@ class Engine(ABC):
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         """Restart the receiver, or stop it for None. Run the applier and discard no received transaction."""
 
-    @abstractmethod
-    async def set_log_retention(self, *, retains_logs: bool) -> None:
-        """True disables the engine's own purging, which is unpaced and ignores what other members need."""
-
     async def try_start_applier(self) -> bool:
         """Leave the receiver running. Return False if only `set_source` can start the applier."""
         return False
+
+    @abstractmethod
+    async def set_log_retention(self, *, retains_logs: bool) -> None:
+        """True disables the engine's own purging, which is unpaced and ignores what other members need."""
 
     @abstractmethod
     async def read_log_inventory(self) -> LogInventory:

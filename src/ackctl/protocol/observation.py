@@ -135,6 +135,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Bytes per second of recovery log, and of data pages. A clone copies what is written while it runs."""
     clone_precondition_error: str | None = field(default=None, name="clone_obstacle")
     """Why no clone of this instance can succeed."""
+    may_omit_data: bool = False
+    """It has a table that a clone leaves empty, so its sets prove nothing. The previous field names it."""
     error: str | None = None
     """Why the last attempt to provision, start or configure the instance failed."""
     activities: dict[ActivityKind, Activity] = {}

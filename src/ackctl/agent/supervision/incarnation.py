@@ -113,7 +113,7 @@ class IncarnationMonitor:
         try:
             while (
                 instance.configuration.is_supervised
-                and not (instance.is_restart_ordered() or instance.engine.has_stop_request())
+                and not instance.needs_stop()
                 and instance.engine.has_data_files()
             ):
                 try:
@@ -150,6 +150,7 @@ class IncarnationMonitor:
         await self._instance.engine.disconnect()
         self._instance.declare_secrets()
         await self._instance.engine.connect()
+        await self._instance.check_completed_clone()
 
     async def _handle_failure(self, error: Exception) -> None:
         """Report the failure with a fresh status if the engine still answers."""
@@ -422,6 +423,9 @@ class IncarnationMonitor:
             else self._clients.blocker,
             settings=status.settings,
             has_pending_passwords=instance.engine.has_pending_passwords(),
+            clone_precondition_error=status.omitted_data_error
+            or instance.engine.get_clone_precondition_error(),
+            may_omit_data=status.omitted_data_error is not None,
             warnings=(*(item.message for item in status.warnings), *self._backup_wait.get_warnings()),
             held_set=status.held_set,
             applied_set=status.applied_set,

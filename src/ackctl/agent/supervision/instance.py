@@ -101,6 +101,8 @@ class Instance:
         self.routed_at = -math.inf
         """When the instance last passed a health check, as a primary or as a replica."""
         self._verified_marker: tuple[int, int] | None = None
+        self.clone_defect: str | None = None
+        """What the completed clone lacks. A new agent finds it again, because no process has answered."""
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""
         self.lease_expires_at = -math.inf
@@ -188,6 +190,17 @@ class Instance:
         incarnation = self.state_file.current.incarnation
         return incarnation is not None and incarnation == self.configuration.restarted_incarnation
 
+    def needs_stop(self) -> bool:
+        return self.is_restart_ordered() or self.clone_defect is not None or self.engine.has_stop_request()
+
+    async def check_completed_clone(self) -> None:
+        """Call before the first status. Later, an applied statement could hide an empty table."""
+        state = self.state_file.current.provisioning
+        if state.phase is provisioning.ProvisioningPhase.RECOVERING and state.attempt:
+            self.clone_defect = await self.engine.find_omitted_data()
+            if self.clone_defect:
+                raise EngineError(self.clone_defect)
+
     def has_process(self) -> bool:
         return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)
 
@@ -272,9 +285,6 @@ class Instance:
             exposure=stored.exposure,
             lost_set=stored.lost_set,
             released_at=stored.released_at,
-            clone_precondition_error=self.engine.get_clone_precondition_error()
-            if state is InstanceState.RUNNING
-            else None,
             storage_error=self.engine.read_storage_error() if is_catching_up else None,
             provisioning_phase=stored.provisioning.phase,
             clone_timing=stored.clone_timing,

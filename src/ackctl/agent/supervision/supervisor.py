@@ -87,6 +87,10 @@ class Supervisor:
             directory = instance.engine.context.data_directory
             instance.publish_observation(InstanceState.WIPED, error=f"data_directory={directory} has no data")
             await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
+        elif instance.clone_defect:
+            await instance.stop_process()
+            instance.publish_observation(InstanceState.WIPED, error=instance.clone_defect)
+            await instance.wait_for_wakeup(None)
         elif instance.is_restart_ordered():
             await self._end_restarted_process()
         elif instance.engine.has_stop_request():

@@ -127,6 +127,7 @@ class ModeledAgents:
             peer_address=instance.peer_address or instance.name,
             engine_version=observed.engine_version if observed else "",
             clone_precondition_error=observed.clone_precondition_error if observed else None,
+            may_omit_data=observed is not None and observed.may_omit_data,
             settings=self._predict_settings(instance.name, incarnation),
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,

@@ -35,6 +35,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     """The activities that have pending work."""
     settings: SettingsReport | None = None
     warnings: tuple[EngineWarning, ...] = ()
+    omitted_data_error: str | None = None
+    """Names data that a clone leaves out, although it copies the GTIDs that wrote it."""
     is_gate_open: bool
     is_read_only: bool
     keeps_readers: bool | None = None

@@ -13,7 +13,15 @@ from ackctl.protocol.planner.rejoin import plan_lost_commits
 from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.surplus import choose_surplus_replica
 from ackctl.protocol.planner.switchover import get_switchover_targets
-from ackctl.protocol.reasons import AwaitingBarrier, AwaitingConfirmation, CatchingUp, RemovalHeld, Wait
+from ackctl.protocol.reasons import (
+    AwaitingBarrier,
+    AwaitingConfirmation,
+    Blocked,
+    CatchingUp,
+    CloneImpossible,
+    RemovalHeld,
+    Wait,
+)
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import (
@@ -90,7 +98,14 @@ def _is_host_request_met(view: ClusterView, instance: InstanceRecord) -> bool:
     )
 
 
+def _explain_unprovable_copy(view: ClusterView) -> Blocked | None:
+    copy = view.find_unprovable_copy()
+    return Blocked(CloneImpossible(copy.instance, str(copy.clone_precondition_error))) if copy else None
+
+
 def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
+    if blocked := _explain_unprovable_copy(view):
+        return blocked
     spec = view.record.spec
     required_count = max(view.record.ack_count, spec.ack_count)
     remaining_ackers = [acker for acker in view.get_ready_ackers() if acker is not replica]
@@ -111,7 +126,9 @@ def _plan_with_proof(
     primary: InstanceRecord,
     instance: InstanceRecord,
     create_step: Callable[[str, RemovalProof], Step],
-) -> Step | Wait:
+) -> Decision:
+    if blocked := _explain_unprovable_copy(view):
+        return blocked
     record = view.record
     if instance.name in record.durability.instance_names:
         return Wait(AwaitingBarrier(record.ack_count))

@@ -135,6 +135,11 @@ class ClusterEvidence:
         evidence = self.get_evidence(instance)
         return evidence is not None and gtid_set <= evidence.applied_set
 
+    def find_unprovable_copy(self) -> Observation | None:
+        """Rule 10: any other copy may be the last one with the data that a clone omits."""
+        observations = map(self.get_live_observation, self.instances)
+        return next((item for item in observations if item and item.may_omit_data), None)
+
     def has_barrier_passed(self) -> bool:
         primary = self.primary
         return primary is not None and self.record.durability.passed_barrier == primary.configuration.version

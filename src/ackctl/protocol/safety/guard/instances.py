@@ -159,6 +159,7 @@ def _check_removal_proof(view: ClusterEvidence, instance: InstanceRecord) -> Non
         instance is not view.primary and not view.record.failover, f"rule 10: {name} may be needed as primary"
     )
     require(name not in durability.instance_names, f"rule 10: {name} is in ack_set")
+    require(view.find_unprovable_copy() is None, f"rule 10: {name} may hold data that a clone omits")
     barrier = view.get_barrier()
     if barrier is None or view.primary is None or instance.required_barrier is None:
         raise UnsafeTransitionError(f"rule 10: no barrier was written for the removal of {name}")
