@@ -91,4 +91,6 @@ def test_statement_that_stops_every_applier_is_named_and_repaired(start_scenario
         )
 
         scenario.fleet.run_command("resume", CLUSTER)
+        wait_for_blocker(scenario, "omits the tablespace archive")
+        scenario.run_as_root(scenario.primary, "DROP TABLESPACE archive")
         scenario.wait_until_ready()

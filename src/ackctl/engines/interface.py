@@ -200,8 +200,8 @@ class Engine(ABC):
         """Return why no new instance can clone this one, with the remedy."""
         return None
 
-    async def find_omitted_data(self) -> str | None:
-        """Return the current value of `EngineStatus.omitted_data_error`, which can be a minute old."""
+    async def find_clone_defect(self) -> str | None:
+        """Return which data a completed clone lacks. Call before it applies a transaction."""
         return None
 
     async def abort_donor_sessions(self) -> None:

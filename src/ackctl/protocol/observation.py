@@ -136,7 +136,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     clone_precondition_error: str | None = field(default=None, name="clone_obstacle")
     """Why no clone of this instance can succeed."""
     may_omit_data: bool = False
-    """It has a table that a clone leaves empty, so its sets prove nothing. The previous field names it."""
+    """It has data that a clone omits, so its sets prove nothing. The previous field names it."""
     error: str | None = None
     """Why the last attempt to provision, start or configure the instance failed."""
     activities: dict[ActivityKind, Activity] = {}

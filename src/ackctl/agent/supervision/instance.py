@@ -197,7 +197,7 @@ class Instance:
         """Call before the first status. Later, an applied statement could hide an empty table."""
         state = self.state_file.current.provisioning
         if state.phase is provisioning.ProvisioningPhase.RECOVERING and state.attempt:
-            self.clone_defect = await self.engine.find_omitted_data()
+            self.clone_defect = await self.engine.find_clone_defect()
             if self.clone_defect:
                 raise EngineError(self.clone_defect)
 

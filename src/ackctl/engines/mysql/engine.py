@@ -289,7 +289,7 @@ class MysqlEngine(Engine):
             settings=settings,
             commit_histogram=commit_reader.histogram,
             warnings=connection.maintenance.get_warnings() + connection.password_updater.warnings,
-            omitted_data_error=connection.maintenance.omitted_tables.error,
+            omitted_data_error=connection.maintenance.omitted_data.error,
         )
 
     async def read_extension_variables(self) -> set[str]:
@@ -512,8 +512,8 @@ class MysqlEngine(Engine):
     def get_clone_precondition_error(self) -> str | None:
         return self._current_connection.donor_monitor.obstacle if self._current_connection else None
 
-    async def find_omitted_data(self) -> str | None:
-        return await self._connection.maintenance.omitted_tables.find_error()
+    async def find_clone_defect(self) -> str | None:
+        return await self._connection.maintenance.omitted_data.find_clone_defect()
 
     async def abort_donor_sessions(self) -> None:
         async with self._connection.control.acquire() as session:

@@ -54,12 +54,12 @@ def plan_clones(
 
 
 def find_clone_precondition_error(view: ClusterView) -> CloneImpossible | None:
-    """Return the primary's obstacle if every running member reports one."""
+    """Return the primary's obstacle if every running member reports one, or no copy can have all its data."""
     primary = view.primary_observation
     if primary is None or primary.clone_precondition_error is None:
         return None
     replicas = filter(None, map(view.get_live_observation, view.get_attachable_replicas()))
-    is_impossible = all(replica.clone_precondition_error for replica in replicas)
+    is_impossible = primary.may_omit_data or all(replica.clone_precondition_error for replica in replicas)
     return CloneImpossible(primary.instance, primary.clone_precondition_error) if is_impossible else None
 
 

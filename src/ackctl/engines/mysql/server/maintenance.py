@@ -8,7 +8,7 @@ from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
-from ackctl.engines.mysql.cloning.omitted_tables import OmittedTableScan
+from ackctl.engines.mysql.cloning.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.effective_settings import SettingsReader
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
@@ -53,7 +53,7 @@ class Maintenance:
         self.backlog_tuner = BacklogTuner(context, session, process.find_process)
         self.commit_reader = commit_reader
         self.keyring_monitor = KeyringMonitor(context, session)
-        self.omitted_tables = OmittedTableScan(session)
+        self.omitted_data = OmittedDataScan(session)
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
     async def start_tasks(self, control: SerialSession) -> None:
@@ -81,8 +81,8 @@ class Maintenance:
                 ("commit_histogram", self.commit_reader.update_histogram),
             )
         }
-        self._tasks["omitted_table"] = PeriodicTask(
-            "omitted_table", self.omitted_tables.list_warnings, is_scan=True
+        self._tasks["omitted_data"] = PeriodicTask(
+            "omitted_data", self.omitted_data.list_warnings, is_scan=True
         )
 
     def cancel_tasks(self) -> None:
