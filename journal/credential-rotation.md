@@ -46,4 +46,5 @@ This mechanism replaced the switch from the stored replication passwords of 0.2.
 
 One test runs the commands of the guide on a simulated cluster whose machines have their own files, under writes and during a
 clone. Another rotates the passwords and master keys of an encrypted MySQL cluster under load, during a clone whose recipient is
-then killed, and again while a copy is retained. Neither fails a write or repeats a clone. Latency during a rotation was not measured.
+then killed, and again while a copy is retained. Neither fails a write or repeats a clone. A third kills the primary's host as
+the second or third phase begins. Latency during a rotation was not measured.

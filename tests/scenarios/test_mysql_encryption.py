@@ -137,3 +137,36 @@ def test_errant_row_is_only_in_the_encrypted_export(start_scenario):
         scenario.wait_until_ready()
         assert not find_files_with_text(scenario.fleet.directory, CARD_NUMBER)
         assert not scenario.finish()
+
+
+def test_existing_cluster_is_encrypted_by_the_steps_of_the_guide(start_scenario):
+    with start_scenario(host_count=4) as scenario:
+        scenario.run_as_root(scenario.primary, "CREATE TABLE app.payments (card CHAR(32) PRIMARY KEY)")
+        scenario.declare(mysql={"encryption": True})
+        scenario.fleet.run_command("restart", CLUSTER, "--wait")
+        primary = scenario.get_status().primary
+        scenario.run_as_root(primary, read_blocks("encryption.md", "sql")[0])
+        scenario.run_as_root(primary, f"INSERT INTO app.payments VALUES ('{CARD_NUMBER}')")
+        scenario.declare(replicas=3)
+        scenario.fleet.run_command("wait", CLUSTER)
+        for instance in scenario.get_status().instances:
+            scenario.run_as_root(instance.name, "FLUSH LOCAL TABLES app.payments FOR EXPORT")
+            assert scenario.run_as_root(instance.name, "SELECT card FROM app.payments") == ((CARD_NUMBER,),)
+        assert len(scenario.get_events("start_clone")) == 1
+        assert not find_files_with_text(scenario.fleet.directory, CARD_NUMBER)
+
+
+@pytest.mark.parametrize("advance_count", [1, 2])
+def test_rotation_completes_after_the_primary_crashes_in_it(start_scenario, advance_count):
+    with start_scenario(host_count=3, mysql={"encryption": True}) as scenario:
+        old_hashes = {row[2] for row in scenario.run_as_root(scenario.primary, ACCOUNT_QUERY)}
+        scenario.fleet.run_command("rotate-passwords", CLUSTER)
+        scenario.wait_for_events("advance_rotation", advance_count)
+        with scenario.inject(faults.Kill(f"host:{scenario.primary}")):
+            scenario.wait_for_events("promote")
+            scenario.wait_for_writes()
+        for instance in scenario.wait_until_ready().instances:
+            accounts = scenario.run_as_root(instance.name, ACCOUNT_QUERY)
+            assert accounts and not [row for row in accounts if row[2] in old_hashes or row[3]]
+        assert len(scenario.get_events("advance_rotation")) == 2
+        assert not scenario.get_events("start_clone")

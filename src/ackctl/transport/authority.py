@@ -121,9 +121,9 @@ def _sign_authority(key: ec.EllipticCurvePrivateKey) -> x509.Certificate:
     return certificates.sign_authority(f"ackctl certificate authority {secrets.token_hex(4)}", key)
 
 
-def create_authority(directory: Path, key: ec.EllipticCurvePrivateKey | None = None) -> Path:
+def create_authority(directory: Path) -> Path:
     """Write ca.pem and ca.key in directory and return the path of ca.pem. Never overwrite."""
-    key = key or certificates.generate_key()
+    key = certificates.generate_key()
     _create_key_file(directory, AUTHORITY_NAME, key)
     return _write_bundle(directory, TrustBundle([_sign_authority(key)]))
 
