@@ -3,33 +3,26 @@
 import runpy
 import sys
 
-from ackctl.agent.transfer.relay import sender, source
-from ackctl.agent.transfer.relay.link_control import QUEUE_MARGIN, START_GROWTH, Delivery, LinkController
+from ackctl.agent.transfer.relay import link_control, sender, source
+from ackctl.agent.transfer.relay.rate_law import MAX_GROWTH, RateLaw
 from benchmarks.relay import tracing
 
-LAWS = ("product", "fixed", "ack-wait-only", "round-trip-only", "aimd", "proportional")
-"""`aimd` and `proportional` replace the law of `round-trip-only`, on the same signal."""
+LAWS = ("product", "fixed", "ack-wait-only", "round-trip-only", "aimd")
+"""`aimd` replaces the law of `round-trip-only`, on the same signal."""
 
 
-class AdditiveIncrease(LinkController):
+class AdditiveIncrease(RateLaw):
     """Reno's law: halve once for each queue, and otherwise add a constant."""
 
-    increment: float | None = None
+    increment = 0.0
 
-    def choose_rate(self, round_trip_time: float, delivery: Delivery) -> float:
-        was_draining, self._is_draining = self._is_draining, round_trip_time > self.get_threshold()
-        if self._is_draining:
-            self.increment = self.increment or self.rate / 200
-            return self.rate if was_draining else self.rate / 2
-        return self.rate + (self.increment or self.rate * START_GROWTH)
+    def lower_rate(self, max_rate: float) -> None:
+        self.increment = self.increment or self.rate / 200
+        self.rate, self._is_congested = self.rate if self._is_congested else self.rate / 2, True
 
-
-class Proportional(LinkController):
-    """LEDBAT's law: change the rate in proportion to the distance of the queue from its target."""
-
-    def choose_rate(self, round_trip_time: float, delivery: Delivery) -> float:
-        distance = (self.get_threshold() - round_trip_time) / QUEUE_MARGIN
-        return self.rate * max(0.5, 1 + 0.03 * min(1.0, distance))
+    def raise_rate(self, max_rate: float) -> None:
+        rate = self.rate + (self.increment or self.rate * MAX_GROWTH)
+        self.rate, self._is_congested = max(self.rate, min(rate, max_rate)), False
 
 
 def get_command(law: str, module: str) -> tuple[str, ...]:
@@ -48,7 +41,7 @@ def patch_agent(law: str) -> None:
 
 
 def patch_relay(law: str) -> None:
-    sender.LinkController = {"aimd": AdditiveIncrease, "proportional": Proportional}.get(law, LinkController)
+    link_control.RateLaw = AdditiveIncrease if law == "aimd" else RateLaw
     if law in ("fixed", "ack-wait-only"):
         source.PacedSender = lambda get_rate, stopwatch, _: sender.PacedSender(get_rate, stopwatch, None)
 

@@ -6,7 +6,6 @@ Prefix the command with `unshare -rn`. It prints the rate, the sender's CPU time
 import argparse
 import asyncio
 import contextlib
-import math
 import multiprocessing
 import os
 import socket
@@ -19,11 +18,11 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from ackctl.agent.transfer.relay import link_control
+from ackctl.agent.transfer.relay import link_control, rate_law, sender
 from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, OFFSET_SIZE, create_tls_context
 from ackctl.agent.transfer.relay.network_path import NetworkPath
 from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, Stopwatch
-from ackctl.agent.transfer.relay.sender import Backlog, PacedSender
+from ackctl.agent.transfer.relay.sender import PacedSender
 from ackctl.engines.clone_stream import CloneEndpoint, write_bytes
 from ackctl.transport.certificates import create_pinned_certificate
 from benchmarks.relay import tracing
@@ -83,12 +82,12 @@ async def send_stream(listener: socket.socket, options: argparse.Namespace) -> f
         return data[:max_size]
 
     endpoint = CloneEndpoint()
-    sender = PacedSender(lambda: options.cap * 1e6, Stopwatch(), NetworkPath(writer, endpoint))
+    pacer = PacedSender(lambda: options.cap * 1e6, Stopwatch(), NetworkPath(writer, endpoint))
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(options.duration):
             await asyncio.gather(
-                sender.send_stream(0, read_chunk, endpoint.create_network_sender(writer)),
-                sender.read_acknowledgements(reader),
+                pacer.send_stream(0, read_chunk, endpoint.create_network_sender(writer)),
+                pacer.read_acknowledgements(reader),
             )
     return sent_size / options.duration
 
@@ -100,16 +99,11 @@ def main() -> None:
     parser.add_argument("--busy-processes", type=int, default=0)
     parser.add_argument("--duration", type=float, default=15, help="seconds")
     parser.add_argument("--congestion-control", choices=("cubic", "bbr"), default="cubic")
-    parser.add_argument("--ignore-backlog", action="store_true", help="take every delay for the network's")
-    parser.add_argument(
-        "--set", nargs="+", default=[], metavar="NAME=VALUE", help="constants of link_control"
-    )
+    parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="constants of the pacing")
     options = parser.parse_args()
     for name, value in (item.split("=") for item in options.set):
-        setattr(link_control, name, float(value))
-    if options.ignore_backlog:
-        PacedSender._read_backlog = lambda *_: Backlog(math.inf, math.inf)
-        link_control.MAX_SCHEDULING_DELAY = math.inf
+        module = next(item for item in (link_control, rate_law, sender) if hasattr(item, name))
+        setattr(module, name, type(getattr(module, name))(value))
     tracing.trace_laws()
     prepare_loopback(options.congestion_control)
     add_queue("1:1", int(options.link * 1e6), [f"match ip src {SOURCE_HOST}"])

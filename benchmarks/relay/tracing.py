@@ -19,17 +19,21 @@ def trace_laws() -> None:
     """Do nothing unless `DIRECTORY_VARIABLE` is set."""
     if DIRECTORY_VARIABLE not in os.environ:
         return
-    choose_rate, judge_window = LinkController.choose_rate, AckWaitHistory._classify_window
+    end_window, judge_window = LinkController._end_window, AckWaitHistory._classify_window
 
-    def trace_rate(self, round_trip_time, delivery):
-        rates = (self.rate, self._capacity, self._max_rate)
-        write_line("link", delivery.offset, round_trip_time, self.get_threshold(), *rates)
-        return choose_rate(self, round_trip_time, delivery)
+    def trace_rate(self, max_probe_rate, max_rate):
+        end_window(self, max_probe_rate, max_rate)
+        write_line("link", self._round_trip_time, self._network_time, self.threshold, self.law.rate, max_rate)
 
     def trace_window(self, latency, now):
         state = judge_window(self, latency, now)
-        counts = (self._verdict.back_off_count, self._verdict.refutation_count)
-        write_line("ack-wait", latency, compute_latency_threshold(self._baseline), state, *counts)
+        write_line(
+            "ack-wait",
+            latency,
+            compute_latency_threshold(self._baseline),
+            state,
+            self._verdict.back_off_count,
+        )
         return state
 
-    LinkController.choose_rate, AckWaitHistory._classify_window = trace_rate, trace_window
+    LinkController._end_window, AckWaitHistory._classify_window = trace_rate, trace_window

@@ -3,7 +3,7 @@
 import math
 import random
 import statistics
-from collections import deque
+from collections import deque, namedtuple
 
 import pytest
 
@@ -11,6 +11,7 @@ from ackctl.agent.transfer.relay.link_control import Delivery, LinkController
 
 CAP = 200e6
 TICK = 0.001
+Chunk = namedtuple("Chunk", "round_trip_time acknowledged_at offset")
 
 
 def simulate_clone(
@@ -30,17 +31,17 @@ def simulate_clone(
         backlog_size = offset - in_network[0].offset if in_network else 0
         backlog_age = now - in_network[0].acknowledged_at + in_network[0].round_trip_time if in_network else 0
         while deliveries and deliveries[0].acknowledged_at <= now:
-            delivery = deliveries.popleft()._replace(backlog_age=backlog_age)
+            delivery = deliveries.popleft()
+            delivery = Delivery(delivery.acknowledged_at, delivery.round_trip_time, 2 * backlog_age + TICK)
             controller.add_delivery(delivery, CAP, is_rate_limited=True)
-        unacknowledged_size = offset - deliveries[0].offset if deliveries else 0
-        is_window_full = controller.is_window_full(unacknowledged_size, backlog_size)
-        shares.append(0 if is_window_full else min(1, controller.rate / CAP))
+        is_window_full = backlog_size > controller.get_max_backlog_size()
+        shares.append(0 if is_window_full else min(1, controller.law.rate / CAP))
         delays.append(max(0.0, idle_at - now))
         if shares[-1]:
             arrived_at = now + delays[-1] + get_base_time(now)
             for queue, time in (in_network, arrived_at), (deliveries, arrived_at + get_scheduling_delay(now)):
                 acknowledged_at = max(time, queue[-1].acknowledged_at if queue else 0.0)
-                queue.append(Delivery(acknowledged_at - now, acknowledged_at, offset))
+                queue.append(Chunk(acknowledged_at - now, acknowledged_at, offset))
             offset += shares[-1] * CAP * TICK
             idle_at = now + delays[-1] + shares[-1] * TICK / get_capacity(now)
     return shares, delays
@@ -57,7 +58,7 @@ def test_whole_cap_is_used_when_the_link_has_headroom(base_time):
 
 
 @pytest.mark.parametrize("base_time", [0.0003, 0.004])
-@pytest.mark.parametrize("capacity", [0.01, 0.2, 0.7, 0.97])
+@pytest.mark.parametrize("capacity", [0.01, 0.2, 0.7, 0.97, 0.995])
 def test_rate_settles_below_the_capacity_without_a_queue(capacity, base_time):
     shares, delays = simulate_clone(lambda now: capacity, lambda now: base_time)
     assert statistics.mean(shares) > 0.85 * capacity
@@ -104,16 +105,7 @@ def test_delay_spikes_do_not_lower_the_capacity():
     assert get_p99(delays) < 0.01
 
 
-@pytest.mark.parametrize(("base_time", "expected"), [(0.0005, 0.00025), (0.001, 0.0005), (0.004, 0.001)])
-def test_chunks_stay_short_while_the_rate_exceeds_a_known_capacity(base_time, expected):
-    controller = LinkController()
-    for index in range(200):
-        round_trip_time = base_time + (0.004 if 10 <= index < 15 else 0)
-        controller.add_delivery(Delivery(round_trip_time, index * 0.011, index * 20_000), CAP, True)
-    assert controller.rate > CAP and controller.get_step_duration() == expected
-
-
-@pytest.mark.parametrize(("capacity", "min_share"), [(2.0, 0.95), (0.2, 0.07)])
+@pytest.mark.parametrize(("capacity", "min_share"), [(2.0, 0.95), (0.2, 0.17)])
 def test_member_that_waits_for_a_cpu_slows_the_clone_only_on_a_full_link(capacity, min_share):
     """The member runs during one of each three periods of 13 ms."""
     shares, delays = simulate_clone(

@@ -13,7 +13,7 @@ from ackctl.agent.transfer.latency import (
     LatencyState,
     compute_latency_threshold,
 )
-from ackctl.agent.transfer.rate_control import MIN_SHARE, RateController
+from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
 
 BASE_LATENCY = 0.001
 WINDOWS_PER_SECOND = 10
@@ -26,14 +26,14 @@ def simulate_transfers(
     get_capacity, get_base_latency=lambda now: BASE_LATENCY, duration=30, baseline_duration=5, count=1
 ):
     """Return the total share and the queue's delay in each window. A capacity is a share of the cap."""
-    history, controllers = AckWaitHistory(), [RateController(START_SHARE) for _ in range(count)]
+    history, controllers = AckWaitHistory(), [LatencyController(START_SHARE) for _ in range(count)]
     shares, queue_delays, wait_seconds = [], [0.0], 0.0
     for index in range(-baseline_duration * WINDOWS_PER_SECOND, duration * WINDOWS_PER_SECOND):
         now = index * INTERVAL
         if index >= 0:
             for controller in controllers:
-                controller.update_share({"orders": history.request_verdict(now)}, 1.0, INTERVAL)
-            shares.append(sum(MIN_SHARE if item.is_paused else item.share for item in controllers))
+                controller.update_share({"orders": history.request_verdict(now)})
+            shares.append(sum(MIN_SHARE if item.is_paused else item.law.rate for item in controllers))
             queue_delay = queue_delays[-1] + (shares[-1] / get_capacity(now) - 1) * INTERVAL
             queue_delays.append(min(MAX_QUEUE_DELAY, max(0.0, queue_delay)))
         wait_seconds += 100 * (get_base_latency(now) + statistics.mean(queue_delays[-2:]))
@@ -99,17 +99,17 @@ def test_recurring_spikes_do_not_lower_the_share_step_by_step(period):
     assert statistics.mean(shares) > 0.85
 
 
+def test_spike_in_every_second_does_not_hold_the_clone_near_its_minimum():
+    def get_base_latency(now):
+        return BASE_LATENCY * (10 if now > 0 and now % 1 < 0.15 else 1)
+
+    shares, _ = simulate_transfers(lambda now: 2.0, get_base_latency, duration=300)
+    assert statistics.mean(shares) > 0.6
+
+
 def test_latency_that_rises_after_confirming_pauses_costs_only_seconds():
     shares, _ = simulate_transfers(lambda now: 2.0, lambda now: BASE_LATENCY * (5 if now > 190 else 1), 210)
     assert statistics.mean(shares[197 * WINDOWS_PER_SECOND :]) > 0.95
-
-
-def test_pause_of_the_other_end_is_not_taken_for_the_congested_share():
-    controller = RateController(1.0)
-    controller.update_share({"orders": LatencyFeedback(state=LatencyState.NORMAL)}, 1.0, INTERVAL)
-    slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=1)
-    controller.update_share({"orders": slow}, MIN_SHARE, INTERVAL)
-    assert controller.share > 0.6
 
 
 def test_spikes_with_another_cause_do_not_lead_to_a_long_queue():
@@ -121,13 +121,13 @@ def test_spikes_with_another_cause_do_not_lead_to_a_long_queue():
 
 
 def test_share_has_a_minimum_and_leaves_it_without_feedback():
-    controller = RateController(START_SHARE)
+    controller = LatencyController(START_SHARE)
     for count in range(20):
         slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=count)
-        controller.update_share({"idle": LatencyFeedback(), "busy": slow}, 1.0, INTERVAL)
-    assert controller.share == MIN_SHARE
-    controller.update_share({}, 1.0, INTERVAL)
-    assert controller.share == START_SHARE
+        controller.update_share({"idle": LatencyFeedback(), "busy": slow})
+    assert controller.law.rate == MIN_SHARE
+    controller.update_share({})
+    assert controller.law.rate == START_SHARE
 
 
 @pytest.mark.parametrize(

@@ -6,9 +6,11 @@ import signal
 import socket
 import ssl
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
+from ackctl.agent.transfer.bases import BasisStore
 from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, Subscription, send_message
 from ackctl.agent.transfer.relay_process import list_relays
 from ackctl.protocol.configuration import ChainMember, CloneChain
@@ -22,8 +24,14 @@ MIB = 1024**2
 NAMES = ("orders-2", "orders-3", "orders-4")
 
 
+@pytest.fixture(autouse=True)
+def hide_donor_directory(monkeypatch):
+    """All instances share one agent, so the donor's data would be a basis, and the link would be idle."""
+    monkeypatch.setattr(BasisStore, "refer_to_directory", lambda *_: None)
+
+
 async def start_chain(agent, data_size, names=NAMES, **changes):
-    agent.engine_settings = replace(agent.engine_settings, data_size=data_size, compression_ratio=1.0)
+    agent.engine_settings = replace(agent.engine_settings, data_size=data_size)
     await agent.bootstrap_primary()
     chain = CloneChain.from_members(tuple(ChainMember(name, 1) for name in NAMES))
     for name in names:
@@ -68,6 +76,15 @@ async def test_stream_bypasses_a_paused_relay_which_then_resumes(agent):
     process.resume()
 
     await assert_copies_complete(agent, NAMES)
+
+
+async def test_every_thread_of_a_relay_ranks_below_its_database(agent):
+    await start_chain(agent, 6 * MIB, max_rate=MIB // 8)
+    for name in (PRIMARY, NAMES[0]):
+        database = agent.host.instances[name].engine.find_process()
+        for thread in get_relays(agent, name)[0].find_process().threads():
+            assert psutil.Process(thread.id).nice() > database.nice()
+            assert psutil.Process(thread.id).ionice() == (psutil.IOPRIO_CLASS_BE, 7)
 
 
 async def test_chain_starts_without_a_member_that_never_arrives(agent):

@@ -245,8 +245,6 @@ class CloneAttempt:
             self._is_connected = True
         if (status := await engine.read_clone_status()) is None:
             return await self._start_clone()
-        if self._chain.has_relay():
-            self._throttle.used_share = self._chain.status.rate_limit / self._order.max_rate
         return status
 
     async def _start_clone(self) -> CloneStatus:

@@ -11,7 +11,8 @@ from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.supervision.roles import LocalPeer
 from ackctl.agent.timing import RATE_WINDOW, RateMeter
 from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
-from ackctl.agent.transfer.throttle import POLL_INTERVAL, Throttle
+from ackctl.agent.transfer.relay.rate_law import MAX_GROWTH
+from ackctl.agent.transfer.throttle import Throttle
 from ackctl.agent.transfer.window_proxy import WindowProxy
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
 
@@ -32,7 +33,7 @@ class CatchUpThrottle(Throttle):
         """The meter has no rate before this time."""
 
     def _apply_verdicts(self, verdicts: dict[str, LatencyFeedback]) -> None:
-        controller, previous_share = self._controller, self._controller.share
+        controller, previous_share = self._controller, self._controller.law.rate
         super()._apply_verdicts(verdicts)
         verdict, held_count = verdicts.get(self._instance.cluster), len(self._instance.last_held_set)
         self._receive_meter.add_sample(now := time.monotonic(), held_count)
@@ -42,8 +43,7 @@ class CatchUpThrottle(Throttle):
                 controller.is_paused = False
             min_rate = MIN_RECEIVE_RATE_FACTOR * verdict.commit_rate
             if now >= self._measured_at and self._receive_meter.rate < min_rate:
-                controller.share = previous_share
-                controller.raise_share(POLL_INTERVAL)
+                controller.law.rate = min(1.0, previous_share * (1 + MAX_GROWTH))
         self.is_paused = controller.is_paused
 
 

@@ -96,8 +96,7 @@ class CloneSources:
     async def _apply_throttle(self, throttle: Throttle) -> None:
         while relays := self._list_running_relays():
             for relay in relays:
-                if status := await relay.exchange_update(RelayUpdate(share=throttle.get_share())):
-                    throttle.used_share = status.rate_limit / status.max_rate
+                await relay.exchange_update(RelayUpdate(share=throttle.get_share()))
             await asyncio.sleep(POLL_INTERVAL)
 
     def _list_running_relays(self) -> list[RelayProcess]:

@@ -25,14 +25,10 @@ MEDIAN_FACTOR = 1.5
 """The mean ack wait is under half of the commits' p99, which then rises by under a quarter."""
 TAIL_FACTOR = 1.2
 MIN_LATENCY_MARGIN = 0.0006
-SURGE_FACTOR = 3.0
-"""One window at this multiple of the threshold causes a back-off. A lower excess needs two in sequence."""
 TRANSFER_TIMEOUT = 1.5
 """Seconds after a transfer's last request during which latency may still include it."""
-BACK_OFFS_PER_PAUSE = 4
-MAX_BACK_OFFS_PER_PAUSE = 12
-"""After this many in sequence every transfer is at its minimum, so a pause costs nothing."""
-MIN_PAUSE_INTERVAL = 3.0
+BACK_OFFS_PER_PAUSE = 8
+"""So many show that the baseline may be too low."""
 MAX_PAUSE_INTERVAL = 60.0
 SETTLING_WINDOW_COUNT = 1
 PAUSE_WINDOW_COUNT = 5
@@ -49,8 +45,7 @@ class LatencyState(StrEnum):
 class LatencyFeedback(Struct, frozen=True, kw_only=True):
     state: LatencyState = LatencyState.IDLE
     back_off_count: int = 0
-    refutation_count: int = 0
-    """Rises when latency was as high in a pause as before it, so that the last back-offs were unnecessary."""
+    """Rises with each slow window that follows another."""
     transaction_count: int = 0
     commit_rate: float = 0.0
 
@@ -81,9 +76,8 @@ class AckWaitHistory:
         self._window_start: AckWaitSample | None = None
         self._baseline: deque[float] = deque(maxlen=BASELINE_WINDOW_COUNT)
         self._recent_back_off_count = 0
-        self._pause_interval = MIN_PAUSE_INTERVAL
         self._pause_latencies: list[float] = []
-        self._requested_at = self._paused_at = self._measured_at = -math.inf
+        self._requested_at = self._measured_at = -math.inf
 
     def add_status(self, status: EngineStatus, now: float) -> None:
         self._transaction_count = len(status.applied_set)
@@ -132,17 +126,16 @@ class AckWaitHistory:
         if self._verdict.state is LatencyState.MEASURING_BASELINE:
             return self._continue_pause(latency, now)
         threshold = compute_latency_threshold(self._baseline)
-        is_baseline_suspect = self._recent_back_off_count >= BACK_OFFS_PER_PAUSE or not threshold
         if (
-            now - self._measured_at > MAX_PAUSE_INTERVAL
-            or self._recent_back_off_count >= MAX_BACK_OFFS_PER_PAUSE
-            or (is_baseline_suspect and now - self._paused_at > self._pause_interval)
+            not threshold
+            or now - self._measured_at > MAX_PAUSE_INTERVAL
+            or self._recent_back_off_count >= BACK_OFFS_PER_PAUSE
         ):
             self._pause_latencies = []
             return LatencyState.MEASURING_BASELINE
         if latency <= threshold:
             return LatencyState.NORMAL
-        if self._verdict.state is LatencyState.SLOW or latency > SURGE_FACTOR * threshold:
+        if self._verdict.state is LatencyState.SLOW:
             self._recent_back_off_count += 1
             self._verdict = replace(self._verdict, back_off_count=self._verdict.back_off_count + 1)
         return LatencyState.SLOW
@@ -151,13 +144,7 @@ class AckWaitHistory:
         self._pause_latencies.append(latency)
         if len(self._pause_latencies) < PAUSE_WINDOW_COUNT:
             return LatencyState.MEASURING_BASELINE
-        latencies = self._pause_latencies[SETTLING_WINDOW_COUNT:]
-        # A pause that confirms the baseline only costs time.
-        self._pause_interval = min(3 * self._pause_interval, MAX_PAUSE_INTERVAL)
-        if statistics.median_low(latencies) > compute_latency_threshold(self._baseline):
-            self._pause_interval = MIN_PAUSE_INTERVAL
-            self._verdict = replace(self._verdict, refutation_count=self._verdict.refutation_count + 1)
-        self._baseline.extend(latencies)
+        self._baseline.extend(self._pause_latencies[SETTLING_WINDOW_COUNT:])
         self._recent_back_off_count = 0
-        self._paused_at = self._measured_at = now
+        self._measured_at = now
         return LatencyState.NORMAL

@@ -42,6 +42,9 @@ LOG_FILE = "relay.log"
 UPDATE_TIMEOUT = 1.0
 STOP_TIMEOUT = CLOSE_TIMEOUT + 1.0
 EXIT_POLL_INTERVAL = 0.005
+NICENESS = 5
+"""A third of a database thread's weight. A lower one would starve a clone on a host without idle CPUs."""
+LOWEST_IO_PRIORITY = 7
 
 _STATUS_DECODER = msgspec.msgpack.Decoder(RelayStatus)
 
@@ -99,6 +102,7 @@ class RelayProcess:
             )
         threading.Thread(target=child.wait, name=f"wait-{child.pid}", daemon=True).start()
         write_private_file(self.directory / PID_FILE, f"{child.pid}\n")
+        _lower_priority(child.pid)
 
     def find_process(self) -> psutil.Process | None:
         """The working directory tells the relay from a process that has reused its PID."""
@@ -146,6 +150,15 @@ class RelayProcess:
             yield f"/proc/self/fd/{descriptor}/{SOCKET_FILE}"
         finally:
             os.close(descriptor)
+
+
+def _lower_priority(pid: int) -> None:
+    """The relay's threads inherit it. Outside a CPU cgroup, Linux weighs sessions before their threads."""
+    with contextlib.suppress(psutil.Error, OSError):
+        process = psutil.Process(pid)
+        process.nice(process.nice() + NICENESS)
+        process.ionice(psutil.IOPRIO_CLASS_BE, LOWEST_IO_PRIORITY)
+        Path(f"/proc/{pid}/autogroup").write_text(str(NICENESS))
 
 
 def list_relays(runtime_directory: Path, prefix: str = "") -> list[RelayProcess]:

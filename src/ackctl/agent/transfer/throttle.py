@@ -9,7 +9,7 @@ import msgspec
 
 from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
-from ackctl.agent.transfer.rate_control import MIN_SHARE, RateController
+from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
 from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
@@ -36,16 +36,15 @@ class Throttle:
     def __init__(self, instance: Instance, start_share: float) -> None:
         self.primary: Peer | None = None
         """One more primary to protect."""
-        self.used_share = 1.0
         self._instance = instance
-        self._controller = RateController(start_share)
+        self._controller = LatencyController(start_share)
         self._is_enabled = instance.host.settings.paces_clones
         self._has_logged_failure = False
 
     def get_share(self) -> float:
         if not self._is_enabled:
             return 1.0
-        return MIN_SHARE if self._controller.is_paused else self._controller.share
+        return MIN_SHARE if self._controller.is_paused else self._controller.law.rate
 
     async def run(self) -> None:
         while True:
@@ -55,7 +54,7 @@ class Throttle:
             await asyncio.sleep(IDLE_POLL_INTERVAL if is_idle else POLL_INTERVAL)
 
     def _apply_verdicts(self, verdicts: dict[str, LatencyFeedback]) -> None:
-        self._controller.update_share(verdicts, self.used_share, POLL_INTERVAL)
+        self._controller.update_share(verdicts)
 
     async def _fetch_verdicts(self) -> dict[str, LatencyFeedback]:
         """Return them by cluster."""

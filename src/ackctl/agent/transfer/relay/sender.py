@@ -18,7 +18,11 @@ CAP_BURST_DURATION = 0.03
 """A delayed sender makes up for at most this, so no second exceeds the cap by more than 3%."""
 MIN_CHUNK_SIZE = 4096
 """Each chunk wakes every relay of the chain."""
-FULL_LINK_MIN_CHUNK_SIZE = 1024
+STEP_DURATION = 0.0005
+"""One chunk occupies the link for about this long, and an ack can wait that long behind it."""
+LINK_BURST_DURATION = 0.002
+BACKLOG_AGE_FACTOR = 2.0
+"""TCP acknowledges in batches, so even a queue's backlog can be younger than the round-trip time."""
 
 
 class Backlog(NamedTuple):
@@ -45,7 +49,7 @@ class PacedSender:
         """When the link's rate or window, and not the cap, last held data back."""
 
     def get_rate_limit(self) -> float:
-        return min(self._get_max_rate(), self._controller.rate if self._controller else math.inf)
+        return min(self._get_max_rate(), self._controller.law.rate if self._controller else math.inf)
 
     async def send_stream(
         self, offset: int, read_chunk: Callable[[int, int], Awaitable[bytes]], send_bytes: SendBytes
@@ -67,9 +71,10 @@ class PacedSender:
             while self._unacknowledged and self._unacknowledged[0][0] < received_offset:
                 _, sent_at = self._unacknowledged.popleft()
             if self._controller and self._path and sent_at is not None:
-                delivery = Delivery(now - sent_at, now, received_offset)
-                if delivery.round_trip_time > QUEUE_MARGIN:
-                    delivery = delivery._replace(backlog_age=self._read_backlog(self._path, now).age)
+                network_time = round_trip_time = now - sent_at
+                if round_trip_time > QUEUE_MARGIN:
+                    network_time = BACKLOG_AGE_FACTOR * self._read_backlog(self._path, now).age
+                delivery = Delivery(now, round_trip_time, network_time)
                 is_rate_limited = sent_at - self._waited_at < WINDOW_DURATION
                 self._controller.add_delivery(delivery, self._get_max_rate(), is_rate_limited)
 
@@ -85,32 +90,29 @@ class PacedSender:
     def _is_window_full(self, controller: LinkController, path: NetworkPath, now: float) -> bool:
         """The first check saves a system call for most chunks."""
         size = self._sent_offset - self._unacknowledged[0][0] if self._unacknowledged else 0
-        return controller.is_window_full(size, size) and controller.is_window_full(
-            size, self._read_backlog(path, now).size
+        return (
+            size > (limit := controller.get_max_backlog_size()) and self._read_backlog(path, now).size > limit
         )
-
-    def _get_min_chunk_size(self) -> int:
-        controller = self._controller
-        is_link_limit = controller and (controller.is_link_full() or controller.rate < self._get_max_rate())
-        return FULL_LINK_MIN_CHUNK_SIZE if is_link_limit else MIN_CHUNK_SIZE
 
     async def _acquire_tokens(self) -> int:
         """Wait until a chunk may be sent, and return its largest size."""
         while True:
-            now, max_rate, controller = monotonic(), self._get_max_rate(), self._controller
+            now, max_rate, rate = monotonic(), self._get_max_rate(), self.get_rate_limit()
             cap_burst_size = max(1.0, max_rate * CAP_BURST_DURATION)
-            step_duration = controller.get_step_duration() if controller else TIMER_RESOLUTION
-            min_size = max(self._get_min_chunk_size(), self.get_rate_limit() * step_duration / 2)
+            min_size = max(MIN_CHUNK_SIZE, rate * STEP_DURATION / 2)
             min_size = max(1.0, min(min_size, cap_burst_size / 2, MAX_CHUNK_SIZE))
             size = cap_size = self._cap_bucket.refill_tokens(max_rate, cap_burst_size, now)
-            if controller and self._path:
-                burst_size = max(2 * self._get_min_chunk_size(), controller.get_burst_size())
-                size = min(size, self._link_bucket.refill_tokens(controller.rate, burst_size, now))
-                if self._is_window_full(controller, self._path, now):
-                    size = 0
+            # At the cap the link has headroom, so a sender that has waited for a CPU may catch up.
+            if rate < max_rate:
+                burst_size = max(2 * min_size, rate * LINK_BURST_DURATION)
+                size = min(size, self._link_bucket.refill_tokens(rate, burst_size, now))
+            else:
+                self._link_bucket = TokenBucket()
+            if self._controller and self._path and self._is_window_full(self._controller, self._path, now):
+                size = 0
             if size >= min_size:
                 return int(min(size, MAX_CHUNK_SIZE))
-            delay = min(max(step_duration, (min_size - size) / self.get_rate_limit()), WINDOW_DURATION)
+            delay = min(max(STEP_DURATION, (min_size - size) / rate), WINDOW_DURATION)
             if cap_size < min_size:
                 await _sleep_precisely(delay)
                 continue
