@@ -33,6 +33,8 @@ from benchmarks.relay.relay_chain import clone_through_chain
 COLUMNS = "case time/T data_MB/s data/link source_cpu_s/GB member_cpu_s/GB source_MiB member_MiB checksums"
 PAYMENTS_PER_DATABASE = 1_500_000
 """About 1 GB."""
+STALL_START, STALL_DURATION = 2.0, 4.5
+"""The case `stall` suspends one recipient of a regrowth, which fills every buffer of every relay."""
 
 _NUMBERS = itertools.count(2)
 
@@ -92,7 +94,9 @@ class UsageMeter:
             self.peak_size = max(self.peak_size, self._process.memory_info().rss)
 
 
-async def measure_copy(donor: Member, recipients: list[Member], bases: list[Path], max_rate: int) -> str:
+async def measure_copy(
+    donor: Member, recipients: list[Member], bases: list[Path], max_rate: int, stalls: bool
+) -> str:
     """Return the values of `COLUMNS` from time/T to member_MiB. The time includes the relays' start."""
     started_at = time.monotonic()
     async with (
@@ -100,6 +104,10 @@ async def measure_copy(donor: Member, recipients: list[Member], bases: list[Path
         asyncio.timeout(STEP_TIMEOUT),
     ):
         source, *members = meters = [UsageMeter(relay) for relay in (chain.source, *chain.members)]
+        if stalls:
+            process, loop = recipients[-1].engine.find_process(), asyncio.get_running_loop()
+            loop.call_later(STALL_START, process.suspend)
+            loop.call_later(STALL_START + STALL_DURATION, process.resume)
         while not all(item.engine.has_complete_clone() for item in recipients):
             for meter in meters:
                 meter.sample_usage()
@@ -130,8 +138,8 @@ async def run_case(donor: Member, case: str, expected: list[object], arguments: 
         for recipient in recipients:
             stack.push_async_callback(recipient.engine.stop)
         await asyncio.gather(*(recipient.start_empty() for recipient in recipients))
-        bases = [arguments.directory / "basis"] if kind == "regrow" else []
-        figures = await measure_copy(donor, recipients, bases, int(arguments.cap * 1e6))
+        bases = [arguments.directory / "basis"] if kind != "grow" else []
+        figures = await measure_copy(donor, recipients, bases, int(arguments.cap * 1e6), kind == "stall")
 
         async def verify_copy(recipient: Member) -> bool:
             await recipient.engine.wait_for_exit()
@@ -167,7 +175,7 @@ async def run_cases(arguments: argparse.Namespace) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.relay.copy_rate", description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("cases", nargs="*", metavar="grow:RECIPIENTS|regrow:RECIPIENTS")
+    parser.add_argument("cases", nargs="*", metavar="{grow,regrow,stall}:RECIPIENTS")
     parser.add_argument("--gigabytes", type=int, default=8)
     parser.add_argument("--cap", type=float, default=200, help="MB/s")
     parser.add_argument("--release", type=Path, help="run the relays from this src directory")

@@ -1,10 +1,12 @@
 """The encoder and the decoders of a clone stream, joined in one process. The bases are real files."""
 
 import asyncio
+import operator
 import os
 import random
 import shutil
 import socket
+import struct
 import time
 from functools import partial
 
@@ -17,6 +19,8 @@ from ackctl.agent.transfer.relay.decoder import FrameDecoder
 from ackctl.agent.transfer.relay.messages import MemberReport
 from ackctl.agent.transfer.relay.offers import ANSWER_TIMEOUT, OfferTracker
 from ackctl.engines.clone_stream import CloneStreamError
+from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
+from ackctl.engines.mysql.connection.wire import encode_packet
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.sim.peer import FrameKind, encode_frame
@@ -28,14 +32,15 @@ MIB = 1024**2
 class Link:
     """Delivers each frame to every member, and calls `disturb` after each frame and each answer."""
 
-    def __init__(self, bases, max_rate=10**8, disturb=lambda: None):
+    def __init__(self, bases, max_rate=10**8, disturb=lambda: None, endpoint=ENDPOINT):
         self.size = 0
+        self._endpoint = endpoint
         self.offers = OfferTracker()
         self._max_rate, self._disturb = max_rate, disturb
         self._reports = {name: MemberReport(has_basis=bool(paths)) for name, paths in bases.items()}
         self._blocks = {name: [] for name in bases}
         self._decoders = {
-            name: FrameDecoder(BasisReader(paths, ENDPOINT.list_basis_paths), partial(self._add_answer, name))
+            name: FrameDecoder(BasisReader(paths, endpoint.list_basis_paths), partial(self._add_answer, name))
             for name, paths in bases.items()
         }
         self.offers.resolve_offers(self._reports, 0, 0)
@@ -64,7 +69,7 @@ class Link:
             writer = ThreadedSocket(listener.accept()[0])
         writer.queue_bytes(stream)
         writer.close()
-        await encoder.StreamEncoder(self, self.offers, ENDPOINT.parse_stream()).encode_stream(
+        await encoder.StreamEncoder(self, self.offers, self._endpoint.parse_stream()).encode_stream(
             reader, is_raw=False
         )
         reader.close()
@@ -79,6 +84,25 @@ def create_stream(files, chunk_size=4 * PAGE_SIZE):
         for offset in range(0, len(content), chunk_size):
             frames.append(encode_frame(FrameKind.CLONE_DATA, 0, content[offset : offset + chunk_size]))
     return b"".join([*frames, encode_frame(FrameKind.CLONE_END)])
+
+
+def create_mysql_stream(files, chunk_size=4 * PAGE_SIZE):
+    payloads = []
+    for index, (name, content) in enumerate(files.items()):
+        path = f"./{name}\0".encode()
+        payloads.append(b"\2" + struct.pack(">10xII30xI8xI", 4, 2, index, len(path)) + path)
+        for offset in range(0, len(content), chunk_size):
+            payloads.append(b"\2" + struct.pack(">10xII12xI4xQ", 5, 2, index, offset))
+            payloads.append(b"\3" + content[offset : offset + chunk_size])
+    return b"".join(map(encode_packet, payloads))
+
+
+@pytest.fixture(params=["sim", "mysql"])
+def protocol(request):
+    if request.param == "sim":
+        return ENDPOINT, create_stream
+    paths = dict.fromkeys(("authority_path", "certificate_path", "key_path"), "")
+    return MysqlCloneEndpoint(user="", password="", **paths), create_mysql_stream
 
 
 def write_basis(directory, files):
@@ -109,7 +133,8 @@ def damage_file(path, generator):
 
 
 @pytest.mark.parametrize("seed", range(40))
-async def test_stream_is_restored_whatever_happens_to_the_bases(tmp_path, seed):
+async def test_stream_is_restored_whatever_happens_to_the_bases(tmp_path, protocol, seed):
+    endpoint, encode_files = protocol
     generator = random.Random(seed)
     files = {
         f"file-{index}": b"".join(
@@ -134,8 +159,46 @@ async def test_stream_is_restored_whatever_happens_to_the_bases(tmp_path, seed):
         if generator.random() < probability:
             damage_file(generator.choice(paths), generator)
 
-    link = Link(bases, generator.randrange(10**6, 10**7), disturb)
-    await link.assert_restores(create_stream(files, generator.randrange(1000, 100_000)))
+    link = Link(bases, generator.randrange(10**6, 10**7), disturb, endpoint)
+    await link.assert_restores(encode_files(files, generator.randrange(1000, 100_000)))
+
+
+@pytest.mark.parametrize("seed", range(10))
+async def test_basis_of_another_cluster_supplies_exactly_its_equal_pages(tmp_path, protocol, seed):
+    """It has the same file names. Its pages are equal, differ in one bit, or are at another offset."""
+    generator, (endpoint, encode_files) = random.Random(seed), protocol
+    pages, foreign_pages = [generator.randbytes(PAGE_SIZE) for _ in range(60)], []
+    for page in pages:
+        similar_page = (int.from_bytes(page) ^ 1 << generator.randrange(8 * PAGE_SIZE)).to_bytes(PAGE_SIZE)
+        foreign_pages.append(generator.choice([page, similar_page, generator.choice(pages)]))
+    link = Link(
+        {"a": [write_basis(tmp_path / "basis", {"data": b"".join(foreign_pages)})]}, endpoint=endpoint
+    )
+
+    await link.assert_restores(encode_files({"data": b"".join(pages)}))
+
+    assert link.size // PAGE_SIZE == sum(map(operator.ne, pages, foreign_pages))
+
+
+@pytest.mark.parametrize("seed", range(10))
+async def test_basis_that_is_overwritten_during_each_read_gives_no_wrong_page(
+    tmp_path, monkeypatch, protocol, seed
+):
+    """One page changes just before or just after each read, so a second read would not match the digest."""
+    generator, (endpoint, encode_files), read_file = random.Random(seed), protocol, os.preadv
+    files = {"data": generator.randbytes(60 * PAGE_SIZE)}
+    link = Link({"a": [write_basis(tmp_path / "basis", files)]}, endpoint=endpoint)
+
+    def read_while_writing(descriptor, buffers, offset):
+        with (tmp_path / "basis" / "data").open("r+b", buffering=0) as file:
+            file.seek(offset + generator.randrange(len(buffers[0])))
+            calls = [partial(file.write, bytes(8)), partial(read_file, descriptor, buffers, offset)]
+            return max(call() for call in generator.sample(calls, 2))
+
+    monkeypatch.setattr(os, "preadv", read_while_writing)
+    await link.assert_restores(encode_files(files))
+
+    assert PAGE_SIZE < link.size < len(files["data"]) / 2
 
 
 async def test_page_is_sent_if_any_member_lacks_it_in_all_its_bases(tmp_path):
