@@ -18,6 +18,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
+from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.transfer.relay import link_control, rate_law, sender
 from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, OFFSET_SIZE, create_tls_context
 from ackctl.agent.transfer.relay.network_path import NetworkPath
@@ -99,6 +100,7 @@ def main() -> None:
     parser.add_argument("--busy-processes", type=int, default=0)
     parser.add_argument("--duration", type=float, default=15, help="seconds")
     parser.add_argument("--congestion-control", choices=("cubic", "bbr"), default="cubic")
+    parser.add_argument("--background", action="store_true", help="give both ends the priority of a relay")
     parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="constants of the pacing")
     options = parser.parse_args()
     for name, value in (item.split("=") for item in options.set):
@@ -117,6 +119,8 @@ def main() -> None:
         ]
         for process in processes:
             process.start()
+        for pid in (os.getpid(), processes[1].pid) if options.background else ():
+            lower_cpu_priority(pid)
         started_at = time.process_time()
         rate = uvloop.run(send_stream(listener, options))
         processes[0].join()

@@ -78,10 +78,10 @@ async def test_stream_bypasses_a_paused_relay_which_then_resumes(agent):
     await assert_copies_complete(agent, NAMES)
 
 
-async def test_every_thread_of_a_relay_ranks_below_its_database(agent):
+async def test_every_thread_of_a_relay_ranks_below_the_primary(agent):
     await start_chain(agent, 6 * MIB, max_rate=MIB // 8)
+    database = agent.host.instances[PRIMARY].engine.find_process()
     for name in (PRIMARY, NAMES[0]):
-        database = agent.host.instances[name].engine.find_process()
         for thread in get_relays(agent, name)[0].find_process().threads():
             assert psutil.Process(thread.id).nice() > database.nice()
             assert psutil.Process(thread.id).ionice() == (psutil.IOPRIO_CLASS_BE, 7)

@@ -15,6 +15,7 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
+from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.transfer.relay.messages import (
     CLOSE_TIMEOUT,
@@ -42,9 +43,6 @@ LOG_FILE = "relay.log"
 UPDATE_TIMEOUT = 1.0
 STOP_TIMEOUT = CLOSE_TIMEOUT + 1.0
 EXIT_POLL_INTERVAL = 0.005
-NICENESS = 5
-"""A third of a database thread's weight. A lower one would starve a clone on a host without idle CPUs."""
-LOWEST_IO_PRIORITY = 7
 
 _STATUS_DECODER = msgspec.msgpack.Decoder(RelayStatus)
 
@@ -100,9 +98,10 @@ class RelayProcess:
                 pass_fds=descriptors,
                 start_new_session=True,
             )
-        threading.Thread(target=child.wait, name=f"wait-{child.pid}", daemon=True).start()
+        threading.Thread(
+            target=_supervise_child, args=(child,), name=f"wait-{child.pid}", daemon=True
+        ).start()
         write_private_file(self.directory / PID_FILE, f"{child.pid}\n")
-        _lower_priority(child.pid)
 
     def find_process(self) -> psutil.Process | None:
         """The working directory tells the relay from a process that has reused its PID."""
@@ -152,13 +151,9 @@ class RelayProcess:
             os.close(descriptor)
 
 
-def _lower_priority(pid: int) -> None:
-    """The relay's threads inherit it. Outside a CPU cgroup, Linux weighs sessions before their threads."""
-    with contextlib.suppress(psutil.Error, OSError):
-        process = psutil.Process(pid)
-        process.nice(process.nice() + NICENESS)
-        process.ionice(psutil.IOPRIO_CLASS_BE, LOWEST_IO_PRIORITY)
-        Path(f"/proc/{pid}/autogroup").write_text(str(NICENESS))
+def _supervise_child(child: subprocess.Popen[bytes]) -> None:
+    lower_cpu_priority(child.pid)
+    child.wait()
 
 
 def list_relays(runtime_directory: Path, prefix: str = "") -> list[RelayProcess]:
