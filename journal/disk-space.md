@@ -15,11 +15,26 @@ started with purging on.
 | Store the released GTID set in each configuration | Not built. Each update would be a store write, and would void the primary's barrier. |
 | The agent purges, and asks the controller for a released set when a file is due | Chosen. The answer is days ahead of the oldest file, so about one message is needed in each retention period. A lost message only keeps more log. |
 
-`protocol/log_retention.py` intersects the applied sets of the instances that need the log. To keep the log for a stopped
+`protocol/log/retention.py` intersects the applied sets of the instances that need the log. To keep the log for a stopped
 copy, add its set to that intersection. Disk pressure then bounds that hold like any other.
 
 A second size limit for held log was rejected: a clone that outlasts it is discarded although the disk has room. So was
 `max_log_size` as a limit for relay logs, which would stop every acker during the same long `ALTER`.
+
+## One versioned hold
+
+In 0.3.0 a log was held by a flag in the role and by a released set without a version. The purge was decided amid the agent's I/O,
+so the model never ran it. A `LogHold` now has the version of the record that it came from, and any later configuration voids
+it: a promotion or an admission changes who needs the log. The cost is one more request after each configuration, when a file is due.
+
+A test had been changed to write smaller bursts, because a burst of 2.5% of the disk crossed from "purge what is released" to "end the
+hold" between two scans. The agent then purged held log without having asked what the members need. It now waits up to 3 s for a newer hold.
+At peak that is 19 MB of log, against 200 GB that are free at this level on a disk of 8 TB. The original bursts are a test again, beside the
+smaller ones, and must end no hold.
+
+The model treats each transaction as one file. Its check is independent of the hold: below critical pressure, no purge may take what an
+intact member or clone lacks. Mutants that ignore the hold, release received instead of applied transactions, purge errant transactions or
+evict without pressure are caught.
 
 ## Pacing
 

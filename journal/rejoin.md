@@ -10,7 +10,7 @@ failures ended without a clone, and no isolation or pause did. One heartbeat was
   those prepared transactions and rolls back the others. A log that is cut at a GTID event is therefore the state after
   a crash between the prepare and the write to the log.
 - XA and atomic DDL have their own recovery states, and a non-transactional change is never prepared. The driver accepts
-  a list of event types and refuses the rest. Compressed transactions are refused because it does not decode them.
+  a list of event types and refuses the rest. It decompresses a compressed transaction and applies the same list; 0.3.0 refused those, which cost a clone.
 - `Clone_persist_gtid` recovers the GTIDs of committed transactions from the undo log. A conformance test cuts a committed
   transaction, and `gtid_executed` still has it. A release of commits that the agent misses thus costs a clone, not data.
 
@@ -55,6 +55,20 @@ A second run on MySQL also had 100 of 100, with medians of 4.0 to 6.0 s and at m
   arrive for 3 s. The benchmark's isolations last a few seconds, so it showed neither fault.
 - The model reported a cut of a committed transaction in 1 of 3,000 schedules: a local write on a replica between its
   promotion in the record and in the engine. The agent excludes all that it held when semi-sync began. The model did not.
+
+## A tail with committed transactions
+
+At K = 1, the primary was lost and its only acker was rolled back in place. In 0.3.0 the acker was promoted, and the returning primary cut 604 to 741
+acknowledged writes from their last log. The cut trusted rule 9, which holds only up to K failures. Three kinds of evidence now overrule it:
+
+| Evidence | Survives | Misses |
+|---|---|---|
+| The commits that the agent has observed | A restart of the agent or the server | A reboot, and the last poll interval |
+| Two transactions of one session in the log | Everything | Each session's last transaction, so clients with one connection for each write |
+| GTIDs that the storage engine still has after the cut | Everything | Nothing, but it comes after the cut. The rows and the export remain. |
+
+With any of them the copy stays until an operator replaces it. The original reproduction no longer gets that far, because the agent
+[notices the rollback](log-continuity.md). In one run on MySQL 8.4 the failover blocked, the primary resumed, and all 1,454 successful writes were on all three copies.
 
 ## What still costs a clone
 

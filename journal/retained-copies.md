@@ -90,6 +90,17 @@ The reason of the first run was "a clone takes about 20.9s, applying its backlog
 - The first estimate took a clone's restart time for the start. That includes the redo of the copy, and so predicted 29 hours
   for a backlog of 30,000 transactions under a low cap.
 
+## A healthy copy that was not reused
+
+After a shrink from 4 replicas to 2, one regrowth in 15 cloned beside a healthy copy. That run's cause was not recorded, but the planner
+reproduces the symptom. A regrowth that also raises K refused the copy in the primary's zone, because at the old K it would have been the K-th acker there.
+That risk ends with the raise. A copy is now refused only if its zone is worse at both values of K, and that replica stands by until K has risen.
+
+| Check | Before | After |
+|---|---|---|
+| Regrowths with a clone, of 105 planned ones (five zone layouts, 3 to 5 replicas, K of 1 or 2) | 16 | 0 |
+| Regrowths with a clone on MySQL 8.4, of 15 (4 to 2 replicas and back after 10 s, 200 writes/s) | Not repeated | 0 |
+
 ## Estimate and fallback
 
 The backlog is counted in transactions, since no report has its size in bytes. A migration in the backlog is therefore

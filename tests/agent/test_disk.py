@@ -11,7 +11,14 @@ from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.configuration import Configuration, Version
 from ackctl.protocol.disk import DiskPressure, FileSystem
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log.purge import LogFacts, LogHold, decide_purge, should_pause_receiver
+from ackctl.protocol.log.purge import (
+    LogFacts,
+    LogHold,
+    PurgeDecision,
+    decide_purge,
+    should_pause_receiver,
+    yields_to_larger_log,
+)
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 
 GB = 10**9
@@ -94,6 +101,14 @@ def test_full_disk_asks_for_a_newer_hold_before_it_ends_one():
 def test_receiver_pauses_only_for_a_backlog_that_fills_the_disk(backlog_size, free_size, is_paused, expected):
     file_system = FileSystem(8000 * GB, free_size * GB, 7000 * GB)
     assert should_pause_receiver(backlog_size * GB, file_system, is_paused=is_paused) == expected
+
+
+@pytest.mark.parametrize(
+    ("decision", "size", "expected"),
+    [("purge", 1, False), ("purge_early", 49, True), ("purge_early", 50, False), ("purge_held", 49, True)],
+)
+def test_pressure_purges_the_largest_logs_first(decision, size, expected):
+    assert yields_to_larger_log(PurgeDecision(decision), size, 100) == expected
 
 
 async def test_deletion_proceeds_in_paced_steps_and_resumes_after_a_restart(tmp_path, monkeypatch):

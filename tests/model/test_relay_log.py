@@ -134,11 +134,11 @@ def test_damaged_relay_log_of_a_fenced_replica_stays_as_evidence(is_mutant):
 
 
 @pytest.mark.parametrize(
-    ("lose_writes", "restart"),
-    [(faults.roll_back_log, faults.kill_process), (faults.cut_power, faults.cut_power)],
+    ("lose_writes", "restart", "primary"),
+    [(faults.roll_back_log, faults.kill_process, "db-2"), (faults.cut_power, faults.cut_power, "db-1")],
     ids=["rollback", "power loss"],
 )
-def test_loss_of_unobserved_acks_leaves_no_evidence_without_the_primary(lose_writes, restart):
+def test_loss_of_unobserved_acks_leaves_no_evidence_without_the_primary(lose_writes, restart, primary):
     """docs/limits.md depends on this: no decision can be right for both worlds."""
     worlds = damaged, intact = [liveness.create_ready_world(1, 1, 1) for _ in range(2)]
     for _ in range(2):
@@ -148,6 +148,6 @@ def test_loss_of_unobserved_acks_leaves_no_evidence_without_the_primary(lose_wri
     assert len(damaged.acknowledged_writes) == len(intact.acknowledged_writes) + 2
     for world in worlds:
         fail_over(world)
-    assert damaged.record == intact.record
+    assert damaged.record == intact.record and intact.record.primary.instance == primary
     assert damaged.controllers[0] == intact.controllers[0]
     assert damaged.nodes["db-2"].continuity == intact.nodes["db-2"].continuity
