@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import ssl
+import time
 from collections.abc import Collection
 from enum import StrEnum
 
@@ -109,7 +110,8 @@ def _read_grants(security: SecuritySettings) -> dict[str, _Grant]:
 
 async def _abort_when_withdrawn(request: web.Request, grants: FileBackedValue[dict[str, _Grant]]) -> None:
     while (grant := _find_grant(request, grants.get_value())) and grant.role is Role.OPERATOR:
-        await asyncio.sleep(RECHECK_INTERVAL)
+        # An agent has a socket for each peer. Their checks share one wake-up.
+        await asyncio.sleep(RECHECK_INTERVAL - time.time() % RECHECK_INTERVAL)
     if request.transport:
         request.transport.abort()
 

@@ -10,6 +10,7 @@ from aiohttp import WSCloseCode, WSMsgType, web
 
 from ackctl.agent.replica.controller_probe import ControllerProbe
 from ackctl.agent.supervision.host import Host, InvalidMessageError
+from ackctl.agent.timing import align_poll_interval, wait_for_event
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.messages import (
@@ -108,9 +109,8 @@ class ControllerStream:
     async def _send_reports(self) -> None:
         with contextlib.suppress(ConnectionError):
             while True:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(TIMEOUTS.keepalive_interval):
-                        await self._has_pending_report.wait()
+                timeout = align_poll_interval(TIMEOUTS.keepalive_interval)
+                await wait_for_event(self._has_pending_report, timeout)
                 self._has_pending_report.clear()
                 report = Report(
                     tuple(self._unsent_observations.values()),

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.instance_monitor import InstanceDiskMonitor
 from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk
 from ackctl.protocol.log.purge import LogHold
 
@@ -48,7 +49,7 @@ class HostDiskMonitor:
 
     async def poll_forever(self) -> None:
         while True:
-            await asyncio.sleep(POLL_INTERVAL)
+            await asyncio.sleep(align_poll_interval(POLL_INTERVAL))
             try:
                 await self.update_report()
             except OSError as error:

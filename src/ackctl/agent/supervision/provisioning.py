@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
-from ackctl.agent.timing import get_wait_poll_interval
+from ackctl.agent.timing import align_poll_interval, get_wait_poll_interval
 from ackctl.agent.transfer.clone_timer import CloneTimer, CopyMeter
 from ackctl.agent.transfer.recipient import ChainMembership
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
@@ -35,6 +35,7 @@ from ackctl.protocol.instance.provisioning import (
 from ackctl.protocol.observation import CloneProgress, InstanceState
 
 CLONE_POLL_INTERVAL = 0.1
+MAX_CLONE_POLL_INTERVAL = 0.5
 MIN_BASIS_SYNC_INTERVAL = 0.5
 MAX_FILE_SCAN_SHARE = 0.02
 """The part of the time that listing the received files may take. A cluster can have 100,000 of them."""
@@ -169,7 +170,9 @@ class CloneAttempt:
             await _initialize_data(instance, self._order.attempt, is_first_copy=False)
             await _store_event(instance, ProvisioningEvent.INITIALIZED)
         await run_until_first_exit(
-            self._supervise_clone(), self._throttle.run(), self._chain.request_source_forever()
+            self._supervise_clone(),
+            self._throttle.run(instance.wake_up),
+            self._chain.request_source_forever(),
         )
 
     async def _supervise_clone(self) -> None:
@@ -201,8 +204,15 @@ class CloneAttempt:
                 if status.is_complete:
                     await self._complete_clone()
                     return
-                timeout = CLONE_POLL_INTERVAL
+                timeout = align_poll_interval(self._get_poll_interval(status))
             await instance.wait_for_wakeup(timeout)
+
+    def _get_poll_interval(self, status: CloneStatus) -> float:
+        """Only the start and the end of the copy need a quick reaction."""
+        rate = self._copy_meter.rate
+        remaining_seconds = (status.total_bytes - status.copied_bytes) / rate if rate else 0.0
+        is_end_near = remaining_seconds < 2 * MAX_CLONE_POLL_INTERVAL
+        return CLONE_POLL_INTERVAL if is_end_near else MAX_CLONE_POLL_INTERVAL
 
     def _raise_for_failure(self, relay_error: str | None, engine_error: str | None = None) -> None:
         if engine_error or (relay_error and not self._instance.engine.has_complete_clone()):

@@ -9,6 +9,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.timing import align_poll_interval, wait_for_event
 from ackctl.agent.transfer.relay.messages import RelayLimits, RelaySettings, RelayUpdate
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.agent.transfer.relay_process import (
@@ -17,11 +18,12 @@ from ackctl.agent.transfer.relay_process import (
     derive_credentials,
     list_relays,
 )
-from ackctl.agent.transfer.throttle import CLONE_START_SHARE, POLL_INTERVAL, Throttle
+from ackctl.agent.transfer.throttle import CLONE_START_SHARE, Throttle
 from ackctl.engines.interface import EngineError
 from ackctl.transport.addresses import format_address, get_local_host
 
 SOURCE_PATH = "/v1/instances/{instance}/clone-source"
+RELAY_POLL_INTERVAL = 1.0
 MAX_ENDED_RELAY_COUNT = 16
 """The directory of an ended relay keeps a late request from starting its chain again."""
 
@@ -61,7 +63,7 @@ class CloneSources:
     def __init__(self, instance: Instance) -> None:
         self._instance = instance
         self._directory = instance.engine.context.runtime_directory
-        self._has_new_relay = asyncio.Event()
+        self._needs_update = asyncio.Event()
 
     async def ensure_relay(self, request: SourceRequest) -> str:
         """Start the chain's source or update its limits, and return its address."""
@@ -76,7 +78,7 @@ class CloneSources:
             context = instance.engine.context
             address = format_address(get_local_host(context.bind_host), context.port)
             start_relay(instance, relay, request, address, is_member=False)
-            self._has_new_relay.set()
+            self._needs_update.set()
         else:
             status = await relay.exchange_update(RelayUpdate(request.limits))
             if not relay.find_process():
@@ -87,17 +89,20 @@ class CloneSources:
 
     async def throttle_forever(self) -> None:
         while True:
-            self._has_new_relay.clear()
+            self._needs_update.clear()
             if self._list_running_relays():
                 throttle = Throttle(self._instance, CLONE_START_SHARE)
-                await run_until_first_exit(throttle.run(), self._apply_throttle(throttle))
-            await self._has_new_relay.wait()
+                await run_until_first_exit(
+                    throttle.run(self._needs_update.set), self._apply_throttle(throttle)
+                )
+            await self._needs_update.wait()
 
     async def _apply_throttle(self, throttle: Throttle) -> None:
         while relays := self._list_running_relays():
+            self._needs_update.clear()
             for relay in relays:
                 await relay.exchange_update(RelayUpdate(share=throttle.get_share()))
-            await asyncio.sleep(POLL_INTERVAL)
+            await wait_for_event(self._needs_update, align_poll_interval(RELAY_POLL_INTERVAL))
 
     def _list_running_relays(self) -> list[RelayProcess]:
         return [

@@ -84,8 +84,9 @@ class ChainMembership:
         while True:
             self._has_new_request.clear()
             try:
-                self._source_address = await self._request_source()
-                self._instance.wake_up()
+                if (address := await self._request_source()) != self._source_address:
+                    self._source_address = address
+                    self._instance.wake_up()
                 async with asyncio.timeout(REQUEST_INTERVAL):
                     await self._has_new_request.wait()
             except TimeoutError:

@@ -3,11 +3,13 @@
 import asyncio
 import heapq
 import time
+from collections.abc import Callable
 
 import aiohttp
 import msgspec
 
 from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.timing import align_poll_interval
 from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
 from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole
@@ -46,12 +48,15 @@ class Throttle:
             return 1.0
         return MIN_SHARE if self._controller.is_paused else self._controller.law.rate
 
-    async def run(self) -> None:
+    async def run(self, notify_share_change: Callable[[], None] = lambda: None) -> None:
         while True:
+            share = self.get_share()
             verdicts = await self._fetch_verdicts() if self._is_enabled else {}
             self._apply_verdicts(verdicts)
+            if self.get_share() != share:
+                notify_share_change()
             is_idle = all(verdict.state is LatencyState.IDLE for verdict in verdicts.values())
-            await asyncio.sleep(IDLE_POLL_INTERVAL if is_idle else POLL_INTERVAL)
+            await asyncio.sleep(align_poll_interval(IDLE_POLL_INTERVAL if is_idle else POLL_INTERVAL))
 
     def _apply_verdicts(self, verdicts: dict[str, LatencyFeedback]) -> None:
         self._controller.update_share(verdicts)
