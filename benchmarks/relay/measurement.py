@@ -91,6 +91,7 @@ SCENARIOS = {
     "cap-below-link": Scenario(2, 2, 4, 0.85),
     "full-link": Scenario(2, 2, 4, 1),
     "high-cap": Scenario(2, 2, 4, 5),
+    "standing-queue": Scenario(3, 3, 6, 1),
     "link-drops": Scenario(2, 2, 4, 1, reduce_donor_link),
     "burst": Scenario(2, 2, 4, 1, start_burst),
     "six-catch-ups": Scenario(2, 2, 8, 1),
