@@ -32,7 +32,7 @@ def simulate_clone(
         backlog_age = now - in_network[0].acknowledged_at + in_network[0].round_trip_time if in_network else 0
         while deliveries and deliveries[0].acknowledged_at <= now:
             delivery = deliveries.popleft()
-            delivery = Delivery(delivery.acknowledged_at, delivery.round_trip_time, 2 * backlog_age + TICK)
+            delivery = Delivery(delivery.acknowledged_at, delivery.round_trip_time, 2 * backlog_age)
             controller.add_delivery(delivery, CAP, is_rate_limited=True)
         is_window_full = backlog_size > controller.get_max_backlog_size()
         shares.append(0 if is_window_full else min(1, controller.law.rate / CAP))
@@ -113,6 +113,13 @@ def test_member_that_waits_for_a_cpu_slows_the_clone_only_on_a_full_link(capacit
     )
     assert statistics.mean(shares) > min_share
     assert get_p99(delays[2000:]) < 0.002
+
+
+def test_acknowledgements_that_wait_for_the_senders_sleep_do_not_stop_the_start():
+    shares, _ = simulate_clone(
+        lambda now: 2.0, duration=2, get_scheduling_delay=lambda now: TICK * (now > 0.05)
+    )
+    assert shares[-1] == 1
 
 
 def test_queue_behind_a_proxy_is_found():

@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from typing import NamedTuple
 
+from ackctl.agent.transfer.relay.pacing import TIMER_RESOLUTION
 from ackctl.agent.transfer.relay.rate_law import RateLaw
 
 WINDOW_DURATION = 0.01
@@ -61,7 +62,8 @@ class LinkController:
         self._previous_time = network_time
         noise = statistics.median_low(self._changes)
         self.threshold = base_time + QUEUE_MARGIN + min(NOISE_FACTOR * noise, MAX_NOISE_MARGIN)
-        is_delayed = self._round_trip_time > self.threshold
+        # The sender reads no acknowledgement during a sleep that is shorter than its timers.
+        is_delayed = self._round_trip_time > self.threshold + TIMER_RESOLUTION
         self._delayed_window_count = self._delayed_window_count + 1 if is_delayed else 0
         if network_time > self.threshold or self._delayed_window_count > MAX_UNEXPLAINED_WINDOW_COUNT:
             self.law.lower_rate(max_rate)
