@@ -111,7 +111,7 @@ class PacedSender:
             if self._controller and self._path and self._is_window_full(self._controller, self._path, now):
                 size = 0
             if size >= min_size:
-                return int(min(size, MAX_CHUNK_SIZE))
+                return int(min(size, max(MIN_CHUNK_SIZE, rate * STEP_DURATION), MAX_CHUNK_SIZE))
             delay = min(max(STEP_DURATION, (min_size - size) / rate), WINDOW_DURATION)
             if cap_size < min_size:
                 await _sleep_precisely(delay)
@@ -124,6 +124,6 @@ class PacedSender:
 async def _sleep_precisely(duration: float) -> None:
     """The event loop cannot wait for less than a millisecond, and nothing else in it is that urgent."""
     if duration < TIMER_RESOLUTION:
-        time.sleep(duration)
+        time.sleep(STEP_DURATION)
         duration = 0
     await asyncio.sleep(duration)
