@@ -138,7 +138,10 @@ An instance's health was English text, which the planner compared with `None`. "
 had yet to connect and one that had lost its source, and a growth whose replica needed over 3 s to connect showed `instance_unhealthy`. `HealthState`
 now separates `CONNECTING` from `DISCONNECTED`. Both start the timer of `replace_after`, so a replica that never connects is still replaced.
 The first fix changed only the cluster's reason. The status of a real failover still listed its new replica as `disconnected`, so the
-instance's state uses the same value now.
+instance's state uses the same value now. A test that samples every status of a growth then found a new MySQL replica `down`: the engine
+reports a start only from the process's creation until it accepts a login, and the agent's own steps lie outside that. For a new or reused copy they now
+count as a start without progress, so the stall timeout of 60 s bounds them. In 4 of the next 6 runs the cluster was `degraded` for a moment,
+while a new replica reconnected to start acking. During a resize, a reconnect without an error no longer counts.
 
 The order of the operations was the order of the calls in one function. `planner/priorities.py` has it as a table, with the reason for each position.
 

@@ -6,6 +6,8 @@ from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivitySt
 from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner import advance_record
+from ackctl.protocol.reasons import CatchingUp, Wait
+from ackctl.protocol.status import get_cluster_state, get_instance_state
 from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import PlannedCluster
 
@@ -64,3 +66,21 @@ def test_new_replica_that_is_slow_to_connect_is_unhealthy_only_with_an_error(err
     late = cluster.now + cluster.record.spec.replace_after
     progress = advance_record(cluster.record, cluster.get_observations(), late, cluster.resources)
     assert progress.record.instances["db-4"].replacement_cause == "lost"
+
+
+@pytest.mark.parametrize(
+    ("error", "expected"), [(None, ("resizing", "catching_up")), ("refused", ("degraded", "disconnected"))]
+)
+def test_new_replica_that_reconnects_to_ack_degrades_the_cluster_only_with_an_error(error, expected):
+    cluster = PlannedCluster()
+    generation = cluster.record.completed_generation
+    cluster.declare(replicas=3)
+    cluster.run_for(15)
+    record, observations = (
+        replace(cluster.record, completed_generation=generation),
+        cluster.get_observations(),
+    )
+    assert "db-4" in record.durability.instance_names
+    observations["db-4"] = replace(observations["db-4"], is_source_connected=False, error=error)
+    state = get_cluster_state(record, observations, Wait(CatchingUp(("db-4",))))
+    assert (state, get_instance_state(record, "db-4", observations)) == expected

@@ -5,12 +5,13 @@ from enum import StrEnum
 
 from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
+from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.lifecycle_reasons import Decommissioned
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait
-from ackctl.protocol.record import ClusterRecord, ReplacementCause
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, ReplacementCause
 from ackctl.protocol.view import ClusterView
 
 
@@ -63,13 +64,20 @@ def _is_degraded(view: ClusterView) -> bool:
         or replica.replacement_cause is ReplacementCause.LOST
         or replica.ack_failure_count
         or view.get_live_observation(replica) is None
-        or (not view.is_healthy(replica) and (view.is_acker(replica) or not is_resizing))
+        or (_has_failed_in_resize(view, replica) if is_resizing else not view.is_healthy(replica))
         for replica in view.replicas
         if replica.has_data
         and not replica.is_leaving
         and not record.is_restarting(replica.name)
         and not (replica.reuse and is_resizing)
     )
+
+
+def _has_failed_in_resize(view: ClusterView, replica: InstanceRecord) -> bool:
+    """A replica reconnects when it starts to ack. If that takes long, it gets an `ack_failure_count`."""
+    health = view.get_health(replica)
+    is_reconnecting = health.state in (HealthState.CONNECTING, HealthState.DISCONNECTED) and not health.detail
+    return view.is_acker(replica) and health.state is not HealthState.HEALTHY and not is_reconnecting
 
 
 def get_instance_state(
@@ -112,8 +120,9 @@ def get_instance_state(
         return "serving" if observation.is_gate_open else "gated"
     if observation.is_applier_failed or observation.is_log_failed:
         return "stalled"
+    view = ClusterView(record, observations, now=0.0)
     if not observation.is_source_connected:
-        return "disconnected"
+        return "catching_up" if view.get_health(instance).state is HealthState.CONNECTING else "disconnected"
     if instance.configuration.is_held:
         return "held"
     if instance.get_preparation(PreparationKind.STOP):
@@ -124,7 +133,7 @@ def get_instance_state(
         return "busy"
     if not instance.is_caught_up:
         return "catching_up"
-    if is_withheld_from_clients(ClusterView(record, observations, now=0.0), instance):
+    if is_withheld_from_clients(view, instance):
         return "withheld"
     is_lagging = (observation.lag_seconds or 0.0) > record.spec.max_replica_lag
     return "lagging" if is_lagging or is_draining(instance) else "serving"

@@ -5,10 +5,20 @@ from msgspec.structs import replace
 from ackctl.agent.supervision.activities import ActivityTracker
 from ackctl.engines.interface import Engine, ProcessState
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 
 MAX_STARTUP_EXIT_COUNT = 3
 """After this many consecutive exits before a first answer, the progress of the next start proves nothing."""
+
+
+def _create_setup_sample(observation: Observation, engine: Engine) -> ActivitySample | None:
+    """A new or reused copy's start includes the agent's steps before and after the engine's own."""
+    is_new = observation.provisioning_phase in (ProvisioningPhase.RECOVERING, ProvisioningPhase.CATCHING_UP)
+    if not (is_new and observation.state is InstanceState.DOWN):
+        return None
+    is_pending = observation.error is None or engine.get_process_state() is ProcessState.RUNNING
+    return ActivitySample(detail="start") if is_pending else None
 
 
 class StartTracker:
@@ -24,7 +34,7 @@ class StartTracker:
     def annotate_observation(self, observation: Observation, engine: Engine, now: float) -> Observation:
         if observation.state is InstanceState.RUNNING:
             self._exit_count, self.exit_error = 0, None
-        sample = self._read_sample(observation.state, engine)
+        sample = self._read_sample(observation.state, engine) or _create_setup_sample(observation, engine)
         activities = self._activity_tracker.add_samples({ActivityKind.START: sample} if sample else {}, now)
         if sample is None:
             return observation

@@ -29,7 +29,7 @@ class HealthState(Enum):
     ERRANT = "it has transactions that the primary lacks, and acks only until its replacement does"
     APPLIER_FAILED = "its applier makes no progress"
     CONNECTING = "it has not connected to the primary yet"
-    """It has not caught up since its start or the last failover, and reports no error."""
+    """It reports no error, and is new or has not caught up since its start or the last failover."""
     DISCONNECTED = "it is not connected to the primary"
 
 
@@ -88,6 +88,8 @@ def _assess_replica(cluster: ClusterEvidence, replica: InstanceRecord, observati
     primary = cluster.primary_observation
     if primary and primary.is_allow_list_deferred and not cluster.is_acker(replica):
         return HEALTHY  # A replacement would wait for the same backup.
-    if replica.is_caught_up or replica.ack_failure_count or observation.error:
+    # A new replica connects a second time when it starts to ack.
+    is_new = replica.added_generation > cluster.record.completed_generation
+    if (replica.is_caught_up and not is_new) or replica.ack_failure_count or observation.error:
         return Health(HealthState.DISCONNECTED, observation.error)
     return Health(HealthState.CONNECTING)

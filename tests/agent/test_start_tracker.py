@@ -1,0 +1,36 @@
+"""The moments of a start at which the engine reports no activity."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.agent.supervision.activities import STALL_TIMEOUTS
+from ackctl.agent.supervision.start_tracker import StartTracker
+from ackctl.engines.interface import ProcessState
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
+from ackctl.protocol.observation import InstanceState
+from tests.support.planned_cluster import PlannedCluster
+
+
+@pytest.mark.parametrize(
+    ("phase", "process_state", "error", "is_starting"),
+    [
+        (ProvisioningPhase.RECOVERING, ProcessState.EXITED, None, True),
+        (ProvisioningPhase.RECOVERING, ProcessState.RUNNING, "an earlier login was refused", True),
+        (ProvisioningPhase.RECOVERING, ProcessState.EXITED, "the process cannot be created", False),
+        (ProvisioningPhase.CATCHING_UP, ProcessState.EXITED, None, True),
+        (ProvisioningPhase.READY, ProcessState.EXITED, None, False),
+    ],
+)
+def test_agents_own_steps_belong_to_a_first_start_until_it_stalls(phase, process_state, error, is_starting):
+    engine = SimpleNamespace(read_start_sample=lambda: None, get_process_state=lambda: process_state)
+    running, tracker = PlannedCluster().get_observations()["db-2"], StartTracker()
+    observation = replace(running, state=InstanceState.DOWN, provisioning_phase=phase, error=error)
+    states = [
+        activity.state
+        for now in (0.0, STALL_TIMEOUTS[ActivityKind.START])
+        for activity in tracker.annotate_observation(observation, engine, now).activities.values()
+    ]
+    assert states == ([ActivityState.PROGRESSING, ActivityState.STALLED] if is_starting else [])
