@@ -111,3 +111,15 @@ def test_replica_that_restarts_after_an_unobserved_discard_of_its_relay_log_does
                 lambda status: "restarted, and may have lost" in status.reason or status.primary == acker
             )
             assert status.primary == primary
+
+
+def test_ack_count_that_is_lowered_and_restored_while_the_agent_is_paused_exposes_the_cluster(start_scenario):
+    with start_scenario(replicas=2, ack_count=2, host_count=3) as scenario:
+        with scenario.inject(faults.Pause(f"agent:{scenario.primary}")):
+            for value in (1, 2):
+                statement = f"SET GLOBAL rpl_semi_sync_source_wait_for_replica_count = {value}"
+                scenario.run_as_root(scenario.primary, statement)
+        assert "changed by hand" in scenario.wait_for_events("exposure")[0].message
+        scenario.wait_until_ready()
+        scenario.wait_for_writes()
+        assert len(scenario.get_events("exposure")) == 1

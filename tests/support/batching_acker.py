@@ -9,14 +9,15 @@ from ackctl.engines.mysql.connection import wire
 
 SERVER_ID = 4_000_000_000
 _COM_QUERY, _COM_BINLOG_DUMP, _ACK_MARKER = b"\x03", 0x12, 0xEF
-_STALE_ACK = wire.encode_packet(struct.pack("<BQ", _ACK_MARKER, 4) + b"a.000001")
-"""Its position precedes every transaction, so it releases no commit."""
+_STALE_LOG_NAME = "a.000001"
+"""It precedes every transaction, so its acks release no commit."""
 
 
-async def _send_acks(connection):
+async def _send_acks(connection, log_name):
+    ack = wire.encode_packet(struct.pack("<BQ", _ACK_MARKER, 4) + log_name.encode())
     with contextlib.suppress(OSError):
         while True:
-            await connection.socket.write_bytes(_STALE_ACK * 700)
+            await connection.socket.write_bytes(ack * 700)
 
 
 async def _discard_events(connection):
@@ -26,7 +27,9 @@ async def _discard_events(connection):
 
 
 @contextlib.asynccontextmanager
-async def connect_acker(address, user, password, *, reads_events=True, sends_acks=True):
+async def connect_acker(
+    address, user, password, *, reads_events=True, sends_acks=True, log_name=_STALE_LOG_NAME
+):
     """Yield the ID of the acker's dump thread."""
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls_context.check_hostname, tls_context.verify_mode = False, ssl.CERT_NONE
@@ -40,7 +43,7 @@ async def connect_acker(address, user, password, *, reads_events=True, sends_ack
         if reads_events:
             tasks.append(asyncio.create_task(_discard_events(connection)))
         if sends_acks:
-            tasks.append(asyncio.create_task(_send_acks(connection)))
+            tasks.append(asyncio.create_task(_send_acks(connection, log_name)))
         yield connection.thread_id
     finally:
         for task in tasks:

@@ -484,7 +484,7 @@ class MysqlEngine(Engine):
                     # The server refuses the change while an applier runs. `set_source` restarts it.
                     await session.execute("STOP REPLICA SQL_THREAD")
                 if name == filters.FILTER_SETTING:
-                    await filters.remove_filters(session)
+                    await filters.remove_filters(session, self.context)
                 else:
                     await session.execute(f"SET GLOBAL {name} = {SAFE_SETTINGS[name]}")
 

@@ -18,11 +18,12 @@ from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
 from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
+from ackctl.engines.mysql.primary.semi_sync import create_change_tracker
 from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.applier import ApplierReader
 from ackctl.engines.mysql.replica.applier_error import add_worker_error
 from ackctl.engines.mysql.replica.damaged_relay_log import is_replaceable
-from ackctl.engines.mysql.replica.filters import FILTER_SETTING, list_filters
+from ackctl.engines.mysql.replica.filters import FILTER_SETTING, create_removal_tracker, list_filters
 from ackctl.engines.mysql.replica.no_ops import NoOpReader
 from ackctl.engines.mysql.replica.readers import is_draining
 from ackctl.engines.mysql.replica.unsynced import UNSYNCED_OPTIONS
@@ -154,7 +155,9 @@ class StatusReader:
         self._last_no_times = 0
         self._commit_sampler = CommitSampler()
         self._log_number = self._log_size = self._log_position = 0
-        self._fallback_count = 0
+        self._semi_sync_changes = create_change_tracker(context)
+        self._fallback_count = self._semi_sync_changes.get_accepted_count()
+        self._filter_removals = create_removal_tracker(context)
         self.thread_cache = ReplicaThreadCache()
         self._stuck_read_detector = StuckReadDetector()
         self._applier_reader = ApplierReader()
@@ -203,6 +206,15 @@ class StatusReader:
             session, channel, len(applied_set), has_backlog=not received_set <= applied_set
         )
         skips_fsync = self._context.unsynced_marker_path.exists()
+        if is_semi_sync and await self._semi_sync_changes.has_change(session):
+            await self._semi_sync_changes.accept_changes(session)
+            self._fallback_count += 1
+        filter_rules = list_filters(channel)
+        if await self._filter_removals.has_change(session):
+            if variables["read_only"] and not is_semi_sync:
+                filter_rules.append("removed")
+            else:
+                await self._filter_removals.accept_changes(session)
         return EngineStatus(
             incarnation=variables["server_uuid"],
             engine_version=variables["version"].partition("-")[0],
@@ -226,7 +238,7 @@ class StatusReader:
             is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=(
                 *_list_unsafe_settings(variables, skips_fsync=skips_fsync),
-                *(f"{FILTER_SETTING}={rule}" for rule in list_filters(channel)),
+                *(f"{FILTER_SETTING}={rule}" for rule in filter_rules),
             ),
             skips_fsync=skips_fsync,
             is_applier_ordered=bool(variables["replica_preserve_commit_order"]),

@@ -50,7 +50,7 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     ack_count: int | None
     """None when commits do not wait: semi-sync is disabled or has fallen back to async."""
     fallback_count: int
-    """Rises whenever semi-sync falls back, even if it resumes between two reads."""
+    """Rises whenever semi-sync falls back or may have been weakened, even only between two reads."""
     allowed_replicas: frozenset[str]
     connected_replicas: frozenset[str]
     replica_ports: frozenset[int] = frozenset()

@@ -16,7 +16,7 @@ def find_guarantee_violation(guarantee: AckGuarantee, status: EngineStatus) -> s
     if status.ack_count is None:
         return "semi-sync was off"
     if status.fallback_count != guarantee.fallback_count:
-        return "semi-sync fell back to async"
+        return "semi-sync fell back to async, or its settings were changed by hand"
     if status.ack_count < guarantee.ack_count:
         return f"ack_count={status.ack_count} was below the configured {guarantee.ack_count}"
     return None

@@ -1,9 +1,23 @@
 """Enables and disables the primary's wait for acks."""
 
-from ackctl.engines.interface import EngineError
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.primary import ack_receiver
+from ackctl.engines.mysql.server.manual_changes import ChangeTracker
+
+_MANUAL_CHANGE_QUERY = f"""
+    SELECT UNIX_TIMESTAMP(MAX(set_time)) FROM performance_schema.variables_info
+    WHERE set_user != '{ADMIN_USER}' AND variable_name IN ('rpl_semi_sync_source_wait_point',
+        IF(@@global.rpl_semi_sync_source_wait_for_replica_count > 1,
+            'rpl_semi_sync_source_wait_for_replica_count', ''))
+"""
+"""The plugin counts a fallback for every other change that releases a commit too early."""
+
+
+def create_change_tracker(context: InstanceContext) -> ChangeTracker:
+    return ChangeTracker(context.runtime_directory / "semi-sync-changes", _MANUAL_CHANGE_QUERY)
 
 
 async def set_ack_count(session: Session, ack_count: int | None, server_pid: int | None) -> None:

@@ -71,7 +71,7 @@ async def configure_source(
     """Leave the receiver stopped and the applier running."""
     channel = await read_channel(session)
     if list_filters(channel):
-        await remove_filters(session)
+        await remove_filters(session, context)
         channel = await read_channel(session)
     if channel and await _is_reset(session, channel):
         await session.execute("RESET REPLICA ALL")
