@@ -99,7 +99,7 @@ configuration had no new version and no manifest reached it. A promotion now alw
 | Stale reads on open connections to a primary that is isolated without an agent, or has just resumed | `mysqld` checks no lease before a read, so only a server plugin or a proxy on the query path could refuse it. Another watchdog can die or pause with the agent, which systemd restarts after 1 s. The successor cannot wait, because that host looks like a dead one. |
 | A foreign replica's acks count until the next poll | Any account with `REPLICATION SLAVE` can set the user variable that the plugin reads. Revoking that from all accounts would end change data capture. It needs semi-sync enabled on the foreign server, and the exposure then holds every failover until a barrier passes. |
 | Only the disk bounds relay logs | A receiver stops at an eighth of the reserve. A long `ALTER` holds every applier at once, so a lower bound would stop all acks, and so all writes, while the disks have room. |
-| SIGTERM to `mysqld`, `sql_log_bin = OFF`, a write that changes no row, a replica's read of a waiting commit | They happen inside the engine, with no point at which the agent could intervene. |
+| `sql_log_bin = OFF`, a replica's read of a waiting commit | They happen inside the engine, with no point at which the agent could intervene. This review listed SIGTERM and a write that changes no row too, [wrongly](mysql-limits.md). |
 | Every copy returns with an old disk | More than K copies have failed, and nothing else holds the writes. |
 
 ## Fault tests changed since 0.2.0

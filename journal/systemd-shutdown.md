@@ -41,3 +41,17 @@ repeated at c12c840 with K=2, after a rolling upgrade from d203f1e that failed n
 
 Power loss, AppArmor and SELinux, cgroup v1, other systemd versions, and a distribution's own MySQL package: the
 former unit was written to resemble one.
+
+## The shutdown guard
+
+The units cover only a stop through systemd. A SIGTERM from elsewhere, during a partition, lost 6 to 15 acknowledged writes in 6 of
+6 runs, because the report of the exposure could not reach the controller.
+
+| Option | Result |
+|---|---|
+| Block or ignore the signal before `exec` | Not built: `mysqld` blocks it itself, and fetches it with `rt_sigtimedwait`. |
+| A seccomp filter that fails that call | No false success, against 8 of 8. A clean shutdown then needs another start without the filter, and statement timeouts use the same call. |
+| A filter that suspends the call, and a guard process that continues it for all threads but the signal thread | Chosen. The signal stays pending in `/proc`, and the agent can permit a clean shutdown. |
+
+With the guard, one run each: 0 of 8 waiting commits succeeded after SIGTERM, and the partitioned primary lost none of 789 writes.
+The stop of a host now also flushes a replica that catches up without fsyncs. It rejoined in the run that used to wipe it.
