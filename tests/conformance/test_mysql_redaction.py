@@ -37,10 +37,13 @@ def test_error_without_a_row_is_unchanged():
         (f"CREATE TABLE app.cards (number BIGINT DEFAULT {CARD_NUMBER})", "1050"),
     ],
 )
-async def test_applier_error_keeps_its_code_but_no_value(mysql_cluster, statement, expected_code):
+@pytest.mark.parametrize("worker_count", ["0", "4"])
+async def test_applier_error_keeps_its_code_but_no_value(
+    mysql_cluster, statement, expected_code, worker_count
+):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
-    # MySQL 9 raises this to 1, and then has the row only in its error log.
-    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"replica_parallel_workers": "0"})
+    # MySQL 9 raises 0 to 1.
+    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"replica_parallel_workers": worker_count})
     (replica,) = await mysql_cluster.start_copies(1, settings=settings)
     await replica.execute_as_root(
         f"SET sql_log_bin = OFF; SET GLOBAL super_read_only = OFF; {statement}; "
@@ -51,7 +54,7 @@ async def test_applier_error_keeps_its_code_but_no_value(mysql_cluster, statemen
     status = await replica.wait_for_status(
         lambda status: status.replication_error and not status.is_applier_running
     )
-    assert CARD_NUMBER not in repr(status)
+    assert CARD_NUMBER not in repr(status) and expected_code in status.replication_error
     await replica.engine.stop()
     assert CARD_NUMBER in (replica.context.runtime_directory / ERROR_LOG_NAME).read_text()
     error = replica.engine.read_last_error()

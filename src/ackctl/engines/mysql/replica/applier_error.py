@@ -1,5 +1,7 @@
 """Names the statement at which a replica's applier has stopped. The coordinator's error only refers to it."""
 
+import re
+
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.redaction import format_statement, redact_applier_error
 
@@ -8,6 +10,8 @@ _QUERY = """
     FROM performance_schema.replication_applier_status_by_worker
     WHERE last_error_number = %s AND applying_transaction != '' ORDER BY last_error_timestamp LIMIT 1
 """
+_WORKER_PREFIX_PATTERN = re.compile(r"\AWorker \d+ failed executing transaction [^;]*; ")
+"""An applier without workers reports the cause alone."""
 
 
 async def add_worker_error(session: Session, channel: Row) -> Row:
@@ -17,7 +21,7 @@ async def add_worker_error(session: Session, channel: Row) -> Row:
     ):
         return channel
     (worker,) = rows
-    cause = worker["message"].partition("; ")[2]
+    cause = _WORKER_PREFIX_PATTERN.sub("", worker["message"])
     # The server escapes no value, so a second separator would make the start of the statement uncertain.
     parts = cause.split(" Query: '")
     has_statement = len(parts) == 2 and "' on query. Default database: '" in parts[0]
