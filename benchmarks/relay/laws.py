@@ -16,7 +16,7 @@ class AdditiveIncrease(RateLaw):
 
     increment = 0.0
 
-    def lower_rate(self, max_rate: float) -> None:
+    def lower_rate(self, rate: float) -> None:
         self.increment = self.increment or self.rate / 200
         self.rate, self._is_congested = self.rate if self._is_congested else self.rate / 2, True
 

@@ -21,9 +21,9 @@ def trace_laws() -> None:
         return
     end_window, judge_window = LinkController._end_window, AckWaitHistory._classify_window
 
-    def trace_rate(self, max_probe_rate, max_rate):
-        end_window(self, max_probe_rate, max_rate)
-        write_line("link", self._round_trip_time, self._network_time, self.threshold, self.law.rate, max_rate)
+    def trace_rate(self, now):
+        write_line("link", self._round_trip_time, self._network_time, self.threshold, self.law.rate)
+        end_window(self, now)
 
     def trace_window(self, latency, now):
         state = judge_window(self, latency, now)

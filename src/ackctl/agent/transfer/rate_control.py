@@ -36,6 +36,6 @@ class LatencyController:
         elif is_overshoot or any(
             current.back_off_count > previous.back_off_count for previous, current in changes
         ):
-            self.law.lower_rate(1.0)
+            self.law.lower_rate(self.law.rate)
         elif states <= {LatencyState.IDLE, LatencyState.NORMAL}:
             self.law.raise_rate(1.0)

@@ -43,9 +43,8 @@ class RateLaw:
             self._confirmation_count > 0 and self._get_probe_step_count() > 0
         )
 
-    def lower_rate(self, max_rate: float) -> None:
-        """Take a step with congestion. `max_rate` is any other limit of the sender."""
-        rate = min(self.rate, max_rate)
+    def lower_rate(self, rate: float) -> None:
+        """Take a step with congestion, which began at `rate`."""
         if not self._is_congested:
             is_confirmed = self._get_probe_step_count() > 0 and math.isclose(
                 rate, self._get_capacity(), rel_tol=CONFIRMATION_TOLERANCE
