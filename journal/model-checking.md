@@ -183,3 +183,15 @@ A primary that dies before its first transaction is replicated therefore fails o
 Seed 1884158257 fails the liveness check at both commits, and [now passes](election.md). During a failover a replica logged a no-op, purged it and was promoted.
 The other replicas, and a clone of one of them, lacked that GTID and never connected. Each was replaced as `lost` after `replace_after`, until no host
 had a free slot. No write was lost.
+
+## Purges, evictions and relay logs in the model
+
+The first 5,000 schedules with the product's decisions about data had no violation, and neither had 2,000 with relay log faults. A campaign of 300,000
+(120,000 random, 90,000 with the durations of 2 TB, 90,000 with restores) had 69, of four kinds. None lost a write.
+
+| Finding | Count | Change |
+|---|---|---|
+| A purge took a no-op that a replica had received but not applied. A power loss of that replica would then have cost a clone. | 40 | A replica's applied position omits such no-ops. Only schedules with the durations of 2 TB write no-ops. |
+| A deposed primary cut its tail, received it again from a second successor, and reported it as lost commits, which blocks the cluster | 5 | The storage engine's GTIDs are evidence only until the new incarnation is registered. |
+| `--accept-data-loss` could not promote the last copy, whose relay log was damaged | 21 | The operator first resets that replica, as the troubleshooting page now says. The planner cannot order the discard. More than K copies have failed. |
+| The invariant failed after a discard | 3 | Model: it replaced what an incarnation had received, instead of adding to it. |

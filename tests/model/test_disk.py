@@ -144,3 +144,14 @@ def test_random_schedules_catch_the_mutant(owner, name, mutant, property_name):
     with mock.patch.object(owner, name, mutant), pytest.raises(ViolationError, match=f"^{property_name}: "):
         for seed in range(0, 200 * PURGING_SEED_INTERVAL, PURGING_SEED_INTERVAL):
             RandomSchedule(seed).run_schedule()
+
+
+def test_no_op_that_a_replica_has_received_and_not_applied_is_not_released():
+    world = create_purging_world()
+    faults.add_condition(world, "db-3", APPLIER_STALLED)
+    assert faults.write_no_op(world, "db-2")
+    no_op = world.nodes["db-2"].no_ops
+    run_without_timers(world)
+    commit_writes(world)
+    assert no_op & world.nodes["db-3"].held & ~world.nodes["db-3"].applied
+    assert world.record.no_op_set and not world.record.no_op_set & world.nodes["db-1"].log_hold.released_set

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.lab.model import commands, controller, database, faults, liveness
 from ackctl.lab.model.execution import Execution, list_system_actions
-from ackctl.lab.model.state import AGENT_DOWN, ISOLATED, ViolationError
+from ackctl.lab.model.state import AGENT_DOWN, CONFIGURATIONS_HELD, ISOLATED, START_FAILS, ViolationError
 from ackctl.protocol.log import tail
 from ackctl.protocol.planner import failover, removal
 from ackctl.protocol.reasons import CommittedWritesLost
@@ -34,14 +34,14 @@ def finish_schedule(world):
     return world.record.primary.instance, world.record.last_instance_number - instance_count
 
 
-def run_until_promotion(world):
+def run_until_promotion(world, old_primary="db-1"):
     execution = Execution(world)
     for _ in range(liveness.MAX_ROUND_COUNT):
-        if world.record.primary.instance != "db-1":
+        if world.record.primary.instance != old_primary:
             return
         if not execution.run_actions(list_system_actions(world)):
             controller.wait_for_timer(world)
-    pytest.fail("db-1 is still the primary")
+    pytest.fail(f"{old_primary} is still the primary")
 
 
 def crash_primary(world):
@@ -212,3 +212,22 @@ def test_mutant_of_the_order_is_refused_or_cuts_an_acknowledged_write(
     ):
         fail_primary(world)
         finish_schedule(world)
+
+
+def test_cut_transactions_that_a_second_successor_sends_again_are_not_reported_as_lost():
+    world = liveness.create_ready_world(2, 2, 2)
+    commands.order_failover(world, False)
+    faults.add_condition(world, "db-1", AGENT_DOWN)
+    faults.add_condition(world, "db-2", CONFIGURATIONS_HELD)
+    run_until_promotion(world)
+    assert world.record.primary.instance == "db-3"
+    database.submit_write(world, "db-1")
+    database.receive_transactions(world, "db-2")
+    faults.kill_process(world, "db-3")
+    faults.add_condition(world, "db-3", AGENT_DOWN)
+    faults.add_condition(world, "db-1", START_FAILS)
+    world.nodes["db-1"].conditions -= {AGENT_DOWN}
+    faults.heal_node(world, "db-2")
+    run_until_promotion(world, "db-3")
+    assert finish_schedule(world) == ("db-2", 0)
+    assert world.nodes["db-1"].cut & world.nodes["db-1"].applied

@@ -151,3 +151,11 @@ def test_loss_of_unobserved_acks_leaves_no_evidence_without_the_primary(lose_wri
     assert damaged.record == intact.record and intact.record.primary.instance == primary
     assert damaged.controllers[0] == intact.controllers[0]
     assert damaged.nodes["db-2"].continuity == intact.nodes["db-2"].continuity
+
+
+def test_operator_can_promote_the_last_copy_although_its_relay_log_is_damaged():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    assert relay_log.damage_relay_log(world, "db-2")
+    faults.destroy_host(world, "db-1")
+    assert liveness.check_completion(Execution(world)) == "ready after accepted data loss"

@@ -123,6 +123,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     applied_set: GtidSet = EMPTY_GTID_SET
     purged_set: GtidSet = EMPTY_GTID_SET
     """Applied, but not available from this instance's log."""
+    unapplied_no_op_set: GtidSet = EMPTY_GTID_SET
+    """The part of `no_op_set` that is only in the relay log. `ClusterEvidence` derives it."""
     no_op_set: GtidSet = EMPTY_GTID_SET
     """The transactions of this instance whose log entries show that they change no data."""
     data_size: int = 0

@@ -32,7 +32,10 @@ def track_commits(instance: Instance, status: EngineStatus) -> None:
     if isinstance(order := instance.configuration.tail_order, CutTail):
         acknowledged_set = instance.position_file.current.acknowledged_set
         cut_set = instance.state_file.current.exported_set
-        _add_lost_set(instance, find_lost_set(order, acknowledged_set, cut_set, status.applied_set))
+        incarnation = instance.configuration.incarnation
+        _add_lost_set(
+            instance, find_lost_set(order, incarnation, acknowledged_set, cut_set, status.applied_set)
+        )
 
 
 def _track_semi_sync(instance: Instance, status: EngineStatus) -> None:

@@ -62,7 +62,7 @@ def append_transactions(world: World, node: Node, transactions: int) -> None:
     assert node.incarnation is not None
     node.held |= transactions
     node.ever_held |= node.held
-    world.received = {**world.received, node.incarnation: node.held}
+    world.received = {**world.received, node.incarnation: world.received.get(node.incarnation, 0) | node.held}
 
 
 def write_transaction(world: World, node: Node) -> int:

@@ -38,11 +38,11 @@ def find_markers(world: World, node: Node, order: TailOrder | None) -> GtidSet:
 
 
 def track_commits(world: World, node: Node, order: TailOrder | None) -> None:
-    if isinstance(order, CutTail):
+    if isinstance(order, CutTail) and node.configuration:
         sets = (
             convert_to_sparse_set(world, item) for item in (node.observed_commits, node.cut, node.applied)
         )
-        _add_lost_commits(world, node, tail.find_lost_set(order, *sets))
+        _add_lost_commits(world, node, tail.find_lost_set(order, node.configuration.incarnation, *sets))
 
 
 def examine_tail(world: World, node: Node, order: TailOrder | None) -> int:

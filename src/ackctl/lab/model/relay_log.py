@@ -127,3 +127,13 @@ def discard_relay_log(world: World, name: str) -> bool:
         node.is_discard_unobserved = True
         _drop_backlog(node)
     return bool(backlog)
+
+
+def reset_damaged_replica(world: World, name: str) -> bool:
+    """Follow docs/troubleshooting.md, before a failover that accepts the loss of the unreadable backlog."""
+    node = world.nodes[name]
+    if not (node.unreadable and database.is_running(node)):
+        return False
+    node.is_discard_unobserved = True
+    _drop_backlog(node)
+    return True

@@ -24,4 +24,4 @@ def get_received_position(observation: Observation) -> GtidSet:
 
 def get_applied_position(observation: Observation) -> GtidSet:
     """Return the position of a clone of the instance, and its own after a restart loses its relay log."""
-    return observation.applied_set | observation.no_op_set
+    return observation.applied_set | (observation.no_op_set - observation.unapplied_no_op_set)

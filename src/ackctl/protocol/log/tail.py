@@ -96,7 +96,16 @@ def decide_tail(
 
 
 def find_lost_set(
-    order: CutTail, acknowledged_set: GtidSet, cut_set: GtidSet, applied_set: GtidSet
+    order: CutTail,
+    registered_incarnation: str | None,
+    acknowledged_set: GtidSet,
+    cut_set: GtidSet,
+    applied_set: GtidSet,
 ) -> GtidSet:
-    """For a running process. The storage engine keeps the GTIDs of its commits even if the log was cut."""
-    return order.select_tail(acknowledged_set | (cut_set & applied_set))
+    """For a running process. The storage engine keeps the GTIDs of its commits even if the log was cut.
+
+    Once a later incarnation is registered, it may receive `cut_set` again: a second failover can promote a
+    replica that holds it.
+    """
+    recovered_set = cut_set & applied_set if registered_incarnation == order.incarnation else EMPTY_GTID_SET
+    return order.select_tail(acknowledged_set | recovered_set)

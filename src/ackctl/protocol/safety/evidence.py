@@ -25,6 +25,7 @@ def _omit_no_ops(observation: Observation, no_op_set: GtidSet) -> Observation:
         held_set=observation.held_set - no_op_set,
         applied_set=observation.applied_set - no_op_set,
         no_op_set=observation.no_op_set | (observation.held_set & no_op_set),
+        unapplied_no_op_set=(observation.held_set - observation.applied_set) & no_op_set,
         barrier_set=observation.barrier_set and observation.barrier_set - no_op_set,
     )
 
