@@ -34,6 +34,10 @@ from ackctl.transport.certificates import derive_pinned_certificates
 from ackctl.transport.files import write_private_file
 
 RELAY_COMMAND = (sys.executable, "-m", "ackctl.agent.transfer.relay")
+ALLOCATOR_TUNABLES = (
+    f"glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold={2**23}:glibc.malloc.trim_threshold={2**25}"
+)
+"""Reuse freed blocks. By default each one returns to the kernel, and costs a page fault for each 4 KiB."""
 RELAYS_DIRECTORY_NAME = "relays"
 MEMBER_DIRECTORY_NAME = "member"
 SOURCE_DIRECTORY_PREFIX = "source-"
@@ -92,6 +96,7 @@ class RelayProcess:
             child = subprocess.Popen(
                 ["/bin/sh", "-c", script, "sh", *RELAY_COMMAND, *map(str, descriptors)],
                 cwd=self.directory,
+                env=os.environ | {"GLIBC_TUNABLES": ALLOCATOR_TUNABLES},
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -18,6 +18,8 @@ MIN_RATE = 512e3
 OVERSHOOT_FACTOR = 1.03
 """A probe has passed the capacity by about this much when its queue shows."""
 QUEUE_MARGIN = 0.0005
+BACKLOG_MARGIN = 0.0015
+"""With less, a queue empties while the sender waits for its window, and so never shows."""
 NOISE_FACTOR = 24.0
 """Noise is the lower quartile of the changes between windows, which the clone's own queues hardly move."""
 MAX_NOISE_MARGIN = 0.002
@@ -50,7 +52,7 @@ class LinkController:
 
     def get_max_backlog_size(self) -> float:
         """Return how many bytes may be in the network. This bounds the queue until the law has reacted."""
-        return self.law.rate * (self.threshold + QUEUE_MARGIN)
+        return self.law.rate * (self.threshold + BACKLOG_MARGIN)
 
     def add_delivery(self, delivery: Delivery, max_rate: float, is_rate_limited: bool) -> None:
         """`is_rate_limited` means that the sender had more data than the law's rate let it send."""
