@@ -77,9 +77,6 @@ of page 0, among pointers and what looked like the parsed redo records of the re
 reuses for a temporary tablespace (`fsp_init_file_page_low`), and cannot encrypt those. A `tmpfs` would avoid the disk, but one large temporary table could then
 exhaust the host's memory. So the manual names the limit, and the tests omit these files, which only MySQL writes.
 
-## Not built: logs on a volume of their own
+## Logs on a volume of their own
 
-`log_bin` and `innodb_log_group_home_dir` stay refused. The continuity token, the marker of unsynced writes, the fingerprint
-of a retained copy, the wipe and the disk reserve all treat the data directory as the unit that fails or is restored. A log volume
-that is rolled back alone would lose acknowledged transactions while the token still vouches for the copy. Accepting the options
-needs a token and a reserve for each volume first.
+They were left out at first, and have [their own entry](log-volumes.md).

@@ -1,5 +1,7 @@
 import asyncio
 import os
+import shutil
+import tempfile
 
 import pytest
 
@@ -7,6 +9,7 @@ from ackctl.agent.storage import deletion
 from ackctl.agent.storage.deletion import DELETION_RATE, DELETION_STEP_SIZE, DeletionPacer
 from ackctl.config.spec import SimSettings
 from ackctl.engines.interface import EngineError
+from ackctl.engines.log_volumes import LogLayout, store_layout
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.configuration import Configuration, Version
 from ackctl.protocol.disk import DiskPressure, FileSystem
@@ -203,3 +206,25 @@ async def test_sessions_that_prevent_a_purge_end_only_on_an_exhausted_disk(agent
     for name in (PRIMARY, REPLICA):
         await agent.wait_for_notice(name, "log_holders_ended")
     assert calls == {(PRIMARY, True, 10 * GB), (REPLICA, False, 10 * GB)}
+
+
+async def test_pressure_on_a_log_volume_purges_only_the_log_on_it(agent, tmp_path, monkeypatch):
+    agent.engine_settings = SimSettings(log_retention=0)
+    await agent.create_cluster(REPLICA)
+    engines = {name: agent.host.instances[name].engine for name in (PRIMARY, REPLICA)}
+    while len(files := (await engines[REPLICA].read_log_inventory()).files) < 4:
+        assert await agent.write_key() == "OK"
+    primary_file = (await engines[PRIMARY].read_log_inventory()).files[0]
+    parent = next(path for path in ("/dev/shm", "/var/tmp") if os.stat(path).st_dev != tmp_path.stat().st_dev)
+    with tempfile.TemporaryDirectory(dir=parent) as volume:
+        store_layout(engines[REPLICA].context, LogLayout(log_base=f"{volume}/log"))
+        monkeypatch.setattr(
+            shutil, "disk_usage", lambda path: (0, 900 * GB, 1 if str(path) == volume else 900 * GB)
+        )
+        for name in engines:
+            await agent.send_message(LogHold(name, GB, None))
+        await wait_until(lambda: not os.path.exists(files[0].path))
+        await wait_until(lambda: agent.host.disk.report.get_max_pressure() is DiskPressure.EXHAUSTED)
+    report = agent.host.disk.report
+    assert list(report.instances[REPLICA].log_volumes) == [volume]
+    assert report.file_system.get_pressure() is DiskPressure.NONE and os.path.exists(primary_file.path)

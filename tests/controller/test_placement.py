@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.config.fleet_file import parse_fleet_file
+from ackctl.config.spec import MysqlSettings
 from ackctl.config.validation import ValidationError
 from ackctl.controller.capacity.claims import HOST_CLONE_POOL
 from ackctl.controller.capacity.donors import omit_backlogged_hosts
@@ -71,6 +72,41 @@ def test_clone_of_another_cluster_reserves_what_it_has_yet_to_copy(free_size, ex
     assert can_grow(resources) == expected
     set_disk(resources, "b1", free_size - 1500, "other-2", total_size=1500 * GB, data_size=0)
     assert can_grow(resources) == expected
+
+
+@pytest.mark.parametrize(
+    ("directory", "free_size", "has_recipient", "expected"),
+    [
+        ("/logs", 170, False, True),
+        ("/logs", 169, False, False),
+        ("/logs", 290, True, True),
+        ("/logs", 289, True, False),
+        ("/other", 1, False, True),
+    ],
+)
+def test_log_volume_needs_room_for_the_redo_and_backlog_of_each_clone(
+    directory, free_size, has_recipient, expected
+):
+    resources, record = create_fleet(8000), create_placed_record("pay", "a1")
+    set_disk(
+        resources,
+        "b1",
+        8000,
+        "third-1",
+        log_volumes={directory: FileSystem(500 * GB, free_size * GB, 300 * GB)},
+    )
+    if has_recipient:
+        resources.put_record(start_clone(create_placed_record("other", "a1 b1")))
+    spec = replace(record.spec, mysql=MysqlSettings(options={"log_bin": "/logs/binlog"}))
+    assert (resources.choose_host(replace(record, spec=spec), None) is not None) == expected
+
+
+@pytest.mark.parametrize(("free_size", "expected"), [(50, False), (49, True)])
+def test_pressure_on_a_log_volume_evicts_its_stopped_copies(free_size, expected):
+    resources, record = create_resources("a1"), create_placed_record("pay", "a1")
+    log_volumes = {"/logs": FileSystem(500 * GB, free_size * GB, 400 * GB)}
+    set_disk(resources, "a1", 6000, "pay-1", is_stopped=True, log_volumes=log_volumes)
+    assert resources.should_evict(record.instances["pay-1"]) == expected
 
 
 def test_placement_in_a_transaction_in_flight_reserves_space():

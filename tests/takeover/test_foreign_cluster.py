@@ -129,6 +129,7 @@ def test_adopted_cluster_resizes_restarts_and_fails_over(fleet, start_servers):
         fleet.run_command("resize", "payments", "--remove", removed_name, "--wait")
         removed_directory = members[int(removed_name[-1]) - 1].data_directory
         wait_until(lambda: not any(removed_directory.iterdir()), "the deletion", TIMEOUT)
+        assert any(removed_directory.with_name("logs").glob("mysql-bin.0*"))
         load.wait_for_writes()
     for address in get_addresses(fleet).values():
         wait_until(
@@ -137,6 +138,21 @@ def test_adopted_cluster_resizes_restarts_and_fails_over(fleet, start_servers):
     own_files = [*fleet.directory.glob("**/*.log"), *fleet.directory.glob("**/*.json")]
     texts = [report, str(fleet.get_events()), *(path.read_text(errors="replace") for path in own_files)]
     assert not any(password in text for text in texts for password in (ROOT_PASSWORD, SHARED_PASSWORD))
+
+
+def test_adopted_server_without_its_log_volume_is_replaced_and_its_logs_stay(fleet, start_servers):
+    primary, replica, other = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=1)
+    for server in (replica, other):
+        server.follow_source(primary)
+    adopt_servers(fleet, servers)
+    kill_processes([fleet.find_process("host-2"), replica.find_process()])
+    (replica.directory / "logs").rename(replica.directory / "detached")
+    (replica.directory / "logs").mkdir()
+    fleet.start_process("host-2")
+    wait_until(lambda: "check that it is mounted" in read_event_text(fleet), "the cause", TIMEOUT)
+    assert not any((replica.directory / "logs").iterdir())
+    assert any((replica.directory / "detached").glob("mysql-bin.0*"))
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])

@@ -35,7 +35,7 @@ class InstanceContext:
     cluster: str
     instance: str
     data_directory: Path
-    """Everything that a restore or a disk failure replaces."""
+    """Everything that a restore or a disk failure replaces, but for the directories of a `LogLayout`."""
     runtime_directory: Path
     """Option file, PID file and error log. The path can exceed the length limit of a Unix socket."""
     bind_host: str
@@ -154,7 +154,7 @@ class Engine(ABC):
 
     @abstractmethod
     def has_data_files(self) -> bool:
-        """Return whether the data directory is initialized."""
+        """Return whether the data directory is initialized, and matches the logs outside it."""
 
     @abstractmethod
     async def initialize(self, *, is_first_copy: bool) -> None:

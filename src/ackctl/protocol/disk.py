@@ -56,6 +56,11 @@ class InstanceDisk(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_stopped: bool = False
     file_system: FileSystem | None = None
     """Set if the data directory is not on the file system of the agent's state."""
+    log_volumes: dict[str, FileSystem] = {}
+    """The other file systems that hold its logs, by the directory that the cluster's options name."""
+
+    def get_log_volume_pressure(self) -> DiskPressure:
+        return max((volume.get_pressure() for volume in self.log_volumes.values()), default=DiskPressure.NONE)
 
 
 class HostDisk(Struct, frozen=True, omit_defaults=True):
@@ -71,4 +76,5 @@ class HostDisk(Struct, frozen=True, omit_defaults=True):
 
     def get_max_pressure(self) -> DiskPressure:
         others = (usage.file_system for usage in self.instances.values() if usage.file_system)
-        return max(file_system.get_pressure() for file_system in (self.file_system, *others))
+        volumes = (volume for usage in self.instances.values() for volume in usage.log_volumes.values())
+        return max(file_system.get_pressure() for file_system in (self.file_system, *others, *volumes))

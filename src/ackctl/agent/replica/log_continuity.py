@@ -1,6 +1,7 @@
 """The token file, whose inode and change time no copy of a data directory reproduces."""
 
 import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -21,14 +22,16 @@ def continue_log(
     data_directory: Path,
     held_set: GtidSet = EMPTY_GTID_SET,
     relay_log_set: GtidSet = EMPTY_GTID_SET,
+    log_token_paths: Sequence[Path] = (),
 ) -> LogContinuity:
-    """Renew the token for `incarnation`, whose first status has these sets."""
-    token_path = data_directory / TOKEN_FILE_NAME
+    """Renew the token for `incarnation`, whose first status has these sets. Each log directory has a part."""
+    token_paths = (data_directory / TOKEN_FILE_NAME, *log_token_paths)
     found_identity = new_identity = ""
     with contextlib.suppress(OSError):
-        found_identity = _read_token_identity(token_path)
+        found_identity = " ".join(map(_read_token_identity, token_paths))
     with contextlib.suppress(OSError):
-        token_path.touch()
-        new_identity = _read_token_identity(token_path)
+        for path in token_paths:
+            path.touch()
+        new_identity = " ".join(map(_read_token_identity, token_paths))
     predecessors = find_predecessors(previous, found_identity, held_set, relay_log_set)
     return LogContinuity(incarnation, predecessors, new_identity)

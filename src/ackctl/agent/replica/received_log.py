@@ -8,10 +8,11 @@ import contextlib
 import aiohttp
 import msgspec
 
-from ackctl.agent.replica.log_continuity import continue_log
+from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME, continue_log
 from ackctl.agent.storage.position_file import read_uptime
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import EngineError
+from ackctl.engines.log_volumes import list_instance_files, load_layout
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.continuity import (
@@ -34,9 +35,15 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     """Call with each status. Stop the process and raise if it has a loss that no source can repair."""
     previous = instance.position_file.current.continuity
     if previous is None or previous.incarnation != status.incarnation:
-        directory = instance.engine.context.data_directory
+        context = instance.engine.context
+        token_paths = list_instance_files(context, load_layout(context.runtime_directory), TOKEN_FILE_NAME)
         previous = continue_log(
-            previous, status.incarnation, directory, status.held_set, status.relay_log_set
+            previous,
+            status.incarnation,
+            context.data_directory,
+            status.held_set,
+            status.relay_log_set,
+            token_paths,
         )
     continuity = update_continuity(previous, status, read_uptime())
     instance.position_file.save(continuity=continuity)

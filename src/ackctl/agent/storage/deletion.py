@@ -31,7 +31,7 @@ class DeletionPacer:
         """Return when the path is free. The files may remain in the trash directory, also over a restart."""
         if directory.is_symlink():
             # The data directory of an imported server can be a mount point that its owner uses again.
-            await self._delete_contents(directory)
+            await self.delete_contents(directory)
             await asyncio.to_thread(sync_directory, directory)
             directory.unlink()
         else:
@@ -71,7 +71,7 @@ class DeletionPacer:
                 self.pending_size -= size
         await asyncio.to_thread(shutil.rmtree, directory)
 
-    async def _delete_contents(self, directory: Path) -> None:
+    async def delete_contents(self, directory: Path) -> None:
         for entry in await asyncio.to_thread(list, iterate_entries(directory)):
             is_deleted = False
             while not is_deleted:

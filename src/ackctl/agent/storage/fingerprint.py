@@ -22,35 +22,38 @@ class DirectoryFingerprint(Struct, frozen=True):
     """The copy has applied at least these transactions."""
 
 
-def _list_paths(directory: Path) -> list[str]:
-    return sorted(entry.path for entry in iterate_entries(directory))
+def _list_paths(*directories: Path) -> list[str]:
+    return sorted(entry.path for directory in directories for entry in iterate_entries(directory))
 
 
-def compute_digest(directory: Path) -> str:
+def compute_digest(directory: Path, *log_directories: Path) -> str:
     """Device numbers are left out, because a reboot can change them."""
     digest = hashlib.sha256()
-    for path in _list_paths(directory):
+    for path in _list_paths(directory, *log_directories):
         status = os.stat(path)
         name = path.removeprefix(str(directory))
         digest.update(ascii((name, status.st_ino, status.st_size, status.st_ctime_ns)).encode())
     return digest.hexdigest()
 
 
-def create_fingerprint(directory: Path, applied_set: GtidSet) -> DirectoryFingerprint:
+def create_fingerprint(directory: Path, applied_set: GtidSet, *log_directories: Path) -> DirectoryFingerprint:
     """Sync the files first: a power loss could otherwise change their content but not their inodes."""
-    for path in (*_list_paths(directory), str(directory)):
+    for path in (*_list_paths(directory, *log_directories), *map(str, (directory, *log_directories))):
         if stat.S_IFMT(os.stat(path).st_mode) in (stat.S_IFREG, stat.S_IFDIR):
             descriptor = os.open(path, os.O_RDONLY)
             try:
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
-    return DirectoryFingerprint(compute_digest(directory), applied_set)
+    return DirectoryFingerprint(compute_digest(directory, *log_directories), applied_set)
 
 
-def find_fingerprint_mismatch(directory: Path, fingerprint: DirectoryFingerprint) -> str | None:
+def find_fingerprint_mismatch(
+    directory: Path, fingerprint: DirectoryFingerprint, *log_directories: Path
+) -> str | None:
     try:
-        is_intact = compute_digest(directory) == fingerprint.digest
+        is_intact = compute_digest(directory, *log_directories) == fingerprint.digest
     except OSError as error:
         return f"cannot read the retained data: {error}"
-    return None if is_intact else f"the files in {directory} have changed since the instance was stopped"
+    names = " or ".join(map(str, (directory, *log_directories)))
+    return None if is_intact else f"the files in {names} have changed since the instance was stopped"

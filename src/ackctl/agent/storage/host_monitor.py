@@ -1,6 +1,7 @@
 """Combines the disk usage of a host's instances with the free space of their file systems."""
 
 import asyncio
+import contextlib
 import math
 import shutil
 import time
@@ -14,7 +15,7 @@ from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.instance_monitor import InstanceDiskMonitor
 from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.timing import align_poll_interval
-from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk
+from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk, InstanceDisk
 from ackctl.protocol.log.purge import LogHold
 
 POLL_INTERVAL = 0.5
@@ -28,20 +29,15 @@ class HostDiskMonitor:
         self._directory = directory
         self._pacer = pacer
         self._monitors: dict[str, InstanceDiskMonitor] = {}
-        self._foreign_devices: dict[InstanceDiskMonitor, int] = {}
-        """For the imported servers whose data is not on the file system of `directory`."""
+        self._device = _find_device(directory)
         self._reported_at = -math.inf
 
     async def monitor_instance(self, instance: Instance) -> None:
         monitor = self._monitors[instance.name] = InstanceDiskMonitor(instance, self)
-        path = monitor.data_directory
-        if path.exists() and (device := path.stat().st_dev) != self._directory.stat().st_dev:
-            self._foreign_devices[monitor] = device
         try:
             await monitor.run()
         finally:
             del self._monitors[instance.name]
-            self._foreign_devices.pop(monitor, None)
 
     def set_log_hold(self, hold: LogHold) -> None:
         if monitor := self._monitors.get(hold.instance):
@@ -59,12 +55,9 @@ class HostDiskMonitor:
     async def update_report(self) -> None:
         """Replace `report` after REPORT_INTERVAL, or at once if a controller has to act on it."""
         usages = {
-            name: replace(monitor.usage, file_system=await self.read_file_system(monitor))
-            if monitor in self._foreign_devices and monitor.data_directory.exists()
-            else monitor.usage
-            for name, monitor in list(self._monitors.items())
+            name: await self._add_file_systems(monitor) for name, monitor in list(self._monitors.items())
         }
-        file_system = await self._measure_file_system(self._directory, None)
+        file_system = await self._measure_file_system(self._directory)
         # The space of a deleted copy is free or counts as `deleting_size`, and must not count twice.
         usages = {name: usage for name, usage in usages.items() if self._has_files(name)}
         previous, report = self.report, HostDisk(file_system, self._pacer.pending_size, usages)
@@ -82,27 +75,55 @@ class HostDiskMonitor:
         monitor = self._monitors.get(name)
         return monitor is not None and (not monitor.usage.is_stopped or monitor.data_directory.exists())
 
-    async def read_file_system(self, monitor: InstanceDiskMonitor) -> FileSystem:
+    async def _add_file_systems(self, monitor: InstanceDiskMonitor) -> InstanceDisk:
+        """A volume that has vanished is left out."""
+        file_system, log_volumes, device = None, {}, _find_device(monitor.data_directory)
+        if device not in (None, self._device):
+            file_system = await self._measure_file_system(monitor.data_directory)
+        for directory in monitor.layout.directories:
+            if _find_device(directory) not in (None, device):
+                name = str(directory.parent if monitor.layout.is_owned else directory)
+                with contextlib.suppress(OSError):
+                    log_volumes[name] = await self._measure_file_system(directory)
+        return replace(monitor.usage, file_system=file_system, log_volumes=log_volumes)
+
+    async def read_file_system(self, directory: Path) -> FileSystem:
         """Under pressure the result is exact, so that no more is purged than the disk requires."""
-        if (device := self._foreign_devices.get(monitor)) is not None:
-            return await self._measure_file_system(monitor.data_directory, device)
-        if self.report and self.report.file_system.get_pressure() is DiskPressure.NONE:
+        is_reported = _find_device(directory) == self._device
+        if is_reported and self.report and self.report.file_system.get_pressure() is DiskPressure.NONE:
             return self.report.file_system
-        return await self._measure_file_system(self._directory, None)
+        return await self._measure_file_system(directory)
 
     def get_max_purgeable_size(self, monitor: InstanceDiskMonitor) -> int:
-        """Return the size of the largest log that can shrink on the file system of `monitor`."""
-        monitors = self._list_monitors(self._foreign_devices.get(monitor))
-        return max((other.usage.log_size for other in monitors if not other.is_purge_blocked), default=0)
+        """Return the size of the largest log that can shrink on the file system of `monitor`'s log."""
+        device = _find_device(monitor.log_directory)
+        return max(
+            (
+                other.usage.log_size
+                for other in self._monitors.values()
+                if not other.is_purge_blocked and _find_device(other.log_directory) == device
+            ),
+            default=0,
+        )
 
-    def _list_monitors(self, device: int | None) -> list[InstanceDiskMonitor]:
-        return [item for item in self._monitors.values() if self._foreign_devices.get(item) == device]
-
-    async def _measure_file_system(self, path: Path, device: int | None) -> FileSystem:
+    async def _measure_file_system(self, path: Path) -> FileSystem:
         _, used_size, free_size = await asyncio.to_thread(shutil.disk_usage, path)
-        managed_size = sum(monitor.usage.total_size for monitor in self._list_monitors(device))
+        device = _find_device(path)
+        managed_size = sum(
+            size
+            for monitor in self._monitors.values()
+            for directory, size in monitor.list_sizes()
+            if size and _find_device(directory) == device
+        )
         # The total would include the blocks that only root may use.
         return FileSystem(used_size + free_size, free_size, managed_size)
+
+
+def _find_device(path: Path) -> int | None:
+    try:
+        return path.stat().st_dev
+    except OSError:
+        return None
 
 
 def _get_urgent_values(report: HostDisk) -> object:

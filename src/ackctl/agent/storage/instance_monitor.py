@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 from collections import deque
+from pathlib import Path
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOU
 from ackctl.agent.timing import align_poll_interval, wait_for_event
 from ackctl.config.units import format_size
 from ackctl.engines.interface import EngineError, LogFile, LogInventory
+from ackctl.engines.log_volumes import LogLayout, load_layout
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.disk import DiskPressure, FileSystem, InstanceDisk
 from ackctl.protocol.log import purge
@@ -33,7 +35,7 @@ _NOTICES = {
 
 
 class SharedDisk(Protocol):
-    async def read_file_system(self, monitor: "InstanceDiskMonitor") -> FileSystem: ...
+    async def read_file_system(self, directory: Path) -> FileSystem: ...
 
     def get_max_purgeable_size(self, monitor: "InstanceDiskMonitor") -> int: ...
 
@@ -56,6 +58,7 @@ class InstanceDiskMonitor:
     def __init__(self, instance: Instance, disk: SharedDisk) -> None:
         self.usage = InstanceDisk(cluster=instance.cluster)
         self.data_directory = instance.engine.context.data_directory
+        self.layout = LogLayout()
         self.is_purge_blocked = False
         self.wakeup = asyncio.Event()
         self._instance = instance
@@ -66,6 +69,23 @@ class InstanceDiskMonitor:
         self._written_size = 0
         self._log_meter, self._data_meter = GrowthMeter(), GrowthMeter()
         self._notice_deadlines: dict[PurgeDecision, float] = {}
+
+    @property
+    def log_directory(self) -> Path:
+        return self.data_directory / Path(self.layout.log_base).parent
+
+    @property
+    def relay_log_directory(self) -> Path:
+        return self.data_directory / Path(self.layout.relay_log_base).parent
+
+    def list_sizes(self) -> list[tuple[Path, int]]:
+        """Divide `total_size` among the directories."""
+        usage = self.usage
+        return [
+            (self.data_directory, usage.total_size - usage.log_size - usage.relay_log_size),
+            (self.log_directory, usage.log_size),
+            (self.relay_log_directory, usage.relay_log_size),
+        ]
 
     def set_hold(self, hold: LogHold) -> None:
         self._hold = purge.select_hold(self._hold, hold, self._instance.state_file.current.configuration)
@@ -89,12 +109,16 @@ class InstanceDiskMonitor:
     async def _scan_files(self, observation: Observation) -> float:
         """Return the seconds until the next scan."""
         instance = self._instance
+        self.layout = load_layout(instance.engine.context.runtime_directory)
         if observation.state is not InstanceState.RUNNING:
             self.is_purge_blocked = True
             is_stopped = observation.state is InstanceState.STOPPED
             if not (is_stopped and self.usage.is_stopped):
                 size = await asyncio.to_thread(measure_directory, self.data_directory)
                 usage = InstanceDisk(cluster=instance.cluster) if is_stopped else self.usage
+                if directories := self.layout.owned_directories:
+                    log_size = await asyncio.to_thread(sum, map(measure_directory, directories))
+                    size, usage = size + log_size, replace(usage, log_size=log_size, relay_log_size=0)
                 self.usage = replace(usage, total_size=size, is_stopped=is_stopped, awaits_log_release=False)
             return IDLE_SCAN_INTERVAL
         async with asyncio.timeout(OPERATION_TIMEOUT):
@@ -102,15 +126,20 @@ class InstanceDiskMonitor:
                 await instance.engine.purge_relay_log()
             inventory = await instance.engine.read_log_inventory()
         self._record_sizes(observation, inventory)
-        file_system = await self._disk.read_file_system(self)
+        file_system = await self._disk.read_file_system(self.log_directory)
+        relay_file_system = await self._disk.read_file_system(self.relay_log_directory)
         instance.is_receiver_paused = purge.should_pause_receiver(
-            inventory.backlog_size, file_system, is_paused=instance.is_receiver_paused
+            inventory.backlog_size, relay_file_system, is_paused=instance.is_receiver_paused
         )
         decision = await self._purge_files(inventory, file_system)
         is_awaiting = decision in (PurgeDecision.AWAIT_RELEASE, PurgeDecision.PURGE_HELD)
         self._awaited_since = (self._awaited_since or time.monotonic()) if is_awaiting else None
         self.usage = replace(self.usage, awaits_log_release=is_awaiting)
-        is_busy = self.usage.log_write_rate > BUSY_LOG_RATE or file_system.get_pressure()
+        is_busy = (
+            self.usage.log_write_rate > BUSY_LOG_RATE
+            or file_system.get_pressure()
+            or relay_file_system.get_pressure()
+        )
         interval = BUSY_SCAN_INTERVAL if is_busy else IDLE_SCAN_INTERVAL
         return max(interval, len(inventory.files) / SCANNED_FILES_PER_SECOND)
 
@@ -161,7 +190,7 @@ class InstanceDiskMonitor:
                 self.is_purge_blocked = True
                 return decision
             self._report_purge(decision, file_system)
-            file_system = await self._disk.read_file_system(self)
+            file_system = await self._disk.read_file_system(self.log_directory)
         self.is_purge_blocked = True
         return PurgeDecision.KEEP
 

@@ -19,6 +19,7 @@ from ackctl.agent.primary.admission import AdmissionList
 from ackctl.agent.primary.leases import LeaseExchange
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.agent.storage.log_directories import LogDirectories
 from ackctl.agent.storage.position_file import LogPosition, PositionFile
 from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision.start_tracker import StartTracker
@@ -91,6 +92,7 @@ class Instance:
         self.ack_waits = AckWaitHistory()
         self.clone_timer: CloneTimer | None = None
         self.bases = BasisStore(state_file.directory / "bases", host.deletion_pacer)
+        self.log_directories = LogDirectories(self)
         self._compression_sampler = CompressionSampler()
         self.start_tracker = StartTracker()
         self.observation: Observation | None = None
@@ -211,6 +213,8 @@ class Instance:
         await stop_relays(self.engine.context.runtime_directory)
         await self.engine.disconnect()
         await self.state_file.save(incarnation=None, guarantee=None)
+        if not self.state_file.current.fingerprint:
+            await self.log_directories.renew_stamps()
 
     def list_colocated_instances(self) -> list["Instance"]:
         """Return the other instances of the same cluster on this host that are not deleted."""
@@ -240,6 +244,7 @@ class Instance:
         for directory in (context.data_directory, context.runtime_directory, context.keyring_path.parent):
             if directory.exists():
                 await self.host.deletion_pacer.delete_directory(directory)
+        await self.log_directories.delete_directories()
 
     def detect_unordered_shutdown(self) -> None:
         """A graceful shutdown reports success for waiting commits unless the gate was closed first."""

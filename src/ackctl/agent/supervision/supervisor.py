@@ -16,6 +16,7 @@ from ackctl.agent.supervision.provisioning import provision_instance
 from ackctl.agent.takeover.release import observe_released_instance
 from ackctl.agent.timing import Backoff
 from ackctl.agent.transfer.donor_keys import fetch_donor_keys
+from ackctl.engines.log_volumes import find_volume_error, load_layout
 from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
@@ -84,8 +85,9 @@ class Supervisor:
             await provision_instance(instance)
         elif not instance.engine.has_data_files():
             await instance.stop_process()
-            directory = instance.engine.context.data_directory
-            instance.publish_observation(InstanceState.WIPED, error=f"data_directory={directory} has no data")
+            context = instance.engine.context
+            error = find_volume_error(context) or f"data_directory={context.data_directory} has no data"
+            instance.publish_observation(InstanceState.WIPED, error=error)
             await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
         elif instance.clone_defect:
             await instance.stop_process()
@@ -151,6 +153,7 @@ class Supervisor:
         tasks = [
             asyncio.create_task(IncarnationMonitor(instance).run()),
             asyncio.create_task(instance.engine.wait_for_exit()),
+            asyncio.create_task(instance.log_directories.renew_stamps_forever()),
         ]
         try:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -168,6 +171,7 @@ class Supervisor:
                 instance.start_tracker.record_startup_exit(instance.engine.read_last_error())
             if instance.engine.has_data_files():
                 instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
+                await instance.log_directories.renew_stamps()
 
     async def _retire_instance(self, configuration: Configuration) -> None:
         instance = self._instance
@@ -183,6 +187,7 @@ class Supervisor:
         if configuration.lifecycle is Lifecycle.STOPPED and instance.engine.has_data_files():
             await examine_tail(instance)
         await self._export_errant_transactions(configuration)
+        log_directories = load_layout(instance.engine.context.runtime_directory).owned_directories
         if (
             can_fingerprint
             and instance.engine.has_data_files()
@@ -190,12 +195,14 @@ class Supervisor:
         ):
             directory = instance.engine.context.data_directory
             await instance.state_file.save(
-                fingerprint=await asyncio.to_thread(create_fingerprint, directory, applied_set)
+                fingerprint=await asyncio.to_thread(
+                    create_fingerprint, directory, applied_set, *log_directories
+                )
             )
         state, held_set = InstanceState.STOPPED, instance.last_held_set
         if configuration.lifecycle is Lifecycle.DELETED:
-            if instance.engine.context.data_directory.is_symlink():
-                # The paced deletion of an imported server's files can take an hour.
+            if instance.engine.context.data_directory.is_symlink() or log_directories:
+                # The paced deletion of files outside the state directory can take an hour.
                 instance.publish_observation(state)
             state, held_set = InstanceState.DELETED, EMPTY_GTID_SET
             await instance.delete_files()
@@ -257,8 +264,9 @@ class Supervisor:
             self._instance.state_file.current.fingerprint,
             self._instance.engine.context.data_directory,
         )
+        log_directories = load_layout(self._instance.engine.context.runtime_directory).owned_directories
         return (
-            await asyncio.to_thread(find_fingerprint_mismatch, directory, fingerprint)
+            await asyncio.to_thread(find_fingerprint_mismatch, directory, fingerprint, *log_directories)
             if fingerprint
             else None
         )

@@ -266,7 +266,10 @@ class FleetResources:
         """A clone frees the cluster's own stopped copies as it replaces their pages."""
         uncommitted_clusters = self.ledger.list_uncommitted_clusters(SLOT_POOL + host)
         size = self.space.get_available_size(host, added_size, uncommitted_clusters)
-        return None if size is None else size + self.space.get_basis_size(record.name, host)
+        if size is None:
+            return None
+        size += self.space.get_basis_size(record.name, host)
+        return size if (room := self.space.get_log_volume_room(record, host)) is None else min(size, room)
 
     def _rank_hosts(self, record: ClusterRecord, requested_host: str | None) -> list[str]:
         """Return the hosts that could receive an instance of `record` if they have room, the best first."""

@@ -6,6 +6,7 @@ Every controller has all records and the disk report of every host, so each deri
 import copy
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from pathlib import PurePosixPath
 from typing import NamedTuple
 
 from ackctl.protocol.disk import HostDisk
@@ -18,6 +19,11 @@ class CloneSpace(NamedTuple):
     """The data, the redo archive that the recipient copies, and the backlog that it then receives."""
     donor_size: int
     """The redo archive."""
+
+    @property
+    def log_size(self) -> int:
+        """The part of `recipient_size` that a log volume receives."""
+        return 2 * self.donor_size
 
 
 class InstanceSummary(NamedTuple):
@@ -39,6 +45,7 @@ class Reservation(NamedTuple):
     size: int
     instance: str | None = None
     """The files of this instance count toward `size`."""
+    log_size: int = 0
 
 
 def summarize_cluster(record: ClusterRecord) -> ClusterSummary:
@@ -104,7 +111,7 @@ class SpaceLedger:
         usages = disk.instances if (disk := self.disks.get(host)) else {}
         return sum(
             max(0, size - usages[instance].total_size) if instance in usages else size
-            for _, size, instance in self._list_reservations(host)
+            for _, size, instance, _ in self._list_reservations(host)
         )
 
     def get_available_size(
@@ -123,6 +130,26 @@ class SpaceLedger:
         )
         file_system = disk.file_system
         return file_system.free_size - reserved_size - file_system.get_reserve(reserved_size + added_size)
+
+    def get_log_volume_room(self, record: ClusterRecord, host: str) -> int | None:
+        """Return the largest `recipient_size` whose logs fit the cluster's log volumes on `host`.
+
+        None if no instance there reports one. Each recipient on the host may use the same volume.
+        """
+        paths = set(map(PurePosixPath, record.spec.mysql.options.values()))
+        directories = {str(directory) for path in paths for directory in (path, path.parent)}
+        usages = disk.instances.values() if (disk := self.disks.get(host)) else ()
+        volumes = [
+            usage.log_volumes[name] for usage in usages for name in directories & usage.log_volumes.keys()
+        ]
+        if not volumes:
+            return None
+        space = self.estimate_clone(record)
+        reserved_size = sum(item.log_size for item in self._list_reservations(host))
+        room = min(
+            volume.free_size - volume.get_reserve(reserved_size + space.log_size) for volume in volumes
+        )
+        return room - reserved_size + space.recipient_size - space.log_size
 
     def get_basis_size(self, cluster: str, host: str) -> int:
         """Return the size of the stopped copies of `cluster` on the file system that receives its clone."""
@@ -181,7 +208,7 @@ class SpaceLedger:
             disk = self.disks.get(host := instance.placement.host)
             # In a dry run a clone finishes without ever appearing in a report.
             if not instance.is_caught_up or disk is None or instance.name not in disk.instances:
-                reservations.append(Reservation(host, space.recipient_size, instance.name))
+                reservations.append(Reservation(host, space.recipient_size, instance.name, space.log_size))
             if instance.donor_host:
                 reservations.append(Reservation(instance.donor_host, space.donor_size))
         for reservation in reservations:

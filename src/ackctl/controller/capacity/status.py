@@ -35,7 +35,8 @@ def create_instance_disk_status(
     disk = _get_current_disk(resources, instance.placement.host)
     if disk is None or (usage := disk.instances.get(instance.name)) is None:
         return None
-    file_system = usage.file_system or disk.file_system
+    file_systems = (usage.file_system or disk.file_system, *usage.log_volumes.values())
+    file_system = max(file_systems, key=lambda item: (item.get_pressure(), -item.free_size))
     return InstanceDiskStatus(
         total_size=usage.total_size,
         data_growth_rate=usage.data_growth_rate,

@@ -1,6 +1,7 @@
 """`Engine` for MySQL. docs/development/mysql-driver.md maps each operation to its statements."""
 
 import asyncio
+import contextlib
 import shlex
 import signal
 from collections.abc import Awaitable, Callable
@@ -25,12 +26,12 @@ from ackctl.engines.interface import (
     ProcessState,
     ServiceState,
 )
+from ackctl.engines.log_volumes import find_volume_error
 from ackctl.engines.mysql.batches.runner import BatchRunner, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, donor
 from ackctl.engines.mysql.configuration import files, option_check
-from ackctl.engines.mysql.configuration.options import REPLICATION_OPTIONS
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
@@ -47,7 +48,7 @@ from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
 from ackctl.engines.mysql.replica.readers import ReaderDrain
-from ackctl.engines.mysql.server import initialization, password_rotation, standalone
+from ackctl.engines.mysql.server import initialization, log_directories, password_rotation, standalone
 from ackctl.engines.mysql.server.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.server.maintenance import Maintenance
 from ackctl.engines.mysql.server.process import ServerProcess
@@ -101,7 +102,9 @@ class MysqlEngine(Engine):
         return self._connection.status_reader.thread_cache
 
     def has_data_files(self) -> bool:
-        return initialization.has_data_files(self.context.data_directory)
+        return initialization.has_data_files(self.context.data_directory) and not find_volume_error(
+            self.context
+        )
 
     async def initialize(self, *, is_first_copy: bool) -> None:
         if not self.has_data_files():
@@ -171,6 +174,12 @@ class MysqlEngine(Engine):
             await replication.discard_cloned_channel(session, self.context)
             if self._imported_server and self._imported_server.is_managed:
                 self._prepare_external_restart()
+            if self._imported_server:
+                # A full disk must not keep the agent from the server. The next connection tries again.
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(
+                        log_directories.record_imported_directories, self.context, self._imported_server
+                    )
             is_managed = self._imported_server is None or self._imported_server.is_managed
             limiter = ConnectionLimiter(self.context.runtime_directory, connector.server_uuid)
             if is_managed:
@@ -528,8 +537,7 @@ class MysqlEngine(Engine):
         return await connection.clone_recipient.poll_status(connection.status)
 
     def _get_log_base(self, option_name: str) -> Path:
-        options = self._imported_server.options if self._imported_server else REPLICATION_OPTIONS
-        return self.context.data_directory / options[option_name]
+        return self.context.data_directory / files.get_log_paths(self.context)[option_name]
 
     async def find_log_tail(self, order: CutTail) -> LogTail | None:
         log_paths = await asyncio.to_thread(export.list_log_files, self._get_log_base("log_bin"))

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import InstanceContext
+from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.cloning.write_volume import WriteVolume
 from ackctl.engines.mysql.configuration.files import read_earlier_uuids
 from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
@@ -307,7 +308,11 @@ class StatusReader:
 
     def _is_disk_full(self) -> bool:
         try:
-            return shutil.disk_usage(self._context.data_directory).free < MIN_FREE_BYTES
+            directories = (
+                self._context.data_directory,
+                *load_layout(self._context.runtime_directory).directories,
+            )
+            return any(shutil.disk_usage(directory).free < MIN_FREE_BYTES for directory in directories)
         except OSError:
             return True
 

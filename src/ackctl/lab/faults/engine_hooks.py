@@ -14,6 +14,7 @@ from typing import Any
 
 import psutil
 
+from ackctl.engines.log_volumes import load_layout
 from ackctl.lab.errors import LabError
 from ackctl.lab.faults.base import repeat_in_background
 from ackctl.lab.faults.targets import NoTargetError
@@ -122,7 +123,9 @@ class SimHooks(EngineHooks):
 class MysqlHooks(EngineHooks):
     def drop_unsynced_data(self) -> None:
         """MySQL fsyncs its binary log and redo log at commit, but not the relay log that its acks cover."""
-        relay_logs = sorted(self.instance.data_directory.glob("*relay*.[0-9][0-9][0-9][0-9][0-9][0-9]"))
+        layout = load_layout(self.instance.runtime_directory)
+        relay_directory = self.instance.data_directory / os.path.dirname(layout.relay_log_base)
+        relay_logs = sorted(relay_directory.glob("*relay*.[0-9][0-9][0-9][0-9][0-9][0-9]"))
         if relay_logs:
             size = relay_logs[-1].stat().st_size
             os.truncate(relay_logs[-1], max(size // 2, min(size, read_relay_header_size(relay_logs[-1]))))

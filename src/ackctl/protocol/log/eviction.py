@@ -10,6 +10,8 @@ def should_evict(disk: HostDisk | None, instance: str, clone_shortage: int = 0) 
     """
     if disk is None or (usage := disk.instances.get(instance)) is None:
         return False
+    if usage.get_log_volume_pressure() >= DiskPressure.LOW:
+        return True
     if usage.file_system:
         return usage.file_system.get_pressure() >= DiskPressure.LOW
     if clone_shortage > disk.deleting_size:

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Mapping
 
 from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
@@ -69,7 +70,11 @@ class DonorMonitor:
         }
         self._next_scan_at = 0.0
         self._deadlock_breaker = DeadlockBreaker()
-        self._redo_capacity = RedoCapacity(context.runtime_directory, context.data_directory)
+        self._redo_capacity = RedoCapacity(
+            context.runtime_directory,
+            context.data_directory,
+            load_layout(context.runtime_directory).redo_directory,
+        )
         self._task = asyncio.create_task(self._run())
 
     def close(self) -> None:

@@ -47,9 +47,10 @@ def compute_capacity(redo_size: int, free_size: int) -> int:
 class RedoCapacity:
     """A larger log delays checkpoints and so prolongs a recovery. It grows only as far as the clone needs."""
 
-    def __init__(self, runtime_directory: Path, data_directory: Path) -> None:
+    def __init__(self, runtime_directory: Path, data_directory: Path, redo_directory: str = "") -> None:
         self._path = runtime_directory / STATE_FILE_NAME
         self._data_directory = data_directory
+        self._redo_directory = data_directory / redo_directory
         self._previous_redo_size = 0
         self._previous_ended_at = -math.inf
         try:
@@ -73,7 +74,9 @@ class RedoCapacity:
             return
         if time.monotonic() < self._previous_ended_at + RETRY_WINDOW:
             redo_size = max(redo_size, self._previous_redo_size)
-        free_size = shutil.disk_usage(self._data_directory).free
+        # The archive is in the data directory. The log may take half of its own volume's free space.
+        max_capacity = state.user_capacity + shutil.disk_usage(self._redo_directory).free // 2
+        free_size = min(shutil.disk_usage(self._data_directory).free, int(max_capacity * ARCHIVE_SIZE_FACTOR))
         if compute_capacity(redo_size, free_size) > capacity:
             raised_capacity = compute_capacity(round(redo_size * MIN_INCREASE_FACTOR), free_size)
             state.raised_capacities = (*state.raised_capacities[-1:], raised_capacity)

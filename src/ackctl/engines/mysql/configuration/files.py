@@ -8,6 +8,8 @@ from pathlib import Path
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS, REDO_OPTION
 from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
@@ -138,14 +140,42 @@ def write_option_file(path: Path, group: str, options: Mapping[str, object]) -> 
     write_private_file(path, "\n".join(lines) + "\n")
 
 
-def get_user_options(context: InstanceContext) -> dict[str, str]:
+def _get_declared_options(context: InstanceContext) -> dict[str, str]:
     assert isinstance(context.settings, MysqlSettings)
     try:
         validate_mysql_options(context.settings.options)
     except ValueError as error:
         raise EngineError(str(error)) from None
     declared_options = context.settings.get_server_options()
-    options = {normalize_option_name(name): value for name, value in declared_options.items()}
+    return {normalize_option_name(name): value for name, value in declared_options.items()}
+
+
+def get_declared_log_paths(context: InstanceContext) -> dict[str, str]:
+    """Only an initialization applies these. A server that started without its logs would lose them."""
+    return {
+        name: value for name, value in _get_declared_options(context).items() if name in DEFAULT_LOG_PATHS
+    }
+
+
+def get_log_paths(context: InstanceContext) -> dict[str, str]:
+    """Return the paths that the server uses. A relative one is in the data directory."""
+    layout, imported_server = (
+        load_layout(context.runtime_directory),
+        load_imported_server(context.runtime_directory),
+    )
+    paths = {
+        "log_bin": layout.log_base,
+        "relay_log": layout.relay_log_base,
+        REDO_OPTION: layout.redo_directory,
+    }
+    paths = imported_server.options if imported_server else paths
+    return {name: paths.get(name) or default for name, default in DEFAULT_LOG_PATHS.items()}
+
+
+def get_user_options(context: InstanceContext) -> dict[str, str]:
+    options = {
+        name: value for name, value in _get_declared_options(context).items() if name not in DEFAULT_LOG_PATHS
+    }
     imported_server = load_imported_server(context.runtime_directory)
     return imported_server.add_own_options(options) if imported_server else options
 
@@ -202,6 +232,7 @@ def _write_server_files(context: InstanceContext, script: str, fixed_options: Ma
         **tuning_options,
         **({"user": "root"} if os.geteuid() == 0 else {}),
         "datadir": context.data_directory.absolute(),
+        REDO_OPTION: get_log_paths(context)[REDO_OPTION],
         "log_error": directory / ERROR_LOG_NAME,
         "init_file": directory / INIT_FILE_NAME,
         # mysqld resolves this against datadir. An absolute path could exceed the limit of sun_path.
@@ -245,6 +276,7 @@ def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
         **PLUGIN_OPTIONS,
         **DURABILITY_OPTIONS,
         **REPLICATION_OPTIONS,
+        **get_log_paths(context),
         **FENCING_OPTIONS,
         **_RUNTIME_OPTIONS,
         **(imported_server.options if imported_server else {}),

@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 
 from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS
 from ackctl.engines.mysql.configuration.options import normalize_option_name, validate_mysql_options
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.encryption.keyring import find_keyring_conflict
@@ -38,7 +39,11 @@ def find_option_error(program: str, options: Mapping[str, str], known_names: Col
     options = {normalize_option_name(name): value for name, value in options.items()}
     if conflict := find_keyring_conflict(program, options):
         return conflict
-    options = {f"loose_{name}" if name in known_names else name: value for name, value in options.items()}
+    options = {
+        f"loose_{name}" if name in known_names else name: value
+        for name, value in options.items()
+        if name not in DEFAULT_LOG_PATHS
+    }
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, files.OPTION_FILE_NAME)
         files.write_option_file(

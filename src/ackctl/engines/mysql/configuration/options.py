@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from ackctl.config.spec import ENCRYPTION_OPTION_NAMES
+from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS, validate_log_paths
 
 DURABILITY_OPTIONS = {
     "rpl_semi_sync_source_timeout": str(2**64 - 1),
@@ -22,9 +23,9 @@ DURABILITY_OPTIONS = {
 REPLICATION_OPTIONS = {
     "gtid_mode": "ON",
     "enforce_gtid_consistency": "ON",
-    "log_bin": "binlog",
+    "log_bin": DEFAULT_LOG_PATHS["log_bin"],
     "log_replica_updates": "ON",
-    "relay_log": "relay",
+    "relay_log": DEFAULT_LOG_PATHS["relay_log"],
     # ON abandons acknowledged transactions that are not applied yet.
     "relay_log_recovery": "OFF",
     "replica_preserve_commit_order": "ON",
@@ -91,9 +92,8 @@ _REASONS_BY_PATTERN = {
     "|".join([*FENCING_OPTIONS, "init_file", "init_replica", "grant_tables", "group_replication.*"]): (
         "a server must start fenced, and only the agent may lift the fence"
     ),
-    "log_bin|relay_log|innodb_log_group_home_dir|innodb_undo_directory": (
-        "the logs must be in the data directory, because the agent detects a loss or a restore only there"
-    ),
+    "|".join(DEFAULT_LOG_PATHS): "a log's option takes a path, and its name no prefix",
+    "innodb_undo_directory": "the agent measures and reuses tablespaces only in the data directory",
     "|".join(
         [
             *REPLICATION_OPTIONS,
@@ -144,6 +144,8 @@ def validate_mysql_options(options: Mapping[str, str]) -> None:
             raise ValueError(f"mysql.options has the name {name!r}; expected {_NAME_PATTERN.pattern}")
         if not value.isprintable():
             raise ValueError(f"mysql.options.{name}={value!r} contains a control character")
+        if normalize_option_name(name) in DEFAULT_LOG_PATHS:
+            continue
         aliases = _list_aliases(name)
         for pattern, reason in _REASONS_BY_PATTERN.items():
             if any(re.fullmatch(pattern, alias) for alias in aliases):
@@ -154,6 +156,7 @@ def validate_mysql_options(options: Mapping[str, str]) -> None:
                 f"mysql.options.{name}={value!r} could lose commits in a power loss; "
                 f"expected one of {', '.join(_DURABLE_FLUSH_METHODS)}"
             )
+    validate_log_paths({normalize_option_name(name): value for name, value in options.items()})
     names = set(map(normalize_option_name, options))
     if 0 < len(missing_names := [name for name in TLS_OPTION_NAMES if name not in names]) < 3:
         raise ValueError(f"mysql.options lacks {', '.join(missing_names)}; set all three TLS options or none")
@@ -168,6 +171,9 @@ def needs_keyring(options: Mapping[str, str]) -> bool:
 
 
 def is_option_permitted(name: str) -> bool:
+    """Return whether a server takes the option as the spec has it, which excludes the paths of the logs."""
+    if name in DEFAULT_LOG_PATHS:
+        return False
     try:
         validate_mysql_options({name: ""})
     except ValueError:

@@ -13,6 +13,7 @@ from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.cloning.clone import has_complete_clone
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.options import normalize_option_name
+from ackctl.engines.mysql.server.log_directories import create_log_directories
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.transport.files import sync_directory
 
@@ -72,6 +73,7 @@ async def initialize_directory(
         elif entry := next((path for path in directory.iterdir() if path.name != "lost+found"), None):
             raise EngineError(f"cannot initialize data_directory={directory}: it contains {entry.name}")
         marker_path.touch()
+        await asyncio.to_thread(create_log_directories, context)
         await process.prepare_keyring()
         if not is_first_copy:
             (directory / RECIPIENT_MARKER_NAME).touch()

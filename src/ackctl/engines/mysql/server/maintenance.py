@@ -21,6 +21,7 @@ from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
+from ackctl.engines.mysql.server.log_directories import list_path_warnings
 from ackctl.engines.mysql.server.periodic import PeriodicTask
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.protocol.node.engine_status import EngineWarning
@@ -47,6 +48,7 @@ class Maintenance:
         self._limiter = limiter
         self._process = process
         self._settings_reader = SettingsReader(context)
+        self._path_warnings = list_path_warnings(context)
         self._tasks: dict[str, PeriodicTask] = {}
         self.events = EventScheduler(connector, session, is_declared_on=is_scheduler_declared_on(context))
         self.buffer_pool = BufferPool(session)
@@ -110,6 +112,7 @@ class Maintenance:
         if settings != self._settings_reader.settings:
             context = replace(self._context, settings=settings)
             self._settings_reader = SettingsReader(context)
+            self._path_warnings = list_path_warnings(context)
             self.keyring_monitor.settings = settings
             self.events.declare_scheduler(is_on=is_scheduler_declared_on(context))
 
@@ -117,7 +120,8 @@ class Maintenance:
         return await self._settings_reader.read_report(session, self._limiter.get_user_variables())
 
     def get_warnings(self) -> tuple[EngineWarning, ...]:
-        return tuple(warning for task in self._tasks.values() for warning in task.warnings)
+        path_warnings = (EngineWarning("log_paths", message) for message in self._path_warnings)
+        return (*path_warnings, *(warning for task in self._tasks.values() for warning in task.warnings))
 
     async def _repair_receiver(self, control: SerialSession) -> list[str]:
         async with self._session.acquire() as session:

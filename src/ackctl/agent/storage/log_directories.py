@@ -1,0 +1,58 @@
+"""Renews the stamps of an instance's log directories, and deletes those that the agent created."""
+
+import asyncio
+from typing import TYPE_CHECKING
+
+from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME
+from ackctl.agent.shielding import shield_operation
+from ackctl.engines import log_volumes
+
+if TYPE_CHECKING:
+    from ackctl.agent.supervision.instance import Instance
+
+STAMP_INTERVAL = 1.0
+
+
+class LogDirectories:
+    def __init__(self, instance: "Instance") -> None:
+        self._instance = instance
+        self._lock = asyncio.Lock()
+        self._has_failed = False
+
+    async def renew_stamps_forever(self) -> None:
+        while True:
+            await self.renew_stamps()
+            await asyncio.sleep(STAMP_INTERVAL)
+
+    async def renew_stamps(self) -> None:
+        """Also call after the process has ended, so that no snapshot from its last second matches."""
+        if log_volumes.get_layout_path(self._instance.engine.context.runtime_directory).exists():
+            # Cancellation does not stop the thread, so it must not release the lock either.
+            await shield_operation(self._write_stamps())
+
+    async def _write_stamps(self) -> None:
+        async with self._lock:
+            try:
+                await asyncio.to_thread(log_volumes.renew_stamps, self._instance.engine.context)
+            except OSError as error:
+                if not self._has_failed:
+                    self._instance.log.warning("stamp_not_renewed", error=str(error))
+                self._has_failed = True
+            else:
+                self._has_failed = False
+
+    async def delete_directories(self) -> None:
+        """The layout goes last, so that an interrupted deletion resumes."""
+        instance, context = self._instance, self._instance.engine.context
+        async with self._lock:
+            layout = log_volumes.load_layout(context.runtime_directory)
+            for directory in layout.owned_directories:
+                if directory.is_dir() and not directory.is_symlink():
+                    await instance.host.deletion_pacer.delete_contents(directory)
+                    await asyncio.to_thread(directory.rmdir)
+                else:
+                    instance.log.warning("log_directory_not_deleted", path=str(directory))
+            for name in () if layout.is_owned else (log_volumes.DATA_STAMP_NAME, TOKEN_FILE_NAME):
+                for path in log_volumes.list_instance_files(context, layout, name):
+                    path.unlink(missing_ok=True)
+            log_volumes.get_layout_path(context.runtime_directory).unlink(missing_ok=True)

@@ -1,0 +1,108 @@
+"""The directories that hold an instance's logs outside its data directory, and whether they match the data.
+
+Data and logs from different moments are no copy: the engine would skip or repeat transactions without an
+error. Each directory therefore has a *stamp*, a random value that the agent replaces while the engine runs.
+journal/log-volumes.md has the alternatives.
+"""
+
+import os
+import secrets
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.transport.files import write_private_file
+
+LAYOUT_FILE_NAME = "log-layout.json"
+DATA_STAMP_NAME = ".ackctl-stamp"
+
+
+class LogLayout(Struct, frozen=True, kw_only=True):
+    """Fixed for the life of the data. A relative path, or none, is in the data directory."""
+
+    log_base: str = ""
+    relay_log_base: str = ""
+    redo_directory: str = ""
+    is_owned: bool = False
+    """The agent has created `directories` for this instance alone."""
+    declared_paths: dict[str, str] = {}
+    """The cluster's options from which it derived them."""
+
+    @property
+    def directories(self) -> list[Path]:
+        paths = {Path(self.log_base).parent, Path(self.relay_log_base).parent, Path(self.redo_directory)}
+        return sorted(path for path in paths if path.is_absolute())
+
+    @property
+    def owned_directories(self) -> list[Path]:
+        return self.directories if self.is_owned else []
+
+
+def get_layout_path(runtime_directory: Path) -> Path:
+    return runtime_directory.with_name(LAYOUT_FILE_NAME)
+
+
+def load_layout(runtime_directory: Path) -> LogLayout:
+    path = get_layout_path(runtime_directory)
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=LogLayout)
+    except FileNotFoundError:
+        return LogLayout()
+    except (OSError, msgspec.DecodeError) as error:
+        raise EngineError(f"cannot read {path}: {error}") from error
+
+
+def store_layout(context: InstanceContext, layout: LogLayout) -> None:
+    write_private_file(
+        get_layout_path(context.runtime_directory), msgspec.json.encode(layout), is_durable=True
+    )
+
+
+def list_instance_files(context: InstanceContext, layout: LogLayout, name: str) -> list[Path]:
+    """Return a path in each log directory. Imported servers can share such a directory."""
+    return [directory / f"{name}-{context.instance}" for directory in layout.directories]
+
+
+def _read_stamps(path: Path) -> set[str]:
+    """An update of the access time would wait for the journal of a stalled file system."""
+    try:
+        with open(path, "rb", opener=lambda name, flags: os.open(name, flags | os.O_NOATIME)) as file:
+            return set(file.read().decode(errors="replace").split())
+    except OSError:
+        return set()
+
+
+def find_volume_error(context: InstanceContext) -> str | None:
+    layout, data_path = load_layout(context.runtime_directory), context.data_directory / DATA_STAMP_NAME
+    accepted_stamps = _read_stamps(data_path)
+    # An imported server, whose data directory is a link, names its logs in its own options.
+    if accepted_stamps and not layout.directories and not context.data_directory.is_symlink():
+        return f"data_directory={context.data_directory} needs logs that {LAYOUT_FILE_NAME} does not name"
+    for path in list_instance_files(context, layout, DATA_STAMP_NAME):
+        if not (stamps := _read_stamps(path)):
+            return f"log_directory={path.parent} is missing, empty or unreadable; check that it is mounted"
+        # The second read covers a concurrent `write_stamps`.
+        if not stamps <= accepted_stamps and not stamps <= _read_stamps(data_path):
+            return (
+                f"log_directory={path.parent} and data_directory={context.data_directory} are from "
+                "different moments; one of them was restored or replaced"
+            )
+    return None
+
+
+def write_stamps(context: InstanceContext, layout: LogLayout) -> None:
+    """The data directory accepts both values until every log has the new one, so any step may be the last."""
+    data_path = context.data_directory / DATA_STAMP_NAME
+    if log_paths := list_instance_files(context, layout, DATA_STAMP_NAME):
+        stamp = secrets.token_hex(8)
+        write_private_file(data_path, " ".join({stamp}.union(*map(_read_stamps, log_paths))), is_durable=True)
+        for path in (*log_paths, data_path):
+            write_private_file(path, stamp, is_durable=True)
+
+
+def renew_stamps(context: InstanceContext) -> None:
+    """Make every earlier snapshot of one directory a mismatch. An existing mismatch stays."""
+    if find_volume_error(context) is None:
+        write_stamps(context, load_layout(context.runtime_directory))

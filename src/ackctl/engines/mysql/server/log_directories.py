@@ -1,0 +1,88 @@
+"""Gives a new server its log directories, and records those of an imported one."""
+
+import os
+import secrets
+import shutil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from ackctl.engines import log_volumes
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.log_volumes import LogLayout
+from ackctl.engines.mysql.configuration.files import get_declared_log_paths
+from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS, REDO_OPTION, split_log_path
+from ackctl.engines.mysql.server.imported import ImportedServer, load_imported_server
+from ackctl.transport.files import sync_directory
+
+
+def _resolve_directory(context: InstanceContext, name: str, directory: str, suffix: str) -> Path:
+    instance_directory = context.runtime_directory.absolute().parent
+    if directory.startswith("../"):
+        return instance_directory / directory.removeprefix("../")
+    # Creating it would put the logs on another file system if their volume is not mounted.
+    if not Path(directory).is_dir():
+        raise EngineError(f"mysql.options.{name} needs the directory {directory}; create or mount it")
+    resolved = Path(directory).resolve()
+    if resolved.is_relative_to(instance_directory.parent.resolve()) or any(
+        (parent / f"{log_volumes.DATA_STAMP_NAME}-{parent.name.rpartition('-')[0]}").exists()
+        for parent in (resolved, *resolved.parents)
+    ):
+        raise EngineError(f"mysql.options.{name} names {directory}, which is among the files of an instance")
+    return Path(directory, f"{context.instance}-{suffix}")
+
+
+def create_log_directories(context: InstanceContext) -> None:
+    """Call for an empty data directory. The random suffix keeps every existing directory out of a layout."""
+    for stale_directory in log_volumes.load_layout(context.runtime_directory).owned_directories:
+        if stale_directory.exists():
+            shutil.rmtree(stale_directory)
+    log_volumes.get_layout_path(context.runtime_directory).unlink(missing_ok=True)
+    declared_paths, paths, suffix = get_declared_log_paths(context), {}, secrets.token_hex(4)
+    for name, value in declared_paths.items():
+        directory, base_name = split_log_path(name, value)
+        is_default = directory == "."
+        paths[name] = (
+            base_name if is_default else str(_resolve_directory(context, name, directory, suffix) / base_name)
+        )
+    if not paths:
+        return
+    layout = replace(_create_layout(paths), is_owned=True, declared_paths=declared_paths)
+    if existing := next(filter(os.path.lexists, layout.directories), None):
+        raise EngineError(f"cannot create log_directory={existing}: it exists")
+    log_volumes.store_layout(context, layout)
+    for path in layout.directories:
+        path.mkdir(mode=0o750)
+        sync_directory(path.parent)
+    log_volumes.write_stamps(context, layout)
+
+
+def record_imported_directories(context: InstanceContext, server: ImportedServer) -> None:
+    """Call while the server answers, which shows that its logs match its data."""
+    data_directory, paths = context.data_directory.resolve(), {}
+    for name in DEFAULT_LOG_PATHS.keys() & server.options.keys():
+        if not (path := (data_directory / server.options[name]).resolve()).is_relative_to(data_directory):
+            paths[name] = str(path)
+    if paths and not log_volumes.get_layout_path(context.runtime_directory).exists():
+        layout = _create_layout(paths)
+        log_volumes.write_stamps(context, layout)
+        log_volumes.store_layout(context, layout)
+
+
+def list_path_warnings(context: InstanceContext) -> list[str]:
+    """An imported server has paths of its own, like its other files."""
+    used_paths = log_volumes.load_layout(context.runtime_directory).declared_paths
+    names = sorted({name for name, _ in used_paths.items() ^ get_declared_log_paths(context).items()})
+    if not names or load_imported_server(context.runtime_directory):
+        return []
+    return [
+        f"a change of {', '.join(names)} applies only to new instances; replace this one to move its logs"
+    ]
+
+
+def _create_layout(paths: dict[str, str]) -> LogLayout:
+    return LogLayout(
+        log_base=paths.get("log_bin", ""),
+        relay_log_base=paths.get("relay_log", ""),
+        redo_directory=paths.get(REDO_OPTION, ""),
+    )
