@@ -195,3 +195,6 @@ The first 5,000 schedules with the product's decisions about data had no violati
 | A deposed primary cut its tail, received it again from a second successor, and reported it as lost commits, which blocks the cluster | 5 | The storage engine's GTIDs are evidence only until the new incarnation is registered. |
 | `--accept-data-loss` could not promote the last copy, whose relay log was damaged | 21 | The operator first resets that replica, as the troubleshooting page now says. The planner cannot order the discard. More than K copies have failed. |
 | The invariant failed after a discard | 3 | Model: it replaced what an incarnation had received, instead of adding to it. |
+
+The next 300,000, with other seeds, had one violation, in the model's check. One decision ended a switchover and then reused a copy, and the check compared
+that copy with the old primary's purged log (seed 305717478). On 8-core virtual machines a schedule took 33 ms of CPU, 39 ms with the durations of 2 TB, and 29 ms with restores.

@@ -118,7 +118,7 @@ def run_planner(world: World, controller_index: int) -> planner.Progress | None:
         raise ViolationError("liveness", f"the planner waits until {progress.outcome.until}, at now={now}")
     safety.record_reported_exposure(world, controller.observations)
     for step in progress.steps:
-        disk.check_step(world, step, controller.observations, now)
+        disk.check_step(world, step, progress.record, controller.observations, now)
         if world.is_full_size:
             durations.check_step_keeps_work(step, controller.observations)
     if progress.steps:

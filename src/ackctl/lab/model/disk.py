@@ -15,7 +15,7 @@ from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk, InstanceDis
 from ackctl.protocol.log import purge, retention
 from ackctl.protocol.log.purge import LogFacts, LogHold, PurgeDecision
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.steps import DeleteInstance, ReuseInstance, Step
 from ackctl.protocol.view import ClusterView
 
@@ -127,11 +127,19 @@ def _check_purge(world: World, node: Node, transaction: int) -> None:
             raise ViolationError("purge", f"{node.name} purges {gtid_set}, which {name} has not applied")
 
 
-def check_step(world: World, step: Step, observations: dict[str, Observation], now: float) -> None:
-    """Only disk pressure shortens `removal_retention`, and no copy is started that cannot catch up."""
-    if isinstance(step, ReuseInstance) and world.record.primary:
-        report, node = observations.get(world.record.primary.instance), world.nodes[step.instance]
-        if report and not node.lost and convert_to_transactions(world, report.purged_set) & ~node.held:
+def check_step(
+    world: World, step: Step, record: ClusterRecord, observations: dict[str, Observation], now: float
+) -> None:
+    """Only disk pressure shortens `removal_retention`, and no copy is started that cannot catch up.
+
+    `record` is the result of all steps of one decision, which can change the primary before or after `step`.
+    """
+    if isinstance(step, ReuseInstance):
+        node = world.nodes[step.instance]
+        reports = [observations.get(item.primary.instance) for item in (world.record, record) if item.primary]
+        if not node.lost and all(
+            report and convert_to_transactions(world, report.purged_set) & ~node.held for report in reports
+        ):
             raise ViolationError("reuse", f"{node.name} is started, although its backlog is known as purged")
     if isinstance(step, DeleteInstance) and not world.nodes[step.instance].disk_pressure:
         instance = world.record.instances[step.instance]
