@@ -10,6 +10,7 @@ async def test_running_applier_without_a_state_is_polled_again():
         "Replica_IO_Running": "No",
         "Replica_SQL_Running": "Yes",
         "Replica_SQL_Running_State": None,
+        "Last_SQL_Error": "",
         "Retrieved_Gtid_Set": "",
         "Executed_Gtid_Set": "",
     }

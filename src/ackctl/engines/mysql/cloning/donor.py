@@ -7,11 +7,13 @@ from collections.abc import Callable, Mapping
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption.monitor import ENCRYPTION_FLAG
+from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 
 POLL_INTERVAL = 2.0
 DONOR_POLL_INTERVAL = 0.5
@@ -45,6 +47,17 @@ async def find_clone_precondition_error(session: Session, *, has_shared_keyring:
             "set mysql.encryption = true"
         )
     return None
+
+
+async def ensure_relay_privilege(session: Session) -> None:
+    """Grant BACKUP_ADMIN to the local clone account of a 0.2.0 data directory, unless a backup runs."""
+    query = (
+        "SELECT @@global.skip_name_resolve OR EXISTS (SELECT 1 FROM mysql.global_grants "
+        "WHERE user = %s AND host = 'localhost' AND priv = 'BACKUP_ADMIN')"
+    )
+    if not await session.read_value(query, CLONE_USER) and not await list_backup_lock_holders(session):
+        async with suspend_super_read_only(session):
+            await session.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
 
 
 async def abort_clones(session: Session) -> None:

@@ -7,6 +7,7 @@ from dataclasses import replace
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
+from ackctl.engines.mysql.cloning import donor
 from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
 from ackctl.engines.mysql.cloning.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.configuration import files
@@ -66,6 +67,7 @@ class Maintenance:
                 files.LOG_OPTIONS["log_error_suppression_list"],
                 int(files.LOG_OPTIONS["log_error_verbosity"]),
             )
+            await donor.ensure_relay_privilege(session)
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
