@@ -19,14 +19,13 @@ def simulate_clone(
     get_base_time=lambda now: 0.0003,
     duration=30,
     get_scheduling_delay=lambda now: 0.0,
-    has_proxy=False,
 ):
     """Return the share of the cap and the queue's delay at each millisecond. A capacity is a share too."""
     controller, idle_at, offset, deliveries, in_network = LinkController(), 0.0, 0, deque(), deque()
     shares, delays = [], []
     for index in range(round(duration / TICK)):
         now = index * TICK
-        while in_network and (has_proxy or in_network[0].acknowledged_at <= now):
+        while in_network and in_network[0].acknowledged_at <= now:
             in_network.popleft()
         backlog_size = offset - in_network[0].offset if in_network else 0
         backlog_age = now - in_network[0].acknowledged_at + in_network[0].round_trip_time if in_network else 0
@@ -122,9 +121,11 @@ def test_acknowledgements_that_wait_for_the_senders_sleep_do_not_stop_the_start(
     assert shares[-1] == 1
 
 
-def test_queue_behind_a_proxy_is_found():
-    _, delays = simulate_clone(lambda now: 0.2, has_proxy=True)
-    assert get_p99(delays[2000:]) < 0.002
+def test_member_that_is_always_late_but_keeps_up_does_not_slow_the_clone():
+    shares, _ = simulate_clone(
+        lambda now: 2.0, get_scheduling_delay=lambda now: 0.005 * (now > 1), duration=5
+    )
+    assert set(shares[1000:]) == {1}
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -1,6 +1,7 @@
-"""A socket for bulk data, whose calls run in order in its own thread.
+"""A socket for bulk data, whose system calls run in order in its own thread.
 
-With TLS, asyncio's streams copy each byte five more times, and keep the event loop busy for each record.
+TLS runs in the event loop: it releases the GIL for each record of 16 KiB, which is cheap only while no other
+thread does so too. asyncio's own TLS copies each byte five more times.
 """
 
 import asyncio
@@ -8,19 +9,17 @@ import contextlib
 import os
 import socket
 import ssl
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from time import monotonic
-from typing import Self, TypeVar, TypeVarTuple
+from typing import Self, cast
 
 from ackctl.transport.addresses import parse_address
 
 FILL_TIMEOUT = 0.005
 """Seconds that a read waits for more bytes once it has some."""
+MIN_TLS_READ_SIZE = 32 * 1024
 
 Buffer = bytes | bytearray | memoryview
-ResultT = TypeVar("ResultT")
-Arguments = TypeVarTuple("Arguments")
 
 
 class ThreadedSocket:
@@ -31,27 +30,34 @@ class ThreadedSocket:
         self.socket = connection
         self._executor = ThreadPoolExecutor(1)
         self._is_closed = False
+        self._tls: ssl.SSLObject | None = None
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
 
     @classmethod
     async def connect_to(cls, address: str) -> Self:
         return cls(await asyncio.to_thread(socket.create_connection, parse_address(address)))
 
-    def run_in_thread(
-        self, function: Callable[[*Arguments], ResultT], *arguments: *Arguments
-    ) -> asyncio.Future[ResultT]:
-        self._raise_if_closed()
-        return asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
-
     async def start_tls(self, context: ssl.SSLContext, *, is_server: bool) -> None:
-        def wrap_socket() -> ssl.SSLSocket:
-            self.socket = context.wrap_socket(self.socket, is_server, do_handshake_on_connect=False)
-            return self.socket
-
-        await self._retry_when_readable((await self.run_in_thread(wrap_socket)).do_handshake)
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, is_server)
+        while True:
+            try:
+                return self._tls.do_handshake()
+            except ssl.SSLWantReadError:
+                pass
+            finally:
+                self.queue_bytes(b"")
+            if not await self._receive_records(1):
+                raise ConnectionResetError("the peer closed the connection in the TLS handshake")
 
     async def read_block(self, max_size: int) -> bytearray:
         """Return at least one byte, or none at the end of the stream."""
-        return await self._retry_when_readable(lambda: self._receive_block(max_size))
+        if self._tls is None:
+            return await self._receive_when_readable(max_size, max_size)
+        has_records = self._incoming.pending or self._tls.pending()
+        while not has_records or (block := _decrypt_records(self._tls, max_size)) is None:
+            if not (has_records := await self._receive_records(max_size)):
+                return bytearray()
+        return block
 
     async def read_exactly(self, size: int) -> bytes:
         data = b""
@@ -61,13 +67,19 @@ class ThreadedSocket:
             data += block
         return data
 
-    async def write_bytes(self, data: Buffer) -> None:
-        await self.run_in_thread(self._send_bytes, data)
+    def write_bytes(self, data: Buffer) -> asyncio.Future[None]:
+        """Writes are sent in the order of the calls."""
+        return asyncio.wrap_future(self.queue_bytes(data))
 
-    def queue_bytes(self, data: Buffer) -> None:
-        """Write without waiting. A failure shows in the next read."""
+    def queue_bytes(self, data: Buffer) -> Future[None]:
+        """Write without waiting. A failure also shows in the next read."""
         self._raise_if_closed()
-        self._executor.submit(self._send_bytes, data)
+        if self._tls:
+            view = memoryview(data)
+            while view:
+                view = view[self._tls.write(view) :]
+            data = self._outgoing.read()
+        return self._executor.submit(self._send_bytes, data)
 
     def close(self) -> None:
         """Queued bytes are sent first."""
@@ -80,17 +92,18 @@ class ThreadedSocket:
         if self._is_closed:
             raise ConnectionResetError("the connection is closed")
 
-    async def _retry_when_readable(self, function: Callable[[], ResultT]) -> ResultT:
+    async def _receive_records(self, fill_size: int) -> bool:
+        """Return False at the end of the stream."""
+        records = await self._receive_when_readable(fill_size, max(fill_size, MIN_TLS_READ_SIZE))
+        return self._incoming.write(records) > 0
+
+    async def _receive_when_readable(self, fill_size: int, max_size: int) -> bytearray:
         """The event loop does the long waits, so that the thread is free to write."""
-
-        def call_with_timeout() -> ResultT:
-            self.socket.settimeout(FILL_TIMEOUT)
-            return function()
-
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
         while True:
+            self._raise_if_closed()
             try:
-                return await self.run_in_thread(call_with_timeout)
+                return await loop.run_in_executor(self._executor, self._receive_block, fill_size, max_size)
             except TimeoutError as error:
                 if error.errno is not None:
                     raise
@@ -102,18 +115,20 @@ class ThreadedSocket:
                 loop.add_reader(descriptor, is_readable.set)
                 await is_readable.wait()
 
-    def _receive_block(self, max_size: int) -> bytearray:
+    def _receive_block(self, fill_size: int, max_size: int) -> bytearray:
+        self.socket.settimeout(FILL_TIMEOUT)
         block = bytearray(max_size)
         with memoryview(block) as view:
             size, deadline = self.socket.recv_into(view), monotonic() + FILL_TIMEOUT
             with contextlib.suppress(OSError):
                 while (
-                    size < max_size
+                    size < fill_size
                     and monotonic() < deadline
                     and (count := self.socket.recv_into(view[size:]))
                 ):
                     size += count
-        return block if size == max_size else block[:size]
+        del block[size:]
+        return block
 
     def _send_bytes(self, data: Buffer) -> None:
         self.socket.settimeout(None)
@@ -123,3 +138,17 @@ class ThreadedSocket:
         # This also wakes a read that waits on a duplicate of the descriptor.
         with contextlib.closing(self.socket), contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
+
+
+def _decrypt_records(tls: ssl.SSLObject, max_size: int) -> bytearray | None:
+    """Return None if no record is complete."""
+    block, size = bytearray(max_size), 0
+    try:
+        with memoryview(block) as view:
+            while size < max_size and (count := cast(int, tls.read(max_size - size, view[size:]))):
+                size += count
+    except ssl.SSLWantReadError:
+        if not size:
+            return None
+    del block[size:]
+    return block

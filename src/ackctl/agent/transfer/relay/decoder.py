@@ -10,7 +10,6 @@ from ackctl.agent.transfer.relay.codec import BasisBlock, Offer
 from ackctl.engines.threaded_socket import Buffer
 
 DECODING_THREAD_COUNT = 2
-BASIS_THREAD_COUNT = 2
 
 
 class FrameDecoder:
@@ -19,7 +18,6 @@ class FrameDecoder:
         self._basis = basis
         self._send_answer = send_answer
         self._decoding_executor = ThreadPoolExecutor(DECODING_THREAD_COUNT)
-        self._basis_executor = ThreadPoolExecutor(BASIS_THREAD_COUNT)
         self._lookups: dict[int, asyncio.Task[BasisBlock]] = {}
 
     def submit_frame(self, body: Buffer) -> asyncio.Future[Buffer] | None:
@@ -37,7 +35,6 @@ class FrameDecoder:
         )
 
     async def _answer_offer(self, offer: Offer) -> BasisBlock:
-        loop = asyncio.get_running_loop()
-        block = await loop.run_in_executor(self._basis_executor, self._basis.read_block, offer)
+        block = await self._basis.read_block(offer)
         self._send_answer(offer.block_offset, frozenset(block.verified_pages))
         return block

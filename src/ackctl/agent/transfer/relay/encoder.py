@@ -75,9 +75,7 @@ class StreamEncoder:
             def submit_block(block: Buffer, offset: int) -> None:
                 extents = self._finder.find_extents(block)
                 encoding = (
-                    asyncio.sleep(0, bytes(block))
-                    if is_raw
-                    else self._encode_block(donor, block, offset, extents)
+                    asyncio.sleep(0, bytes(block)) if is_raw else self._encode_block(block, offset, extents)
                 )
                 frames.put_nowait((len(block), task_group.create_task(encoding)))
 
@@ -116,12 +114,10 @@ class StreamEncoder:
             self.data_offset += block_size
             self._has_appended.set()
 
-    async def _encode_block(
-        self, donor: ThreadedSocket, block: Buffer, offset: int, extents: list[Extent]
-    ) -> bytes:
+    async def _encode_block(self, block: Buffer, offset: int, extents: list[Extent]) -> bytes:
         omitted_spans: list[Span] = []
         if extents and self._offers.is_delta_possible and self._offer_backoff.begin_attempt():
-            omitted_spans = await self._offer_block(donor, block, offset, extents)
+            omitted_spans = await self._offer_block(block, offset, extents)
             self._offer_backoff.add_result(bool(omitted_spans))
         may_compress = self._compression_backoff.begin_attempt()
         delta = await asyncio.get_running_loop().run_in_executor(
@@ -131,12 +127,10 @@ class StreamEncoder:
             self._compression_backoff.add_result(delta.is_compressed)
         return codec.encode_frame(delta)
 
-    async def _offer_block(
-        self, donor: ThreadedSocket, block: Buffer, offset: int, extents: list[Extent]
-    ) -> list[Span]:
+    async def _offer_block(self, block: Buffer, offset: int, extents: list[Extent]) -> list[Span]:
         """Return what every member holds. An offer is small, so it passes the frames that wait."""
-        # Reading and hashing each release the GIL for every page, so two threads would slow each other.
-        offer = await donor.run_in_thread(codec.create_offer, block, offset, extents, self._key)
+        # Hashing releases the GIL for every page, so it stays in the thread that runs TLS.
+        offer = codec.create_offer(block, offset, extents, self._key)
         self._sink.append_frame(codec.encode_frame(offer))
         indexes, pages = await self._offers.add_offer(offset), codec.list_pages(extents)
         return codec.merge_spans(pages[index] for index in indexes)

@@ -4,7 +4,6 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-from ackctl.agent.transfer.relay.pacing import TIMER_RESOLUTION
 from ackctl.agent.transfer.relay.rate_law import RateLaw
 
 WINDOW_DURATION = 0.01
@@ -61,15 +60,11 @@ class LinkController:
         self._network_time = min(self._network_time, self._round_trip_time, delivery.network_time)
         if now >= self._sampled_at + MIN_SAMPLE_INTERVAL:
             self._sample_count, self._sampled_at = self._sample_count + 1, now
-        if (duration := now - self._windows[-1].ended_at) < WINDOW_DURATION:
+        if now < self._windows[-1].ended_at + WINDOW_DURATION:
             return
-        has_samples, delay = self._sample_count >= QUEUE_SAMPLE_COUNT, self._network_time
-        if has_samples and duration < 2 * WINDOW_DURATION:
-            # Both relays have run, so the rest is a queue behind a proxy, or one of the sender's sleeps.
-            delay = max(delay, self._round_trip_time - TIMER_RESOLUTION)
-        if delay <= self.threshold:
+        if self._network_time <= self.threshold:
             self.law.raise_rate(max_rate if is_rate_limited else 0.0)
-        elif has_samples:
+        elif self._sample_count >= QUEUE_SAMPLE_COUNT:
             self.law.lower_rate(min(max_rate, self.law.rate / OVERSHOOT_FACTOR))
         else:
             return

@@ -111,9 +111,10 @@ class MemberRelay:
 
     async def copy_stream(self, connection: ThreadedSocket) -> str:
         blocks: BlockQueue = asyncio.Queue(MAX_QUEUED_BLOCK_COUNT)
-        await run_until_first_exit(
-            self._decode_stream(blocks), self._write_blocks(blocks, connection), self._wait_for_end()
-        )
+        order_lock = asyncio.Lock()
+        # One block is encrypted while the one before it is sent.
+        writers = [self._write_blocks(blocks, connection, order_lock) for _ in range(2)]
+        await run_until_first_exit(self._decode_stream(blocks), *writers, self._wait_for_end())
         return self._route.end_cause
 
     async def _wait_for_end(self) -> None:
@@ -137,10 +138,14 @@ class MemberRelay:
             if block := self._decoder.submit_frame(body):
                 await blocks.put((offset, block))
 
-    async def _write_blocks(self, blocks: BlockQueue, connection: ThreadedSocket) -> None:
+    async def _write_blocks(
+        self, blocks: BlockQueue, connection: ThreadedSocket, order_lock: asyncio.Lock
+    ) -> None:
         while True:
-            end_offset, future = await blocks.get()
-            await connection.write_bytes(block := await future)
+            async with order_lock:
+                end_offset, future = await blocks.get()
+                write = connection.write_bytes(block := await future)
+            await write
             self._data_offset += len(block)
             self._consumed_offset = end_offset
             if end_offset >= self._reported_offset + REPORT_SIZE:

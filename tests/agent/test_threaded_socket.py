@@ -1,0 +1,64 @@
+"""Both ends of a TLS connection on loopback."""
+
+import asyncio
+import random
+import socket
+import ssl
+
+import pytest
+
+from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, create_tls_context
+from ackctl.engines.threaded_socket import ThreadedSocket
+from ackctl.transport.certificates import create_pinned_certificate
+
+
+@pytest.fixture
+def sockets(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / CREDENTIALS_FILE).write_text("".join(create_pinned_certificate(bytes(32))))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = ThreadedSocket(socket.create_connection(listener.getsockname()))
+        server = ThreadedSocket(listener.accept()[0])
+    yield client, server
+    client.close()
+    server.close()
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_writes_and_reads_of_any_size_keep_the_stream_to_its_end(sockets, seed):
+    (client, server), generator = sockets, random.Random(seed)
+    await asyncio.gather(
+        client.start_tls(create_tls_context(ssl.PROTOCOL_TLS_CLIENT), is_server=False),
+        server.start_tls(create_tls_context(ssl.PROTOCOL_TLS_SERVER), is_server=True),
+    )
+    chunks, received = [generator.randbytes(int(2 ** generator.uniform(0, 21))) for _ in range(40)], b""
+    for chunk in chunks:
+        server.queue_bytes(chunk)
+    server.close()
+    while block := await client.read_block(max_size := int(2 ** generator.uniform(0, 21))):
+        assert len(block) <= max_size
+        received += block
+    assert received == b"".join(chunks)
+
+
+async def test_handshake_fails_with_an_untrusted_certificate(sockets):
+    client, server = sockets
+    client_error, server_error = await asyncio.gather(
+        client.start_tls(create_untrusting_context(), is_server=False),
+        server.start_tls(create_tls_context(ssl.PROTOCOL_TLS_SERVER), is_server=True),
+        return_exceptions=True,
+    )
+    assert isinstance(client_error, ssl.SSLCertVerificationError) and isinstance(server_error, ssl.SSLError)
+
+
+async def test_handshake_fails_when_the_peer_closes(sockets):
+    client, server = sockets
+    client.close()
+    with pytest.raises(ConnectionResetError):
+        await server.start_tls(create_tls_context(ssl.PROTOCOL_TLS_SERVER), is_server=True)
+
+
+def create_untrusting_context():
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    return context
