@@ -105,8 +105,6 @@ class CopyTrace:
     """Follows the first chain until its first copy is complete."""
 
     def __init__(self) -> None:
-        self.reported_at: dict[int, float] = {}
-        """By copied bytes."""
         self.source_offsets: list[tuple[float, float, int]] = []
         """Each offset was read between its two times."""
 
@@ -123,7 +121,6 @@ class CopyTrace:
             if recipient and recipient not in clones:
                 return
             if recipient and (clone := clones[recipient]).copied_bytes:
-                self.reported_at.setdefault(clone.copied_bytes, time.monotonic())
                 directory = product.fleet.get_instance(clone.donor).runtime_directory
                 relays = relays or [
                     item for item in list_relays(directory, SOURCE_DIRECTORY_PREFIX) if item.find_process()
@@ -140,10 +137,10 @@ class CopyTrace:
             await asyncio.sleep(SAMPLE_INTERVAL)
 
     def get_mean_rate(self) -> float:
-        if len(self.reported_at) < 2:
-            return math.nan
-        first, last = min(self.reported_at), max(self.reported_at)
-        return (last - first) / (self.reported_at[last] - self.reported_at[first])
+        """Return the link bytes per second, until the source has read its last byte."""
+        times = {offset: read_at for read_at, _, offset in reversed(self.source_offsets)}
+        first, last = min(times, default=0), max(times, default=0)
+        return (last - first) / (times[last] - times[first]) if last > first else math.nan
 
     def get_peak_rate(self) -> float:
         """Return the highest rate of the source over a second."""

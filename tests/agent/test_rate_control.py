@@ -99,9 +99,11 @@ def test_recurring_spikes_do_not_lower_the_share_step_by_step(period):
     assert statistics.mean(shares) > 0.85
 
 
-def test_spike_in_every_second_does_not_hold_the_clone_near_its_minimum():
+@pytest.mark.parametrize("spike_duration", [0.15, 0.25])
+@pytest.mark.parametrize("period", [0.6, 0.8, 1.0, 1.2])
+def test_frequent_spikes_do_not_hold_the_clone_near_its_minimum(period, spike_duration):
     def get_base_latency(now):
-        return BASE_LATENCY * (10 if now > 0 and now % 1 < 0.15 else 1)
+        return BASE_LATENCY * (10 if now > 0 and now % period < spike_duration else 1)
 
     shares, _ = simulate_transfers(lambda now: 2.0, get_base_latency, duration=300)
     assert statistics.mean(shares) > 0.6

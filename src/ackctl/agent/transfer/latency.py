@@ -32,6 +32,9 @@ BACK_OFFS_PER_PAUSE = 8
 MAX_PAUSE_INTERVAL = 60.0
 SETTLING_WINDOW_COUNT = 1
 PAUSE_WINDOW_COUNT = 5
+LONG_PAUSE_WINDOW_COUNT = 12
+REPEATED_PAUSE_INTERVAL = 6.0
+"""A pause this soon after another is long, so that it includes spikes that allow no recovery in between."""
 
 
 class LatencyState(StrEnum):
@@ -77,7 +80,8 @@ class AckWaitHistory:
         self._baseline: deque[float] = deque(maxlen=BASELINE_WINDOW_COUNT)
         self._recent_back_off_count = 0
         self._pause_latencies: list[float] = []
-        self._requested_at = self._measured_at = -math.inf
+        self._pause_window_count = PAUSE_WINDOW_COUNT
+        self._requested_at = self._paused_at = self._measured_at = -math.inf
 
     def add_status(self, status: EngineStatus, now: float) -> None:
         self._transaction_count = len(status.applied_set)
@@ -131,6 +135,8 @@ class AckWaitHistory:
             or now - self._measured_at > MAX_PAUSE_INTERVAL
             or self._recent_back_off_count >= BACK_OFFS_PER_PAUSE
         ):
+            is_repeated, self._paused_at = now < self._paused_at + REPEATED_PAUSE_INTERVAL, now
+            self._pause_window_count = LONG_PAUSE_WINDOW_COUNT if is_repeated else PAUSE_WINDOW_COUNT
             self._pause_latencies = []
             return LatencyState.MEASURING_BASELINE
         if latency <= threshold:
@@ -142,7 +148,7 @@ class AckWaitHistory:
 
     def _continue_pause(self, latency: float, now: float) -> LatencyState:
         self._pause_latencies.append(latency)
-        if len(self._pause_latencies) < PAUSE_WINDOW_COUNT:
+        if len(self._pause_latencies) < self._pause_window_count:
             return LatencyState.MEASURING_BASELINE
         self._baseline.extend(self._pause_latencies[SETTLING_WINDOW_COUNT:])
         self._recent_back_off_count = 0

@@ -14,10 +14,10 @@ MIN_SAMPLE_INTERVAL = 0.0002
 RETRY_WINDOW_COUNT = 20
 START_RATE = 2e6
 MIN_RATE = 512e3
-OVERSHOOT_FACTOR = 1.03
+OVERSHOOT_FACTOR = 1.06
 """A probe has passed the capacity by about this much when its queue shows."""
 QUEUE_MARGIN = 0.0005
-BACKLOG_MARGIN = 0.0015
+BACKLOG_MARGIN = 0.001
 """With less, a queue empties while the sender waits for its window, and so never shows."""
 NOISE_FACTOR = 24.0
 """Noise is the lower quartile of the changes between windows, which the clone's own queues hardly move."""
@@ -65,7 +65,7 @@ class LinkController:
         if self._network_time <= self.threshold:
             self.law.raise_rate(max_rate if is_rate_limited else 0.0)
         elif self._sample_count >= QUEUE_SAMPLE_COUNT:
-            self.law.lower_rate(min(max_rate, self.law.rate / OVERSHOOT_FACTOR))
+            self.law.lower_rate(self.law.rate / OVERSHOOT_FACTOR if self.law.rate < max_rate else max_rate)
         else:
             return
         self._end_window(now)

@@ -9,7 +9,7 @@ import math
 from collections import deque
 
 BACK_OFF_FACTOR = 0.8
-CRUISE_FACTOR = 0.9
+CRUISE_FACTOR = 0.93
 MAX_GROWTH = 0.15
 """For each step, at the start and on the way back to the cruising rate."""
 PROBE_ACCELERATION = 0.001
@@ -17,8 +17,8 @@ PROBE_ACCELERATION = 0.001
 CONFIRMATION_TOLERANCE = 0.06
 CAPACITY_SAMPLE_COUNT = 3
 """Noise looks like congestion at a lower rate, so the capacity is the highest of this many such rates."""
-CRUISE_STEP_COUNTS = (0, 10, 40, 160, 640)
-"""By how many probes in sequence have confirmed the capacity. In the end 1% of the steps are congested."""
+CRUISE_STEP_COUNTS = (0, 0, 10, 40, 160, 640)
+"""By how often in sequence congestion has recurred at the capacity. In the end 1% of the steps are congested."""
 
 
 class RateLaw:
@@ -46,15 +46,21 @@ class RateLaw:
     def lower_rate(self, rate: float) -> None:
         """Take a step with congestion, which began at `rate`."""
         if not self._is_congested:
-            is_confirmed = self._get_probe_step_count() > 0 and math.isclose(
-                rate, self._get_capacity(), rel_tol=CONFIRMATION_TOLERANCE
-            )
-            is_noise = not is_confirmed and self._step_count > self._retry_step_count
-            self._congested_rates.append(rate / CRUISE_FACTOR if is_noise else rate)
-            count = min(self._confirmation_count + 1, len(CRUISE_STEP_COUNTS) - 1)
-            self._confirmation_count, self._step_count = count if is_confirmed else 0, 0
+            self._update_capacity(rate)
         self._is_congested = True
         self.rate = max(self._min_rate, BACK_OFF_FACTOR * rate)
+
+    def _update_capacity(self, rate: float) -> None:
+        is_near_capacity = math.isclose(rate, self._get_capacity(), rel_tol=CONFIRMATION_TOLERANCE)
+        if self._confirmation_count and self._get_probe_step_count() > 0 and is_near_capacity:
+            self._confirmation_count = min(self._confirmation_count + 1, len(CRUISE_STEP_COUNTS) - 1)
+        elif self._step_count <= self._retry_step_count:
+            self._confirmation_count = 1
+        else:
+            # This may be noise, so the law returns to the same rate.
+            self._confirmation_count, rate = 0, rate / CRUISE_FACTOR
+        self._congested_rates.append(rate)
+        self._step_count = 0
 
     def raise_rate(self, max_rate: float) -> None:
         """Take a step without congestion."""
