@@ -18,7 +18,7 @@ CONFIRMATION_TOLERANCE = 0.06
 CAPACITY_SAMPLE_COUNT = 3
 """Noise looks like congestion at a lower rate, so the capacity is the highest of this many such rates."""
 CRUISE_STEP_COUNTS = (0, 0, 10, 40, 160, 640)
-"""By how often in sequence congestion has recurred at the capacity. In the end 1% of the steps are congested."""
+"""By how often in sequence congestion has recurred at the capacity."""
 
 
 class RateLaw:
