@@ -40,6 +40,14 @@ and overlap in the same way.
 | `password_history` refuses a password that the account has already | The statement turns that policy off for ackctl's accounts. |
 | `root` of an adopted server | Changed only if ackctl's password logs in, and not tried if a failed login could lock it. |
 
+A rotation starts a generation, and a review found two features that took it for a resize:
+
+- `cancel` declared `previous_spec`, which still was that of the last completed resize. It would have shrunk a grown cluster and lowered its K.
+- The completion beside a failed replica ended the generation in the first phase, while the old passwords were valid.
+
+The review also expected the check for long transactions to defer the update for ever on a replica whose applier has failed. On MySQL 8.4
+that rotation passed both phase changes. An agent of 0.3.0 cannot confirm a phase that it ignores, because the controller ignores its reports.
+
 This mechanism replaced the switch from the stored replication passwords of 0.2.0, so a running fleet of that release upgrades through 0.3.0.
 
 ## Tests

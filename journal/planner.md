@@ -155,6 +155,11 @@ comes from the barrier at the new K, and the first barrier only protects latency
 | A replica from before the resize has failed | `replace_after`, and then a clone | It is not awaited. K ready ackers are still required. |
 | A replica caught up in batches, and MySQL's applier then falls behind again | Until the load falls | It has to receive the barrier, because an ack needs only the receiver. It must have caught up once, and no lock or statement may hold its applier. |
 
+A review checked both against the promises. The first and second hold, because `min_ack_count` still rises only with a barrier that K
+ackers have received, and neither case lowers K. The fourth is weaker than it reads: "caught up" now means once, and the copy may lag
+again when K rises. Its failover then takes as long as its backlog. Two limits remain. A repair that starts before the raise counts as a new
+replica, so K waits for its clone. A removal still needs K ackers that have applied a recent barrier, so it waits for the load to fall.
+
 ## The resulting policy
 
 | Subject | Behavior |

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.account_secrets import RotationPhase
 from ackctl.protocol.commands import CommandError
-from ackctl.protocol.lifecycle_commands import request_rotation
+from ackctl.protocol.lifecycle_commands import cancel_change, request_rotation
 from ackctl.protocol.reasons import Converged
 from tests.support.planned_cluster import PlannedCluster
 
@@ -58,3 +58,31 @@ def test_old_passwords_stay_while_a_member_is_unreachable():
 def test_simulator_has_no_passwords_to_rotate():
     with pytest.raises(CommandError, match="engine=sim"):
         request_rotation(PlannedCluster().record, "new")
+
+
+def test_rotation_is_not_complete_while_a_failed_member_keeps_the_old_passwords():
+    cluster = PlannedCluster()
+    cluster.unreachable = {"db-3"}
+    begin_rotation(cluster, "new")
+    cluster.run_for(60, interval=0.1)
+    assert cluster.record.completed_generation < cluster.record.generation
+
+    cluster.run_for(cluster.record.spec.replace_after, interval=1)
+    assert cluster.record.account_secrets.phase is RotationPhase.COMPLETE
+    assert cluster.record.completed_generation == cluster.record.generation
+
+
+def test_cancel_during_a_rotation_does_not_undo_a_completed_resize():
+    cluster = PlannedCluster()
+    cluster.declare(replicas=4, ack_count=2)
+    cluster.run_for(30, interval=0.1)
+    begin_rotation(cluster, "new")
+    with pytest.raises(CommandError, match="no resize is in progress"):
+        cancel_change(cluster.record)
+
+
+def test_cancel_during_a_rotation_ends_the_resize_in_progress():
+    cluster = PlannedCluster()
+    cluster.declare(replicas=4)
+    begin_rotation(cluster, "new")
+    assert cancel_change(cluster.record).spec.replicas == 2

@@ -36,8 +36,13 @@ def request_rotation(record: ClusterRecord, new_secret: str) -> ClusterRecord:
     secrets = record.account_secrets or AccountSecrets(0, (record.cluster_secret,))
     if secrets.phase is not RotationPhase.COMPLETE:
         return record
+    is_resizing = record.completed_generation < record.generation
     return replace(
-        record, account_secrets=secrets.begin_rotation(new_secret), generation=record.generation + 1
+        record,
+        account_secrets=secrets.begin_rotation(new_secret),
+        generation=record.generation + 1,
+        # `cancel` declares this spec while any generation is incomplete.
+        previous_spec=record.previous_spec if is_resizing else None,
     )
 
 

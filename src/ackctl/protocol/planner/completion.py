@@ -1,6 +1,7 @@
 """Complete a resize that is done except for the repair of instances that it did not add."""
 
 from ackctl.protocol.planner.decisions import Decisions
+from ackctl.protocol.planner.rotation import is_rotating
 from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
 from ackctl.protocol.record import InstanceRecord
@@ -25,7 +26,7 @@ def plan_completion(view: ClusterView) -> Decisions:
         return
     failed_count = sum(awaits_repair(view, replica) for replica in view.replicas)
     others = [replica for replica in view.replicas if not awaits_repair(view, replica)]
-    is_idle = not (record.restart or record.switchover or record.decommission)
+    is_idle = not (record.restart or record.switchover or record.decommission or is_rotating(view))
     is_sized = (
         len(view.get_retained_instances()) == get_desired_size(view)
         and sum(map(view.is_ready, others)) + failed_count >= spec.replicas

@@ -25,6 +25,16 @@ def _is_updating(view: ClusterView, replica: InstanceRecord) -> bool:
     return is_reconnecting(view, replica) or (is_pending and _is_delivered(view, replica))
 
 
+def is_rotating(view: ClusterView) -> bool:
+    if not (secrets := view.record.account_secrets):
+        return False
+    return secrets.phase is not RotationPhase.COMPLETE or any(
+        not _is_delivered(view, instance)
+        or ((report := view.get_live_observation(instance)) and report.has_pending_passwords)
+        for instance in view.instances
+    )
+
+
 def plan_fenced_secrets(view: ClusterView) -> Decisions:
     """A fenced instance has no session to lose, and may need the secrets for its next one."""
     for instance in view.instances:
@@ -44,12 +54,7 @@ def plan_rotation(view: ClusterView, primary: InstanceRecord) -> Decisions:
                 yield UpdateAccountSecrets(replica.name)
     # The relays of a clone keep the secrets that they started with, and its recipient is not applied.
     if names := tuple(instance.name for instance in view.instances if not _is_applied(view, instance)):
-        is_rotating = secrets.phase is not RotationPhase.COMPLETE or any(
-            not _is_delivered(view, instance)
-            or ((report := view.get_live_observation(instance)) and report.has_pending_passwords)
-            for instance in view.instances
-        )
-        if is_rotating:
+        if is_rotating(view):
             yield Wait(RotatingPasswords(secrets.phase.value, names))
     elif secrets.phase is not RotationPhase.COMPLETE:
         yield AdvanceRotation(secrets.advance_phase().phase)
