@@ -31,6 +31,12 @@ Two replicas apply the same rows into different pages, so a retry from an unrela
 knows from which donor each copy came. Without a related donor it waits for the lost one, by the same rule as for a stall: at
 most as long as the copied part took. An unreachable host gets a tenth of that, because it may never return.
 
+That wait also applied to a donor that would never be chosen again: the primary, or a replica whose applier had failed. In a planner
+test, a clone that failed after 2 hours did not restart. Such a donor is no longer awaited.
+
+A review suspected that the deletion of a basis under a running relay, as at high disk pressure, would fail the clone. It does not: a
+member keeps each verified block in memory from its answer until the frame arrives.
+
 A silent donor host used to cost 120 s, two stall timeouts. The planner now needs an idle stream and an unreachable agent
 together, because a relay outlives its agent. With a clone of 10 s on the simulator, the retry was ordered after 6.9 s.
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.controller.preview import preview_changes
+from ackctl.protocol.commands import request_switchover
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import CloneProgress, InstanceState
@@ -300,3 +301,17 @@ def test_new_replica_goes_only_to_a_host_that_can_clone_the_engine_version():
     cluster.resources.mysqld_versions[host] = "8.4.6"
     cluster.list_kinds(10)
     assert cluster.record.instances[RECIPIENT].placement.host == host
+
+
+def test_partial_copy_does_not_wait_for_a_donor_that_is_now_the_primary():
+    cluster, donor = start_clone()
+    cluster.record = request_switchover(cluster.record, donor, cluster.now)
+    assert "promote" in cluster.list_kinds(2)
+    assert "start_clone" in fail_attempt(cluster, 2 * HOUR)
+
+
+def test_partial_copy_does_not_wait_for_a_donor_whose_applier_has_failed():
+    cluster, donor = start_clone(replace_after=4 * HOUR)
+    cluster.overrides[donor] = {"is_applier_failed": True}
+    cluster.list_kinds(10)
+    assert "start_clone" in fail_attempt(cluster, 2 * HOUR)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from ackctl.protocol.basis import Lineage, get_lineage, get_partial_copy_donor
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
@@ -220,6 +221,9 @@ def _wait_for_related_donor(
     """Another donor would send the partial copy again, so a restart of its donor is worth that time."""
     name = get_partial_copy_donor(recipient)
     if name is None or list_recent_failures(recipient) or (donor := view.get_valid_copy(name)) is None:
+        return None
+    # `_rank_donors` omits such a donor for longer than any wait.
+    if donor is view.primary or view.get_health(donor).state is HealthState.APPLIER_FAILED:
         return None
     if any(get_lineage(view.record, recipient, other) is not Lineage.UNRELATED for other in free_donors):
         return None
