@@ -32,6 +32,10 @@ hold" between two scans. The agent then purged held log without having asked wha
 At peak that is 19 MB of log, against 200 GB that are free at this level on a disk of 8 TB. The original bursts are a test again, beside the
 smaller ones, and must end no hold.
 
+A connected replica held the log without a limit, and a replica whose applier has failed stays connected. With no host for its replacement,
+the logs of all members would grow to critical pressure, which first costs the retained copies and then every other hold. Its hold now
+ends when it is being replaced and no longer acks.
+
 The model treats each transaction as one file. Its check is independent of the hold: below critical pressure, no purge may take what an
 intact member or clone lacks. Mutants that ignore the hold, release received instead of applied transactions, purge errant transactions or
 evict without pressure are caught.

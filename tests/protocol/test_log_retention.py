@@ -90,3 +90,31 @@ def test_clone_holds_the_log_until_its_unreachable_recipient_is_replaced():
         cluster.record, "db-4", detected_cause=ReplacementCause.PROVISIONING_FAILED
     )
     assert get_release(cluster) == "a:1-20"
+
+
+class FailedApplierCluster(PlannedCluster):
+    failed_names = frozenset()
+
+    def get_observations(self):
+        return {
+            name: replace(item, is_applier_failed=name in self.failed_names)
+            for name, item in super().get_observations().items()
+        }
+
+
+def test_hold_for_a_failed_applier_ends_although_its_receiver_stays_connected():
+    cluster = FailedApplierCluster("a1 b1 c1", replace_after=600)
+    cluster.failed_names = {"db-2"}
+    cluster.run_for(590, interval=1)
+    assert get_release(cluster) == "a:1-20"
+    cluster.run_for(20, interval=1)
+    assert "db-2" in cluster.get_observations()["db-1"].connected_replicas
+    assert get_release(cluster) == "a:1-30"
+
+
+def test_last_ackers_hold_the_log_although_their_appliers_have_failed():
+    """After a restart they need it to ack again."""
+    cluster = FailedApplierCluster("a1 b1 c1", replace_after=600)
+    cluster.failed_names = {"db-2", "db-3"}
+    cluster.run_for(700, interval=1)
+    assert get_release(cluster) == "a:1-20"

@@ -10,6 +10,7 @@ from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
     ClusterRecord,
     InstanceRecord,
+    ReplacementCause,
 )
 from ackctl.protocol.safety.evidence import ClusterEvidence
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -54,6 +55,12 @@ class ClusterView(ClusterEvidence):
     def is_past_grace_period(self, instance: InstanceRecord) -> bool:
         since = instance.unhealthy_since
         return since is not None and self.now >= since + TIMEOUTS.failure_grace_period
+
+    def has_lost_applier(self, replica: InstanceRecord) -> bool:
+        """Return whether its applier has failed for so long that the replica is being replaced."""
+        observation = self.get_live_observation(replica)
+        is_failed = observation is not None and observation.is_applier_failed
+        return is_failed and replica.replacement_cause is ReplacementCause.LOST
 
     def has_acker_failed(self, instance: InstanceRecord) -> bool:
         return instance.name in self.late_acker_names or self._is_acker_lost(instance)

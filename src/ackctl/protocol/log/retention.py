@@ -20,6 +20,9 @@ def _needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
     """The hold of an unhealthy instance ends after `replace_after`, also if no host can replace it."""
     if instance.is_leaving or instance.is_defective or not (instance.has_data or instance.clone_order):
         return False
+    # The position of a failed applier never advances. An acker needs the log to ack again after a restart.
+    if view.has_lost_applier(instance) and not view.is_acker(instance):
+        return False
     if view.primary_observation and instance.name in view.primary_observation.connected_replicas:
         return True
     if instance.clone_order and not instance.replacement_cause:

@@ -88,7 +88,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
             yield _stop_failed_acker(view, replica)
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
-        elif has_eligible_quorum and not is_urgent and _is_stalled_and_lost(view, replica):
+        elif has_eligible_quorum and not is_urgent and view.has_lost_applier(replica):
             # A removal can wait for this acker to apply a barrier, also the one that frees a host for it.
             yield StopAcking(replica.name, "its applier makes no progress")
 
@@ -110,12 +110,6 @@ def _delay_ack_retry(view: ClusterView, replica: InstanceRecord) -> Wait | None:
 def _has_confirmed_acks(view: ClusterView, replica: InstanceRecord) -> bool:
     role, evidence = replica.configuration.role, view.get_evidence(replica)
     return isinstance(role, ReplicaRole) and role.acking and bool(evidence and evidence.is_source_connected)
-
-
-def _is_stalled_and_lost(view: ClusterView, replica: InstanceRecord) -> bool:
-    observation = view.get_live_observation(replica)
-    is_stalled = observation is not None and observation.is_applier_failed
-    return is_stalled and replica.replacement_cause is ReplacementCause.LOST
 
 
 def _stop_failed_acker(view: ClusterView, replica: InstanceRecord) -> StopAcking:
