@@ -27,6 +27,9 @@ ackers stay until their replacements ack: their relay logs still hold what they 
 - The model found a switchover whose target wrote just before its promotion. The guard refused the step. A target is now marked errant at once.
 - Such an acker stayed the donor of a running clone, whose copy was errant too. That clone now fails at once.
 
+A review noted that such an acker counts in a removal proof. That stays: its log holds the barrier, a surplus replica that is leaving is
+attached again instead, and a refused proof could keep the slot or the space that the replacement needs.
+
 ## Every applier fails
 
 | Symptom | Cause | Change |

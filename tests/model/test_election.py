@@ -107,6 +107,14 @@ def test_primary_that_only_the_controller_reaches_is_replaced(counts, isolated_n
     assert liveness.check_completion(Execution(world)) == "ready"
 
 
+def test_errant_member_of_the_quorum_does_not_keep_an_isolated_primary():
+    world = create_world(3, 1, 1)
+    send_write(world, *world.nodes)
+    faults.split_cluster(world, ("db-1",), ())
+    assert faults.write_errant_transaction(world, "db-2")
+    assert get_writable_primary(world) in ("db-3", "db-4")
+
+
 def test_slow_fences_do_not_cost_the_failed_primary_its_copy():
     world = create_world(2, 1, 1)
     send_write(world)

@@ -81,8 +81,7 @@ class _Election:
     def _get_required_set(self, instances: list[InstanceRecord]) -> GtidSet:
         required_set = self.durability.required_set
         for instance in instances:
-            evidence = self.fenced[instance.name]
-            required_set |= evidence.held_set - self.view.get_errant_set(evidence)
+            required_set |= self.view.get_valid_set(self.fenced[instance.name])
         return required_set
 
     def _get_holders(self, instances: list[InstanceRecord], required_set: GtidSet) -> list[InstanceRecord]:
@@ -160,7 +159,7 @@ class _Election:
         required_set = self._get_required_set(possible_holders)
         # An errant copy that never acked is not awaited, but it can prove that the primary's disk is old.
         for observation in filter(None, map(self.view.get_live_observation, self.view.replicas)):
-            required_set |= observation.held_set - self.view.get_errant_set(observation)
+            required_set |= self.view.get_valid_set(observation)
         candidates = self._get_primary_candidates(required_set)
         if not candidates:
             return None

@@ -91,7 +91,8 @@ def _can_serve(
     covered_members = (
         replica.member
         for replica in view.replicas
-        if (observation := view.get_live_observation(replica)) and observation.held_set <= successor.held_set
+        if (observation := view.get_live_observation(replica))
+        and view.get_valid_set(observation) <= successor.held_set
     )
     followers = (
         item for item in peers if item is not target and can_follow(observations[item.name], successor)

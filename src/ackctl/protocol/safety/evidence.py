@@ -166,6 +166,10 @@ class ClusterEvidence:
             return errant_set - self.primary_observation.held_set
         return errant_set
 
+    def get_valid_set(self, observation: Observation) -> GtidSet:
+        """Return what the instance holds of the primary's history. An errant acker keeps what it acked."""
+        return observation.held_set - self.get_errant_set(observation)
+
     def has_deposed_history(self, instance: InstanceRecord) -> bool:
         """Return whether the fenced instance is errant only by the tail of the primary that was just deposed.
 

@@ -377,7 +377,7 @@ def _check_failover(view: ClusterEvidence, candidate: InstanceRecord, successor:
 
     def is_covered(instance: InstanceRecord) -> bool:
         evidence = view.get_fenced_evidence(instance)
-        return evidence is not None and evidence.held_set - view.get_errant_set(evidence) <= required_set
+        return evidence is not None and view.get_valid_set(evidence) <= required_set
 
     missing_set = durability.required_set - required_set
     require(not missing_set, f"rule 9: {candidate.name} lacks {missing_set} of the checkpoint")
