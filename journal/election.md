@@ -22,6 +22,11 @@ least advanced one, because that permits the most candidates.
 Model seed 1884158257 was the same fault with a no-op. The planner removed accepted no-ops from `purged_set`, although a
 source refuses a replica that lacks any GTID of that set. They now stay in it.
 
+A switchover had the same fault, which a later review found. It did not read the logs at all, and a new copy has no log of its
+clone or its batches. Its promotion thus discarded a replica that was still catching up, or the running clone of a lagging donor.
+A target must now serve every replica that stays. A switchover is voluntary, so it waits where a failover pays. The election still
+ignores running clones: at peak the batched copy has the least backlog, and the discarded clone is a basis for the next one.
+
 ## The primary fails while K falls
 
 With two replicas at K=2, one died, the record lowered `min_ack_count` to 1, and the primary died before it received
@@ -56,6 +61,9 @@ primary with a closed gate is replaced after 5 s if the floor cannot be met with
 first. The controller cannot see whether the replicas reach each other, so it assumes that. If the fault is in the replicas,
 failovers would repeat for ever and restart the timer of `replace_after`. Each attempt therefore waits four times as long. In the model
 with no connection at all, the replacements begin in the fifth term.
+
+The prediction of the quorum was a second copy of the election's, and did not subtract errant transactions. With one errant
+member in `ack_set` at K=1, the failover never started, although rule 9 permitted it. Both now call `get_valid_set`.
 
 ## What ran
 

@@ -425,6 +425,13 @@ class NoSwitchoverTarget(Reason, frozen=True):
     message_template = "the switchover waits for a healthy, caught-up target and a full quorum"
 
 
+class TargetLacksLog(Reason, frozen=True):
+    message_template = "{target} has no log of transactions that {instances} still need"
+    action_template = "switch over when they have caught up, or to another replica"
+    target: str
+    instances: tuple[str, ...]
+
+
 class AwaitingSwitchoverWindow(Reason, frozen=True):
     message_template = "the switchover waits for switchover_window, which opens at {opens_at}"
     action_template = "wait, or run `ackctl switchover {cluster} --ignore-window`"

@@ -1,6 +1,7 @@
 """Rule 11: move the primary role without losing a transaction."""
 
 from ackctl.protocol.configuration import PreparationKind, ReplicaRole, WriteMode
+from ackctl.protocol.log.replication import can_replicate_from, get_applied_position, get_received_position
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, is_wait_skipped, plan_preparation
 from ackctl.protocol.planner.settings import find_differences
@@ -10,8 +11,10 @@ from ackctl.protocol.reasons import (
     Blocked,
     CatchingUp,
     NoSwitchoverTarget,
+    Reason,
     SettingsDiffer,
     SwitchoverBlocked,
+    TargetLacksLog,
     Wait,
 )
 from ackctl.protocol.record import InstanceRecord, Switchover
@@ -51,8 +54,24 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
         if count_ackers(replica) >= view.record.ack_count
         and not find_differences(view, replica)
         and not find_older_followers(view, replica)
+        and not _find_replicas_behind_log(view, replica)
         and not replica.get_preparation(PreparationKind.STOP)
     ]
+
+
+def _find_replicas_behind_log(view: ClusterView, target: InstanceRecord) -> list[str]:
+    """Return the replicas that would need another clone under `target`, because its log starts too late."""
+    if (source := view.get_live_observation(target)) is None:
+        return []
+    positions = {}
+    for replica in view.get_retained_instances():
+        if order := replica.clone_order:
+            # The copy will have at least what its donor has applied now.
+            if donor := view.get_live_observation(view.record.instances.get(order.donor.instance)):
+                positions[replica.name] = get_applied_position(donor)
+        elif replica not in (target, view.primary) and (observation := view.get_live_observation(replica)):
+            positions[replica.name] = get_received_position(observation)
+    return [name for name, position in positions.items() if not can_replicate_from(position, source)]
 
 
 def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> Decisions:
@@ -69,8 +88,7 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
         deadline = switchover.requested_at + TARGET_TIMEOUT
         is_overdue = view.now >= deadline
         for replica in view.replicas:
-            if switchover.target in (None, replica.name) and (differences := find_differences(view, replica)):
-                reason = SettingsDiffer(replica.name, differences)
+            if switchover.target in (None, replica.name) and (reason := _explain_unfit_target(view, replica)):
                 yield AbortSwitchover(reason.describe()) if is_overdue else Wait(reason, deadline)
         yield AbortSwitchover("no target is ready") if is_overdue else Wait(NoSwitchoverTarget(), deadline)
         return
@@ -93,6 +111,13 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
         yield _wait_for_sessions(view, target, PreparationKind.PROMOTION) or GateWrites(target.name)
     else:
         yield Wait(AwaitingBarrier(view.record.ack_count))
+
+
+def _explain_unfit_target(view: ClusterView, target: InstanceRecord) -> Reason | None:
+    if differences := find_differences(view, target):
+        return SettingsDiffer(target.name, differences)
+    names = _find_replicas_behind_log(view, target)
+    return TargetLacksLog(target.name, tuple(names)) if names else None
 
 
 def _explain_unavailable_replica(view: ClusterView, *, has_target: bool) -> Wait | None:
