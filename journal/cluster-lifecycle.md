@@ -56,3 +56,10 @@ would then lose an acker with nothing to repair it. The reconnect happens while 
 | Health checks | While an agent runs, it answers `/primary` and `/replica` from a read-only query each second. Replace these checks before you stop it. |
 | systemd | Stopping `ackctl-agent` or `ackctl-instances` leaves the server running, in the agent's cgroup until its next start. Keep the instance's directory, which has its data, options and certificate. |
 | Name | `apply` ignores the cluster. `ackctl delete` drops its record and frees the name, and changes no server. |
+
+## Faults in the [trial](lab-campaigns.md#operating-030-from-its-manual) of 0.3.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 7 | A replica was detached in the middle of a transaction, and MySQL's shutdown waits 60 s for the rest. | Roll that part back before each shutdown. | The four restarts that were timed took 3 to 4 s. A test forces the partial transaction. |
+| 8 | A restart that waited for a hold said that it waited for a barrier. | It names the hold. | Only in a test. |

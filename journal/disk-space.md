@@ -108,3 +108,9 @@ The log then grows by 6.2 MB/s, one file of 128 MiB every 22 s. The examples ass
 | Backlog estimate | Log rate x copy time | 67 GB. The log rate stands in for the redo rate, which was not measured. MySQL archives redo only after the file copy, so the whole duration leaves a margin. |
 | Scarcity factor | 3 | The largest reservation is three times the data. |
 | `NOTICE_INTERVAL` | 1 h | One event an hour for each instance and kind, instead of one for each file. |
+
+## Why 0.3.0 kept these limits
+
+| Limit | Why |
+|---|---|
+| Only the disk bounds relay logs | A receiver stops at an eighth of the reserve. A long `ALTER` holds every applier at once, so a lower bound would stop all acks, and so all writes, while the disks have room. |

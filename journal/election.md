@@ -91,3 +91,9 @@ A model read the first lines of each hunk that removes test code or adds a wait,
 | An XA transaction's preparing session is closed before a switchover | It counts as a long write, as documented. | A second test keeps it open. The switchover names it, and continues after the commit. |
 | Writes that go directly to a restarting replica may have an unknown outcome | A replica's shutdown has to close their connections. It commits none of them. | Unchanged |
 | A primary without its agent is failed over; scenario 12 recovers the primary first; a deposed primary may refuse a login | They follow new behavior that has its own tests. | Unchanged |
+
+## Faults with other features, from the review of 0.3.0
+
+| Features | Fault | Change |
+|---|---|---|
+| Continuous logs, ordered failover | One acker lost its last writes unnoticed, and `failover` promoted it although the fenced primary held them. That loses a write after K failures. | A working primary is part of a quorum of restarted ackers. |

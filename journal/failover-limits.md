@@ -26,3 +26,10 @@ records and equal reports. No planner can tell such a pair apart. The argument c
 
 A confirmation of every creation would not close the last one: an operator who believes the file to be complete confirms it.
 Agents that connect to the controllers would report an omitted host only while it is up.
+
+## Why 0.3.0 kept these limits
+
+| Limit | Why |
+|---|---|
+| Stale reads on open connections to a primary that is isolated without an agent, or has just resumed | `mysqld` checks no lease before a read, so only a server plugin or a proxy on the query path could refuse it. Another watchdog can die or pause with the agent, which systemd restarts after 1 s. The successor cannot wait, because that host looks like a dead one. |
+| Every copy returns with an old disk | More than K copies have failed, and nothing else holds the writes. |

@@ -84,3 +84,9 @@ that change and the new wake-ups. Its gain alone on real processes is unknown.
 The second run also has the [cheaper agent](idle-cpu.md), whose 40 processes used 4.7 cores before the resize. Its clones alone explain 1.21:
 they include the starts of the relays and the instance, and the throttle. The hot cluster's p99 rose from 7.5 to 17.9 ms, with 149 ms in the worst
 5 s and a stall of 137 ms. I did not find the cause; the machine used 21 of 32 cores, of which 10 are reserved.
+
+## Limits that 0.3.0 removed
+
+| Limit | Options | Choice |
+|---|---|---|
+| Growth puts the K-th acker in the primary's zone | Block the growth; `cross_zone_acks` by default; the new replica stands by | It stands by while there is another spare acker. Blocking fails every fleet with full zones, and the default would change all commit latencies. A cluster's only spare still acks there, and `plan` warns. |

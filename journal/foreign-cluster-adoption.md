@@ -73,3 +73,54 @@ The 0.93 s run was not traced.
 | A replica with other options than the primary | Warning. It keeps each until you change that option in the spec. |
 | An option whose value is an absolute path | Warning. It stays with its server; declare it for new replicas. |
 | Another account with `REPLICATION SLAVE` | Warning. |
+
+## The adoption, checked against the source
+
+Another model that had written none of it read `agent/adoption/`, `core/foreign/`, `window_proxy.py` and
+`catch_up.py`. Each row below was reproduced on a local fleet or a server of 8.4.2. The regression tests pass on 8.4.2
+and 9.6.0, and those that need a server fail on the previous code.
+
+### Safety
+
+| Path | Observed | Fix |
+|---|---|---|
+| The operator clears the `gate_bypass` blocker with `REVOKE`, as the report says | A session from before the `REVOKE` survived the closed gate. Its insert waited 8 s and got OK with no replica, when the agent released commits for a clone. Same for `SUPER` and `CONNECTION_ADMIN`. | Closing the gate kills every session whose account now lacks the privilege, is locked or is gone. |
+| The agent stored an adopted server's next UUID in `auto.cnf` | Two starts by the former service from one disk snapshot had the same UUID. The second has an old disk and is the same incarnation to the controller. The loss that follows from this was not run. | The agent deletes `auto.cnf`, and mysqld generates the UUID. |
+
+MySQL does not show a session's privileges, so adoption cannot detect the first case, and a cluster that ackctl created
+has it too. The gate reads direct grants only: an administrator with a role is disconnected once and can log in again.
+A snapshot taken between a start and the agent's connect still holds that run's UUID.
+
+### Stalled or refused writes in an adoption
+
+| Setup | Observed | Fix |
+|---|---|---|
+| The channel permits only an RSA cipher | The login test passed, but the receiver never reconnected: the cluster's key is ECDSA. All writes hung, with no gate. | The move resets the channel's TLS and bind options. |
+| A replica is taken over and restarts before the primary's `take_over` | It stayed fenced, so the repeated command timed out in `pass_barrier`, with no way to finish. | Once a replica is taken over, a repeat has no barriers. The record starts exposed in any case. |
+| The server permits only an RSA cipher | After `prepare`, no TLS client could connect. | Blocker. |
+| `REQUIRE X509` with MySQL's generated client certificate | The adoption succeeded, and new logins failed. | Blocker. |
+| The operator's certificate is named `server-cert.pem` | It was replaced as generated, and verifying clients failed. | Blocker, by the certificate's issuer. |
+| `PRIVILEGE_CHECKS_USER` with rights on the application's database only | The adoption succeeded, and the applier stopped. | Blocker. |
+| `performance_schema = OFF` | The adoption succeeded. With that option, a promotion after a partly received transaction hung for the 120 s of the test. | Blocker. |
+| The directory of `pid_file` is removed, as systemd does with `RuntimeDirectory` | The only replica never restarted, and the gate stayed closed while a clone ran. | A warning. The agent's user cannot create a directory in `/run`. |
+| The receiver is stopped, as after an agent's death inside `move_replica` | The repeated command reports a blocker. | None. The page names `START REPLICA`. |
+
+From the source only: `prepare` sets `wait_no_replica = ON`, which ends a fallback to async at once. If no replica acks
+yet, commits wait from then until the first move.
+
+### Suspicions that were wrong
+
+- The proxy listens on 127.0.0.1 only. In one run, the agent of a catching-up replica was paused and then killed amid
+  transactions of 20 MB. The gate never closed, and the receiver resumed on a new port. When the only acker's host died,
+  that replica became the acker with a direct source, and killing its agent then stopped no write. The checker passed.
+- An adopted channel lacks `GTID_ONLY`. Its 2,362 acknowledged, unapplied rows survived a SIGKILL with the primary gone.
+
+### The 9.x source
+
+The repository was too large to fetch, so single files came from Percona XtraBackup's copy of a 9.x tree, whose exact
+release is unknown; the clone's throttle is from another commit there, of unknown series.
+Read: the wait, ack and fallback paths of the semi-sync source plugin, its ack receiver, the replica
+plugin, and the clone plugin's throttle and status. They match 8.4 where the driver depends on them: `minAck` still has
+the defect that limits K to 2, a shutdown still releases waiting commits, and the clone's rate is still converted in the
+same expression. The 9.x server core and InnoDB's side of a clone remain unread. The manual's pages on privilege changes
+and clone limitations were seen only as excerpts.

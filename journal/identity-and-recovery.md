@@ -48,3 +48,16 @@ and a recovered record that is not exposed.
 
 A temporary variant of the search sent no manifest in the first epoch, as after an upgrade. In 4,000 schedules it broke
 no safety property. 14 failed the liveness check, 12 of them because they needed `--accept-data-loss`.
+
+## Faults with other features, from the review of 0.3.0
+
+| Features | Fault | Change |
+|---|---|---|
+| Manifests, orphans | A member's copy on another host counted as that member, and ran unreported. | It is an orphan. |
+| `--keep-history`, slow starts | A copy in crash recovery reports an empty set. The refusal then claimed that the other history held all its transactions, and advised keeping that one. | A history with such a copy is not compared. |
+
+## Limits that 0.3.0 removed
+
+| Limit | Options | Choice |
+|---|---|---|
+| A fleet file omits every host of a cluster after a loss of the store | Each agent stores the fleet's host list; hosts named in other clusters' manifests must answer; any sign of a lost store makes a creation need confirmation | The third. The first needs a second membership protocol, and the second misses dedicated hosts. If no listed host holds any cluster, the input equals that of a first installation. |

@@ -88,7 +88,7 @@ All seeds were new, and each campaign had an 8-core machine. The source of the t
 - **Seed 7322002 logged a traceback.** MySQL returned NULL for `Replica_SQL_Running_State` on a newly promoted primary, and `discard_partial_transaction`
   raised `TypeError`. Every promise was kept, and the cluster became ready. It now polls again.
 
-[The model's searches](model-checking.md#searches-at-32e0300-and-4bb1b36) and [the promise check](promise-check.md#repeated-at-32e0300) ran beside them.
+[The model's searches](model-checking.md#searches-at-32e0300-and-4bb1b36) and [the promise check](history-checker.md#repeated-at-32e0300) ran beside them.
 
 ## MySQL's ack receiver can spin after a KILL
 
@@ -102,3 +102,64 @@ thread. [The ack receiver](mysql-ack-receiver.md) has the cause and the fix.
 - **Controller memory.** Samples had two modes, 1,800 blocks apart, against a limit of 480. The test now samples between passes, with a limit of 160.
   My first version counted other tests' records too, and timed out in the whole suite. Retaining one event for each resize gives 2,116 blocks.
 - **End of a MySQL clone.** A status read got error 1053, because the recipient was already shutting down. The clone's files now decide.
+
+## Operating 0.3.0 from its manual
+
+A model that had not written the code operated a MySQL cluster from the README and the docs, and read the source only to
+fix what it had found. This was a trial by a model, not by a user. The bar was that nothing fails a write or discards a
+healthy copy, and that no command gives a wrong or misleading answer.
+
+The numbers in parentheses name faults, which the entries of their decisions describe under "Faults in the trial of 0.3.0".
+
+### Setup
+
+- Three MySQL 8.4.2 servers were set up by hand with MySQL's defaults, GTIDs and semi-sync. The data grew from 0.4 to 1.5 GB.
+- Eight agents and two controllers on SQLite ran from the files in `deploy/settings`, with mutual TLS, as an unprivileged
+  user on loopback addresses. systemd was not used. Two values left their defaults: `removal_retention` and `port_range`.
+- HAProxy 2.6 ran the example configuration with `check-ssl`, beside `ackctl haproxy`.
+- Eight pooled connections committed 200 transfers a second, and logged each outcome. They repeated a transaction after
+  error 1290 or a failed login, as the docs say. Two readers checked that the balances summed to 0. For the last 13
+  minutes, one more writer opened a new connection for each of its 5 writes a second, and repeated nothing.
+- Everything shared 6 cores of a busy machine, so no duration here is a performance figure.
+
+### Results
+
+In 47 minutes the clients got 557,965 acknowledgements. Every comparison found all earlier ones on every member; the last
+covered 555,513 on four members. No read had a wrong sum. The pooled writers had 31 failed transactions and 9 with an unknown
+outcome, all at three kills of the primary and two restarts of HAProxy itself.
+
+| Step | Result |
+|---|---|
+| Adoption | No failed write. The dry run named the account that bypasses the gate. |
+| Growth with `--ready-by` and `--revert-at` | **Every clone failed (1, 2).** The rollout halted, reported its slip, and completed after the repair. |
+| Shrink during `mysqldump` on every replica | All four dumps completed. The removal waited for its dump. |
+| `LOCK INSTANCE FOR BACKUP` on the replicas, then the primary | No backup was ended. **On the primary, the status blamed the new replica (3).** |
+| `pt-table-checksum` during a shrink | No error or difference. |
+| Drain of all three original hosts, with a 400,000-row update | **Two reused copies were discarded (4), and the status was wrong (5, 6).** |
+| `pt-online-schema-change` during that drain | It exited on error 1290 at the switchover, and left its triggers. |
+| Restart with changed options, a hold and an `ALTER` | Completed. **One shutdown took 61 s (7), and the wait was not explained (8).** |
+| Replacement of the primary during a 200,000-row update | No failed write. |
+| Kills of the primary, of its agent, of both, and of both controllers | Each recovered without an operator. |
+| Recovery from an old backup, and from no store | The steps work. **New connections failed (9), and the status reported an outage (10).** |
+| A canary rollout, delete, cancel, release, and a second adoption | Completed. **A deletion counted as an outage (11).** |
+| Dashboard | The login works with the read-only token and a PKCS #12 certificate. |
+
+### What remains
+
+- A switchover does not wait for other jobs of short transactions. A hold on a replica delays it.
+- Updates of 300,000 to 600,000 rows delayed other commits by up to 11 s, and failed none.
+- The adoption's fleet table has harmless `loose_` options for variables that a session has set.
+
+### Installs and fleet files
+
+A built wheel and a git URL were installed in fresh virtual environments outside a checkout. Neither has `examples/`, so each
+ran `ackctl lab run` on a copy of `demo.toml`.
+
+| Engine | Install | Result |
+|---|---|---|
+| Simulator | Wheel, git | All promises kept, and no failed write. |
+| MySQL, on the cores that the trial's cluster used | Wheel | No acknowledged write lost, but 10,614 of 47,085 writes failed. The cause was not examined beyond the overload. |
+| MySQL, after that cluster had stopped | Wheel, git | No failed write. Both missed the latency bound, with a p99 of 1,115 and 258 ms against baselines of 8.7 and 7.4 ms. |
+
+Two fleet files were validated in 28 variants each, with other encodings, line endings and typing errors. 37 gave the expected
+result. The other 19 were invalid TOML or invalid values, and were rejected with the key or the position.

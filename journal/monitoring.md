@@ -70,3 +70,19 @@ Only `COMMIT` digests were read, so autocommit clients had no p99. A digest does
 and transaction histories do, but they end with a connection, which excludes clients that connect for each write. Adding every digest that changes rows
 would dilute the percentile with the fast statements inside transactions. The rank therefore counts from the slowest sample, as 1% of the
 transactions: further samples can only raise the result.
+
+## Faults in the [trial](lab-campaigns.md#operating-030-from-its-manual) of 0.3.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 5 | A replica that refused readers for its settings was `serving`. | The state `withheld`. | Only in a test. |
+| 6 | A drain was `degraded` while a successor started. One slow second was reported as "cannot catch up". | A replacement counts as a resize. The message says "is falling behind". | The first only in a test. |
+| 10 | After a restore, the writes were `unavailable` and the primary `fenced`, at 200 commits a second. | They are `unknown` and `unverified`. | Only in a test. |
+| 11 | A deleted cluster had `unavailable` writes, and a released one 0 commits a second. | They are `inactive` and unknown. | Only in tests. |
+
+| Misleading message | Now |
+|---|---|
+| A host was `unreachable` in the first second after its declaration. | It is `connecting`. |
+| The adoption listed `gtid_mode` as corrected when it had ackctl's value. | Only other values are listed. |
+| A dry run of `restart` showed 0 blocked clusters during `settings_differ`. | The dry run keeps the observed settings. After a restart it keeps those of a replica that has not served since its start. |
+| A drained replica "lags by 1.9s, with max_replica_lag=2s". | The message adds the lag at which it accepts readers again. |

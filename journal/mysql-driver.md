@@ -78,3 +78,64 @@ The initial burst remains at every setting.
 | A fixed `server_id` and `replicate_same_server_id` | A new ID for each run | Acks are keyed by ID, so two runs of one replica would count twice. Without the second option a former primary with an old disk skips its own transactions. |
 | Kill the applier to drop a partial transaction | `STOP REPLICA` | That waits 60 s for the rest. A plain `RESET REPLICA` afterward failed with error 1871; `ALL` works. |
 | One deterministic certificate for each cluster | Distribute a CA | Agents already share the cluster secret. |
+
+## Relay logs, kept sessions and filters, checked against the source
+
+Models that had written none of it read `engines/mysql/`, the relay's chain, source, member and buffer, and the agent code that
+drives them. They compared it with a fork's copy of the 8.4.8 source (`xiebaoma/mysql-server` at `1744aad6`), because Oracle's
+repository is too large to fetch: commit and crash recovery, `read_only`, backup locks, `change_master`, the clone plugin, and
+InnoDB's side of a clone. The 9.x source was not opened, so 9.x rests on the regression tests, which pass on 8.4.2 and 9.6.0.
+
+### Lost or wrong data
+
+| Path | Observed | Fix |
+|---|---|---|
+| `STOP REPLICA; RESET REPLICA` on the only holder of a backlog, and then a failover | The fenced acker confirmed its smaller set, and 402 acknowledged writes were lost without a report. `change_master` deletes the relay log in the same way whenever both threads are stopped, whatever `relay_log_purge` is. | The agent stores what a replica has lost. If the replica is fenced before it has received that again, it restarts as a failed copy. |
+| The source changes just after the applier has failed | The error appears while the applier still counts as running, so the check that protects the relay log passed. | An applier with an error counts as stopped. |
+| `CHANGE REPLICATION FILTER` on a replica | It had the GTIDs without their rows, and stayed a candidate. | The agent removes the filter. If rows may be missing, it first commits an errant GTID with the tag `replication_filter`. |
+| `XA PREPARE` and `XA COMMIT` in a session that a switchover has kept | Both ignore `super_read_only`, so the former primary committed without acks. | A primary whose clients have used XA closes its gate. |
+| A statement that begins with a line of only `--` | The proof of a no-op skipped the next line too, so a `CREATE TABLE` whose second line begins with `repair` matched. | The comment ends at its own line. |
+| A refused login with a crafted user name | The error log quotes the name, which passed for a shutdown or an InnoDB error. | Messages match only at the start of a line. |
+
+No statement changes the source only if the applier still runs, so the loss of a relay log is detected and not prevented. A
+restart at every loss was rejected: `RESET REPLICA` is the usual repair of a damaged relay log, and the replica can be the only
+acker. Only a fenced replica's set is used to prove that a write does not exist, so the restart can wait until then.
+
+An errant GTID marks a filtered copy because it is in the data. It needs no new state, and survives restarts and clones. MySQL
+counts a rule's matches, so an `IGNORE` rule without a match costs no copy. Any transaction under a `DO` rule does.
+
+### Stalls and discarded copies
+
+| Setup | Observed | Fix |
+|---|---|---|
+| A promotion is prepared while workers commit in order | Enabling `super_read_only` deadlocked with them, and the retry slept for 1 s. | The applier pauses meanwhile. |
+| A client abandons a write transaction at a switchover | Its session was never idle, so its row lock blocked the former primary's applier, and nothing ended it. | It ends at `drain_timeout`. |
+| A stalled log reader, or a backup | No purge removed the oldest file, so the disk would fill. | On an exhausted disk the agent ends the readers that are behind, and a backup of the primary. |
+| The receiver pauses for disk space during a backup | The applied relay log stayed after the backup, so the pause would never end. | The agent rotates the relay log. |
+| `RESET REPLICA` without a later start | `START REPLICA SQL_THREAD` failed with error 1871 at every attempt. | The driver creates the channel again. |
+| Thousands of readers queue behind an `ALTER` | The search for the applier's blockers was quadratic. | It selects the workers' requests first. |
+
+### Suspicions that were wrong
+
+- A cut of the log under 32 writers, with savepoints and a rotation every 4 KiB, left the GTID set and the checksum equal to the
+  replica's, in 5 of 5 cuts on each series.
+- Three SIGKILLs of a relaxed replica with unordered workers, under 32 writers, left its checksum equal on each series.
+- Of 37 groups of statements on a read-only 8.4.2 replica, only one logged a GTID that is not proved to be a no-op (see below).
+  Read-only XA transactions, temporary tables and writes to `performance_schema` log nothing.
+- An `ALTER` of hours does not run into the donor's limit of 30 minutes for a change of stage: it blocks that change only while
+  it finishes an index.
+- The donor's data depends on no content of an ACK but its stage and error code, so merged ACKs are valid for every recipient.
+- Recovery reads only the last log file, and only if it is marked as in use, as the cut assumes.
+
+### Not fixed
+
+| Finding | Evidence |
+|---|---|
+| A relay log that is lost while the agent is down, or that held only what arrived since the last poll, is not noticed. Nor is a filter that is set and removed in such a period. | Reading |
+| The first clone after a donor's start needs the backup lock. It waits for a running DDL statement, blocks later ones meanwhile, and fails without data. The retry can use the primary. | Source |
+| `RENAME` or `DROP` of the table that a donor is sending waits while the chain is stalled. On a primary that blocks the table. | Source |
+| `SET GLOBAL log_bin_trust_function_creators = 1` on the primary alone stops every applier at the next `CREATE FUNCTION` without a characteristic. The status shows only the coordinator's general error. | 8.4.2 |
+| A privileged session with `binlog_format = STATEMENT` logs its temporary tables on a replica, which is then rebuilt. | 8.4.2 |
+
+Not covered: the relay's pacing, the takeover of existing servers, the planner's side of a reuse, encrypted tablespaces, a real
+power loss, and any run at 2 TB or at peak load.

@@ -31,3 +31,10 @@ counter, and one that is followed by `RESET REPLICA ALL` or a restart before the
 | A foreign acker | A new account with `REPLICATION SLAVE` released a waiting commit on its first connection. | The plugin reads a user variable that the session sets after its login. An agent that revoked the privilege from all others would end change data capture on the primary, and still be one poll behind each `GRANT`. |
 
 All three need an administrator's privilege or grant. Only a server plugin or a proxy on every connection could refuse them.
+
+## Why 0.3.0 kept these limits
+
+| Limit | Why |
+|---|---|
+| A foreign replica's acks count until the next poll | Any account with `REPLICATION SLAVE` can set the user variable that the plugin reads. Revoking that from all accounts would end change data capture. It needs semi-sync enabled on the foreign server, and the exposure then holds every failover until a barrier passes. |
+| `sql_log_bin = OFF`, a replica's read of a waiting commit | They happen inside the engine, with no point at which the agent could intervene. This review listed SIGTERM and a write that changes no row too, [wrongly](mysql-limits.md). |

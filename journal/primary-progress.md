@@ -104,3 +104,16 @@ A fourth run, after the change to the lease above, also met every target. Its pa
 | `FAILURE_GRACE_PERIOD` 3 s, `ACK_RETRY_DELAYS` | They follow connections, not data. | They lower K only while the primary reports a closed gate. |
 | `FENCE_TIMEOUT` 1 s, `FAILOVER_TIMEOUT` 5 s, `HOST_RETURN_TIMEOUT` 10 s | They bound round trips. The limit of 300 s on a primary's recovery is removed. | None starts a failover or makes a promotion unsafe. |
 | `MAX_PREDECESSOR_COUNT` 8 | More restarts without a barrier block the failover, as before. | No effect. |
+
+## Faults with other features, from the review of 0.3.0
+
+| Features | Fault | Change |
+|---|---|---|
+| Health checks with `wait=1`, leases, rejoin | The agent took any listener for a controller. Behind HAProxy an isolated replica kept serving, and a crashed primary awaited its order forever. | It counts controller streams. |
+
+## Limits that 0.3.0 removed
+
+| Limit | Options | Choice |
+|---|---|---|
+| An agent notices a silently lost controller after up to 45 s, and a replica beside a primary without an agent serves until then | A shorter heartbeat; `TCP_USER_TIMEOUT` on the stream; a ping on demand | On demand, only while a source's agent is lost. A shorter heartbeat costs idle CPU and closes the streams of a busy controller. The socket option misses a paused controller and any proxy. Both also trust a controller that is isolated from the store or does not drive the cluster, which had no bound at all. In one run on an overloaded machine, a MySQL replica served through 25 s without its primary's agent, and stopped 4.2 s after a partition. |
+| A second promotion drops the remote fence of the first deposed primary | A list in the primary's role; fence every detached member; a mark on the deposed instance, sent in the manifest | The mark. A role is also lost in an ordered or aborted failover and in a recovery, and the second option costs each promotion a login for each member. The mark ends when the instance is admitted or promoted, so no later primary closes its gate. Two more gaps appeared: a primary whose agent failed just after its fence was recorded got no remote fence, and a restarted former primary still ran its own, against an instance that could have succeeded it. |

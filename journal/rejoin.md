@@ -75,3 +75,12 @@ With any of them the copy stays until an operator replaces it. The original repr
 Beside the cases in [safety.md](../docs/safety.md#rejoining-after-a-failover): a replica that has applied a client's
 unacknowledged write, and markers that a replica has received but not applied when it is examined, that number more
 than 256, or that an agent of 0.2.0 wrote. [performance.md](../docs/performance.md#rejoining) has the measurements.
+
+## Faults with other features, from the review of 0.3.0
+
+| Features | Fault | Change |
+|---|---|---|
+| Tail cut, stale reads | Only an order to cut the log made the agent kill a suspended primary. An ordered or forced failover can omit that order. | The agent reads the successor from the manifest. |
+
+My first change for the suspended primary failed its test: the primary was fenced before the promotion, so its
+configuration had no new version and no manifest reached it. A promotion now always gives it one.

@@ -152,3 +152,47 @@ now lasts until the throttle permits more. That changed the model's case from 1.
 - The budgets count the planned order, so a sender that moves to the end can add one hop between zones.
 - Only one member can be last. Of two slow senders one still leaves, if step 4 holds.
 - A slow member that step 4 keeps delays the others by more than 0.1 T.
+
+## The relay and 9.x, checked against the source
+
+A model that had written none of it read all of `agent/transfer/relay/`, the relay's agent code and the clone protocol in
+`engines/mysql/`. It also compared the driver's assumptions with 9.x. Oracle's repository and a fork of 9.x were both too large to
+fetch, so 9.x was read in parts, from single files.
+
+| Version | Read |
+|---|---|
+| 9.7.0, `mysql/mysql-server` at `c008bd32` | The clone plugin's donor commands (`clone_server.cc`) and the recipient's requests and replies (`clone_client.cc`). The donor's begin, ACK and end in `clone0api.cc`. Commit, the close of a log and crash recovery in `binlog.cc`. |
+| A 9.x tree of unknown release, `percona/percona-xtrabackup` at `f92d0217` | The changes of stage in `clone0copy.cc`. The wait, ack and fallback paths of `semisync_source.cc`. |
+| Oracle's `354d9a0e`, whose version file was not available | The scan of a crashed log, in `log_sanitizer_impl.hpp`. |
+| 8.4.8, `xiebaoma/mysql-server` at `1744aad6` | The states and ACKs in `clone0apply.cc`, `clone0clone.cc` and `clone0copy.cc`, the status files, and the timeouts in `clone_protocol_service.cc`. |
+| Oracle's `b5e4432c` and `e9a11a9c`, of earlier releases | `clone_server.cc`, and the connection and restart loop of `clone_client.cc`. |
+
+No source was identified as 9.6.0, which is the server that the experiments used. Of 9.x, the recipient's side of InnoDB, the replication threads,
+the privilege checks and the foreign key code were not read. For the driver's queries, the variables, counters, dynamic privileges, system columns,
+thread names and stages of running 8.4.2 and 9.6.0 servers were compared instead. 9.6.0 has removed none that the driver queries.
+
+### Other findings
+
+| Setup | Observed | Fix |
+|---|---|---|
+| `replica_parallel_workers = 0` on 9.6.0 | The server starts with 1, but rejects 0 in `SET GLOBAL`. A change of the applier's mode failed after it had stopped the applier. | The driver clamps the count. |
+| The first repair of a damaged relay log, on 8.4.2, with a backlog of two origins | The applier had skipped the last transaction of one and applied some of the other. The repair applied the skipped one over a newer row, without an error. | Only a backlog from the last source is received again. |
+| The relay's ACK session is killed on the donor | Closing the relay left the data session running, because its `KILL` uses the ACK session. | None. The abort that follows a failed clone ended it. |
+
+### Suspicions that were wrong
+
+- 9.7 adds a fourth version of the clone protocol. It only adds a reply to INIT, which the relay copies like any other.
+- The recipient's only requests are INIT, EXECUTE, one ACK for each stage and EXIT. A keepalive gets no ACK, so all recipients send equally many.
+- InnoDB writes `#status_fix` only after a complete copy, so a rollback cannot pass for one.
+- 9.7 still syncs prepared transactions before the binary log, and recovers only from a last log file that is marked as in use. `VECTOR` columns and
+  libraries add no event type on 9.6.0. The later tree has a header event for large transactions, with which the cut of a tail has not been tried.
+- The new statements of 9.x that were tried fail under `super_read_only`, except the automatic histogram, whose GTID is proved to be a no-op.
+- 9.6.0 started with `innodb_log_writer_threads = OFF`, which [stalled commits on 8.4](mysql-scale-up.md#the-stall-of-104-ms). In 30 s with each
+  value, one of 24 sessions had two commits above 100 ms. The machine was too busy for a verdict, so the default stays.
+
+## Faults in the [trial](lab-campaigns.md#operating-030-from-its-manual) of 0.3.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 1 | With `skip_name_resolve=OFF`, which an adoption keeps, the relay's login over loopback matched `ackctl_clone@localhost`. It lacked `BACKUP_ADMIN`. | Grant it, also to the accounts of 0.2.0. | The second adoption and a growth succeeded. |
+| 2 | The status showed only the recipient's error 1158, and not the donor's refusal. | The recipient reports the relay's error. | Only in a simulator test. |

@@ -77,3 +77,9 @@ stalled replica was safe to promote. The failover blocked and lost nothing. A pr
 | `REBUILD_PENALTY` | 4.5 s | If writes would wait for the rebuild, the clone's duration is added: 10,000 s for 2 TB. |
 | `_CONVERSION_TIMEOUT` | 0.2 s | With a longer backlog the conversion is put off, not forced. |
 | Search for a no-op | 3 earlier UUIDs | A binary search over the log files, then one file from its end. |
+
+## Limits that 0.3.0 removed
+
+| Limit | Options | Choice |
+|---|---|---|
+| Only a controller readmits a drained replica | The agent readmits while no controller is connected; the role carries the limit | The limit, because a connected controller can have lost its store. |

@@ -106,3 +106,13 @@ That risk ends with the raise. A copy is now refused only if its zone is worse a
 The backlog is counted in transactions, since no report has its size in bytes. A migration in the backlog is therefore
 underestimated, and the fallback bounds that mistake by measuring the catch-up over a tenth of a clone's duration.
 The log hold uses the estimate for an idle cluster, because a purge during a short peak could not be undone.
+
+## Faults in the [trial](lab-campaigns.md#operating-030-from-its-manual) of 0.3.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 4 | A large transaction stopped the count of applied transactions on all replicas, so a clone seemed faster. | A catch-up is not judged while the donors lag too. | See below. |
+
+For fault 4, the repetition updated all 600,000 rows just before the growth. The two copies were kept for about 90 s
+instead of 20 s. They then still trailed the donors by a growing backlog for a whole sample, and clones replaced them in 30 s.
+That is the fallback's purpose, but it remains an estimate: the remaining duration of one transaction is unknown.

@@ -70,3 +70,9 @@ Three estimates did not hold:
 | With a deadline and a revert, while controllers are killed 23 times | It was ready 39 s before the deadline, after 112 s against an estimate of 86 s. The revert took 16 s. No write failed. |
 
 Eight writes failed outside the second rollout, presumably on the paused canary.
+
+## Faults with other features, from the review of 0.3.0
+
+| Features | Fault | Change |
+|---|---|---|
+| Rollouts, deletion and release | A rollout expected the record to disappear, but it stays. A deleted canary stopped the rollout without a halt, and a revert could shrink a later cluster of that name. | It skips such a cluster in every phase. |

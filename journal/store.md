@@ -62,3 +62,9 @@ for no other.
 Each controller starts one child process that makes its writes with group commit and exits with it.
 Only those children take the file's write lock, so a stopped controller blocks no other. Commits wake the
 other controllers through FIFOs in `<path>-watchers/`. Stop all controllers before you replace the file.
+
+## Limits that 0.3.0 removed
+
+| Limit | Options | Choice |
+|---|---|---|
+| A compaction drops other programs' history in etcd | A setting; a check for foreign keys | The check, before each compaction. |

@@ -109,7 +109,7 @@ contention, so a difference under 2 ms is noise, and the last two rows show no g
 | No search for denied sessions after an unlock, and no disabling of a disabled plugin | 68.4 | 78.5 | From the unlock to `START REPLICA`: 3.6 to 1.9 |
 | A replica reuses a status younger than 25 ms, and postpones its list of old sessions | 70.8 | 79.5 | From the stored promotion to the unlock: 20.3 to 16.3 |
 
-- The queue ([dba-trial.md](dba-trial.md)) replaces the clients' loop of refused logins. Refused writes fell from 367-383 to 307-318 in a run.
+- The queue ([below](#the-queue-in-haproxy-and-schema-changes)) replaces the clients' loop of refused logins. Refused writes fell from 367-383 to 307-318 in a run.
 - `caching_sha2_password` caches a correct password before the server refuses a locked account. In a separate test, the first
   login took 15.5 to 17.7 ms without that attempt, and 12.0 to 15.0 ms after it.
 - A reused status only selects the statements. The role is confirmed by a later read, as before.
@@ -154,7 +154,7 @@ agent ends servers with SIGKILL. Periodic dumps lowered a new replica's p99 from
 
 ## One HAProxy thread
 
-[The queue needs `nbthread 1`](dba-trial.md). In alternating runs of 20 switchovers on 32 cores it cost nothing, and no write failed.
+[The queue needs `nbthread 1`](#the-queue-in-haproxy-and-schema-changes). In alternating runs of 20 switchovers on 32 cores it cost nothing, and no write failed.
 The series before these also had one stall of 60 above the target, so the margin is small.
 
 | Commit | Median, ms | Maximum, ms | Slowest write, ms |
@@ -198,3 +198,38 @@ Both came at random in `test_clients_through_haproxy.py`.
   removes it. A trace of every drain showed one in each of 5 runs: at a cluster's creation the primary has no lease, so a replica drains itself
   for 0.21 to 0.25 s after it serves, while the cluster was reported `ready`. The test's only login without a retry follows that. The
   observation now carries the drain, and the cluster is not ready during it. That this caused the reported failure is inferred, not observed.
+
+## Faults with other features, from the review of 0.3.0
+
+| Features | Fault | Change |
+|---|---|---|
+| Reader drain, `cross_zone_acks` | A shrink kept draining an acker that K needed, and never ended. A random schedule found it. | Such an acker ranks above the other preferences. |
+
+## Faults in the [trial](lab-campaigns.md#operating-030-from-its-manual) of 0.3.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 9 | `ackctl haproxy` trusted a record without members, and removed every server until the adoption. Pooled connections hid this. | It removes no server while the record may be outdated. | Failed connections fell from 29 to 0. |
+
+## The queue in HAProxy, and schema changes
+
+**HAProxy refused new connections while the primary's agent restarted.** Two upgrades refused 5 and 8 of them.
+
+| Option | Outcome |
+|---|---|
+| A stick table with `force-persist` while no server is up | No refusal in two restarts. Rejected, because it routes without a health check: after a deletion, another cluster can have that port. |
+| More failed checks before the server is down | Not built. It routes to a primary whose lease nobody checks. |
+| `retries` | Not built. Without a server HAProxy does not retry, and with a placeholder each retry waits for `timeout connect`. |
+| A Lua action that sleeps until `nbsrv` is positive | No refusal, but 2 of 93 connections waited for the whole `inspect-delay` of 15 s. HAProxy 2.6.12 appears to lose a timer that expires before the action has yielded. |
+| A backup server with `maxconn 1` that leads back to the same proxy | Chosen. HAProxy queues while that server is full, and empties the queue when a check passes. Without `option allbackups`, it queued for that one server, and the connections timed out. |
+
+In three restarts (SIGTERM, SIGKILL, SIGTERM), 0 of 385 writes on new connections failed, and the slowest took 1.9 s. Clients that
+close or reset a queued connection cause no loop.
+
+The first version of that queue could stall. In one test run, new logins timed out for 60 s although the new primary had passed its check. My reading is that
+one thread queued a connection just after another had emptied the queue, and that later connections did not bypass it. With a mock server and 25 connections
+around the passing check, HAProxy 2.6 left one waiting for over 1.5 s in 36 of 984 rounds, and with `nbthread 1` in 0 of 2,712. The example now sets that.
+
+**A switchover aborted `pt-online-schema-change`**, whose transactions are short. It now waits while `pt_osc_` triggers exist and
+their definer has a session. The triggers alone would let a crashed run block every later switchover. The tool's comment in its
+statements was not used, because the statement history is short and truncates the text. A test runs the real tool.

@@ -1,0 +1,65 @@
+# Keeping fault tests strict
+
+A test can pass for another reason than the one that it names. A model that wrote none of the code reviews the fault scenarios, and each change to one.
+
+## Fault scenarios
+
+| Scenario | Weakness | Change |
+|---|---|---|
+| 2 | The other replica is only 50 ms behind, so detecting an early removal depends on timing. | A second test partitions it. With the planner's removal checks and the guard disabled, that test fails. |
+| 8, barrier | It asserted that no instance stops, which the partition alone guarantees. | It reads the record. With a planner that passes the barrier without holders and no guard, the old test passed and the new one fails. |
+| 10 | A write that was refused at once also "never succeeds". | It asserts that the commit waits. |
+| 12 | Any errant set passed; heartbeats suffice for one. | A second test finds the unsent transaction in the export. |
+| Blocked failover | It accepted exit codes 0 and 1. | It requires 0. |
+
+The first mutation runs proved nothing: the guard refused the mutated steps, and the tests waited until they
+were interrupted. A mutant of the planner reaches a scenario's assertions only with the guard disabled.
+
+Scenario 15 is the benchmark `no-spare-acker`, not a test. Scenario 4 crashes before and after storing each
+kind of step, not between two sends of one stored record. Scenario 1 reaches K=2 on MySQL, not 3.
+
+## Changed fault tests
+
+- **MySQL power loss.** Sparing the fsynced header of a relay log was right, but the change spared 4 KiB, and
+  the header has about 200 bytes: a short log lost nothing. The fault now keeps exactly the header. Six cuts of
+  logs of 321 to 2,007 bytes all recovered without a clone.
+- **Ordered failovers in campaigns.** Excluding them from rounds with data loss hid a planner defect and was
+  less strict. The planner now fences the primary first, and the generator equals its earlier version.
+- **Old disk of a deleted instance.** The test now waits until the record drops the instance. Its assertions
+  are the same. The earlier window, in which the deletion is only sent again, was reached by a race and has no
+  test with real processes in that file.
+
+## A second check of those changes
+
+| Change | Result |
+|---|---|
+| Scenarios 2, 8, 10 and 12 | Only assertions were added, and one accepted exit code was removed. With the planner's checks before a removal and a barrier deleted, the original test of scenario 2 passed and the new one failed; both versions of scenario 8 failed. |
+| Scenario 10 | It accepted any error, also a refusal. It now requires an unknown outcome. |
+| The power loss of a relay log | It never keeps more than before. Its header size of 198 bytes equals the offset of the third event in `mysqlbinlog`. |
+| The orphan test | Its wait for readiness became a wait for the record, which is what an orphan needs. The experiment's end still requires readiness. |
+| The crash test | No `await` lies between the plan and the copy of its step kinds, and the required crash points are the same. |
+| The simulator's gate test | One wait was added, and no assertion changed. |
+
+## Fault tests changed since 0.2.0
+
+| Test | Finding | Change |
+|---|---|---|
+| `test_random_schedules_with_restores` | Its new assertion also holds without any restore. | It requires a refusal for a missing host, and recoveries with and without a primary. |
+| Recovery of the secret | The assertion was dropped, and the fixture gave record and agents the same secret. | A test with different secrets. |
+| A second instance with a listed name | The test was deleted together with the behavior. | Both are back; the instance is now an orphan. |
+| The model's exemption for K unnoticed rollbacks | It also covers a healthy primary, and so hid the first fault above. | The guard refuses that promotion, and a directed schedule tests it. The exemption now needs a failed primary. |
+| The mutant that trusts a backup's hosts | Its search took minutes. | A directed schedule. |
+| Scenario 12 | The primary recovers before the failover, so that its tail stays. The assertions are the same, and the rejoin tests cover the cut. | None |
+| Scenario 14 | Two clones need two declarations to get two donors. The assertions are the same. | None |
+| Loss of the primary's agent | It now causes a failover by design. The replacement waits longer, and a planner test covers a restart of the agent. | None |
+| Scenario 4; stalled clones; first recovery; a write to a deposed primary after the heal | They follow the new behavior, and are as strict or stricter. | None |
+| Paced links in the clone tests; waits for a stopped applier and for a statement's text; the small disk on MySQL | Each removes a race or sizes a fixture, and keeps its assertions. | None |
+| The throttle's threshold in `test_rate_control.py` | The expected values follow the product's factor, which rose from 1.3 to 1.5. | None |
+| The model's checks of forks, failure counts and orphans | They exempt only schedules with an accepted data loss, or concern liveness. | None |
+| The rebuild hold | One fixture grew from four hosts to six, because the loss of most hosts now holds all. Its assertions are the same, and the tests kill seven of seven mutants of the hold. | None |
+| The promise check's isolated replica | Its bound had grown from 4.75 s to 45 s, although replicas stopped within 6.5 s. | The documented 7 s, plus the check's margin of 1.5 s. |
+| The promise check's regrowth | Any reason in the status excused a clone, so a product that reused nothing would have passed. | Only the zone of the removed copy does. |
+| The promise check's unsynced copy, and its writes to a restarting replica | The first is stricter: any clone used to satisfy it. The second exempts only an instance that is detached for its restart. | None |
+| The disk pressure test | It writes in smaller steps, and the bound after each step fell from 96% to 95.1%. | None |
+| The chain's removals | A slow sender now keeps its copy by design. The bounds on the duration are the same or tighter. | None |
+| The controller's memory test | Its limit is a third as high, and one retained event for each resize exceeds it 13 times. It also counted other tests' records, and so timed out in the whole suite. | It ignores the records that precede it. |

@@ -1,93 +1,0 @@
-# The independent promise check
-
-The first independent check predated clone chains, retained copies, rejoins, catch-up without fsyncs and restarts, and its load was
-single small rows. This one was written from the promises and `docs/`. Of the source, only the lab's fault injection was read. The clients, the
-history and the checker are those of `tests/independent/`, where [PROMISES.md](../tests/independent/PROMISES.md) lists each promise with its check.
-
-**It found no lost write, no wrong answer and no stale read from a primary.**
-
-## Method
-
-```sh
-.venv/bin/python -m tests.independent.campaign ENGINE SEED DIRECTORY
-```
-
-Six closed-loop writers and one reader use every instance, whatever its role. Values have 100 B to 4 kB. On MySQL 8.4, 70% of the writes are
-transfers among up to 5 of 200 accounts with a Zipf distribution, and each records the row versions that it wrote. The simulator has only single-key commits.
-
-A run has three replicas and two controllers. The seed selects K (1 or 2), the floor (1 or 2) and the order of eleven scenarios. Four in five
-scenarios may add one to three random faults at a step: kills and pauses of instances, agents and controllers, power loss, partitions in one or both
-directions, and reset or half-open connections. After some scenarios the returned copy becomes the only holder of the latest commits, and the other
-holders are wiped.
-
-| Scenario | Promise |
-|---|---|
-| All | Promises 1 to 3, 5 and 6 of `docs/safety.md`. A refused write is nowhere, and one with an unknown outcome ends everywhere or nowhere. |
-| `chain` | A chain of three survives a failed donor, relay or recipient, and each copy is whole. |
-| `regrowth` | A retained copy that the status offers is reused, and a changed one is not. |
-| `rejoin` | A crashed primary rejoins without a clone and without its tail, also if its agent crashes during the cut. |
-| `catch_up` | A replica without fsyncs neither serves nor acks, and is replaced after a power loss. |
-| `switchover` | Without faults, a session stays open and no write has an unknown outcome. |
-| `lease`, `agentless`, `replica_lease` | A deposed primary answers no read after its successor's first commit, and an isolated replica stops serving. |
-| `store` | The steps of `docs/recovery.md` lose nothing, with an old backup or none, also during a change. |
-| `restart`, `deletion` | A restart replaces every process, and without faults keeps K. A cancelled deletion keeps every write. |
-
-## Results
-
-These runs used the source of e7793e3, on 16 shared cores of an overloaded machine, at about 100 to 400 commits/s. All passed, as did
-the 88 tests of `tests/independent/`.
-
-| | Simulator | MySQL |
-|---|---|---|
-| Seeds | 30 to 32, 35, 41 to 44 | 30, 32, 33, 35, 36, 39 |
-| Acknowledged writes (transfers) | 504,621 | 368,050 (257,599) |
-| Refused writes; unknown outcomes | 31,437; 404 | 36,850; 981 |
-| Reads of a key (from a primary) | 1,072,390 (286,980) | 1,149,373 (336,843) |
-| Reads of the sum of all accounts | | 192,837 |
-| Rows compared between scenarios | 4,753,775 | 3,135,807 |
-| Random and targeted faults, without those that set a scenario up | 203 | 156 |
-| Rejoins after a tail cut | 8 of 8 | 6 of 6 |
-| Regrowths without a clone | 6 of 8 | 4 of 6 |
-| Unsynced copies replaced after a power loss | 4 of 4 | 3 of 3 |
-| Switchovers; recoveries of the store; wipes of all other holders | 24; 8; 10 | 18; 6; 10 |
-
-Of the four regrowths with a clone, one had foreign data, and the status offered no copy for two. I did not examine the fourth, which had random faults.
-
-Five more runs were stopped before their check, to free the machine. On 5c6b810, which changes the recovery of the store, only `store` and `lease` were
-repeated: three recoveries on the simulator (seed 52) and one on MySQL (seed 51). Both runs passed, with 32,099 acknowledged writes and 70,751 reads.
-
-Before that commit, 11 runs on the simulator and 6 on MySQL recorded 1.0 million acknowledged writes and 2.2 million reads. Six of them failed, all
-on the first three wrong guesses below. The other two come from shorter trial runs.
-
-### Repeated at 32e0300
-
-Every run passed. Four simulator runs or three MySQL runs shared an 8-core machine.
-
-| | Simulator | MySQL |
-|---|---|---|
-| Seeds | 7314001 to 7314009 | 7315001 to 7315003 |
-| Acknowledged writes (transfers) | 594,979 | 157,468 (110,284) |
-| Refused writes; unknown outcomes | 31,529; 492 | 18,466; 463 |
-| Reads of a key (from a primary) | 1,075,385 (298,200) | 516,873 (152,473) |
-| Random and targeted faults | 265 | 73 |
-| Rejoins after a tail cut | 9 of 9 | 3 of 3 |
-| Unsynced copies replaced after a power loss | 3 of 3 | 3 of 3 |
-
-## Wrong guesses
-
-- **An isolated replica stops within the lease.** I expected 4.75 s. One that is partitioned alone served for 5.0 to 6.5 s in the final runs. The docs gave no
-  time for this case, so the check used their only bound, 45 s. It now uses the 7 s that they state. A replica that is isolated with its primary keeps the 4.75 s.
-- **A power loss during catch-up is followed by a clone.** A retained copy can replace the lost one. The check now requires that the unsynced copy leaves.
-- **A healthy retained copy is always reused.** Its zone can rule it out, and the status says so (`host_unsuitable`).
-- **A failover completes with the primary and one replica isolated, and another replica restarted.** At K=2 that is one failed copy too many, and the cluster blocks as documented.
-- **`apply` hung after a loss of the store.** It waited for a silent host longer than the test client's `request_timeout` of 5 s, and each retry began again.
-
-## Not covered
-
-- Latency (promise 4's p99), production rates, large data, several machines, etcd, TLS, HAProxy and MySQL 9.
-- Real power loss. On MySQL the lab truncates the relay log and removes the agent's continuity marker, but keeps unsynced redo and binary logs.
-  The check shows that such a copy is discarded, not what its disk would hold.
-- Stale reads from a primary while a random fault has paused it or stopped its agent. `agentless` checks the case that the docs promise.
-- Corrupted retained copies in the final runs. Only one foreign data directory occurred there, on the simulator. Earlier runs had a corrupted and a wiped one on MySQL.
-- The content of the simulator's preloaded data, a slow or stalled clone recipient, and the pacing of clones.
-- Draining by lag, holds, long transactions and DDL during a switchover, a tail with DDL or XA, upgrades, `release`, two histories and `--lost-host`.
