@@ -1,5 +1,7 @@
 # Fast catch-up on MySQL
 
+[Batches](batched-catch-up.md) have since replaced the unordered applier and the choice of its worker count.
+
 ## Problem
 
 On separate 8-core machines a growth at 6,000 writes/s had not finished after 15 T, because replicas apply at about half the rate at
