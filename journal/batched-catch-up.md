@@ -33,3 +33,89 @@ The differential test applies seeded transactions with both appliers on 8.4 and 
 - A prefetch query counts no row for an `ENUM` that is given by number. The handler counters show that the index entries are read, and
   that only the filter rejects them, so the prefetch works.
 
+Seeds 1 to 5 of the differential test pass on both series. So does the test that kills the worker, its statement, the server and the agent, and
+that interrupts each query of a run's start and end.
+
+## Power loss
+
+During a growth at 6,000 writes/s, I suspended one recipient's processes 2.5 s after its worker had started, and the other's within milliseconds of the removal of its
+unsynced marker. About 55 s later both virtual machines lost their unsynced writes, which the hypervisor's fault covers for about a minute. The first copy was declared
+`wiped` and cloned again. The second had already begun to ack, kept its data and caught up. None of 1,242,181 writes failed, and all five
+checksums were equal. This was one run of each case.
+
+## Rates
+
+`python -m benchmarks.mysql_apply` on three 8-core virtual machines, in transactions/s. A semicolon separates the machines. The first series
+preceded the binary character set, and ran the variants from left to right.
+
+| Workload, series | Batches | 8 unordered workers | 64 unordered | 64 ordered |
+|---|---|---|---|---|
+| Inserts, first | 69,987; 51,304; 40,596 | 18,999; 9,988; 13,139 | | 13,358; 11,861; 9,038 |
+| Inserts, second | 47,014, 42,960; 42,629, 62,210; 34,690, 47,881 | 13,495; 14,322; 9,394 | | 10,629; 11,405; 9,363 |
+| Production, first | 17,318; 23,766; 16,201 | 5,967; 10,138; 7,490 | | 5,042; 10,267; 6,486 |
+| Production, second | 21,780, 20,131; 19,982, 21,051; 17,160, 18,691 | 10,319; 9,605; 6,570 | | 9,610; 8,816; 6,096 |
+| Cold inserts, first | 22,808; 16,962; 15,588 | 13,644; 9,330; 7,196 | 11,567; 9,373; 6,648 | 10,979; 6,228; 5,486 |
+| Cold production, first | 2,003; 3,137; 2,193 | 2,896; 3,832; 3,408 | 3,221; 3,925; 2,545 | 3,806; 4,498; 2,579 |
+| Cold production, second, in the order ordered, batches, batches, ordered | 3,969, 3,907; 4,403, 4,699; 2,906, 3,556 | | | 4,277, 3,930; 4,202, 3,612; 2,438, 3,420 |
+
+### Cached data: one core
+
+On the production workload the applying thread used 94% of a core, and the worker 78%. Of that thread, 75% is the application of row events,
+and 27% is B-tree searches alone. The parser took about 7% for decoding and converting the base64 text as UTF-8, and a binary
+`character_set_client` cut that to 3%. That gain is from profiles, and is below the noise of the rates.
+
+**Three times MySQL's applier is missed**, at 2.1 to 2.8. Even without any cost outside the row events, the gain would be a third. More needs several
+writing sessions, which I did not build, for the reason in the table of decisions.
+
+### Cold data: the disk
+
+I took the first series for a prefetch that was too shallow. It was not. Both appliers read 2.5 pages and write 2.6 to 2.9 for each
+transaction, and wait for a free page 0.3 to 0.5 times, so the eviction of dirty pages limits both. One sample each:
+
+| Change | Rate | Unchanged batches; MySQL's applier |
+|---|---|---|
+| 64 sessions with 8 keys in a query; 128 with 4 | 3,341; 2,926 | 3,416; 3,514 |
+| Batches of 64 KiB, one more queued, and 64 sessions; 32 KiB and 16 sessions | 3,407; 3,264 | The same |
+| `innodb_lru_scan_depth = 2048`; `innodb_old_blocks_pct = 80` | 5,056; 5,567 | 5,249; 4,729 |
+| `innodb_old_blocks_time = 0` | 6,655 | The same |
+
+I kept the constants. The last setting probably helps only because a page leaves a pool of 128 MiB within a second, so I did not adopt it.
+Batches did not change between the two series in any way that concerns the disk. On two machines the first series rose with each variant, so I suspect
+the disks' recovery from the setup, which I did not confirm. The agent's comparison of both appliers covers the case in a long catch-up.
+
+### The tuning that remains
+
+Batches beat the unordered applier on three of the four workloads, and on the fourth the ordered one is about as fast. The unordered mode and
+the choice between 8 and 64 workers are therefore removed. `backlog_tuning` stays, because serving replicas never use batches:
+
+| Production workload | With the tuning | Without |
+|---|---|---|
+| A serving replica | 7,179, 7,784; 7,278, 6,534; 3,725, 5,397 | 6,424, 6,489; 6,403, 5,865; 3,914, 4,281 |
+| Batches | 20,956; 20,517; 17,926 (means) | 20,790; 22,074; 17,522 |
+
+It won five of six pairs, by 14% in the mean, and does nothing for batches.
+
+## Growths under load
+
+[Performance](../docs/performance.md#mysql-catch-up) has the command and the three main series. K rose in all 16 runs that finished, 7 to 21 s after the
+recipients' start. These were the others:
+
+| Load | Until K rose, s | p99 before; during, ms | Failed writes |
+|---|---|---|---|
+| 10,000 inserts/s on 400 connections, with a primary that committed 6,000 | 13 | Failures in both | 41% |
+| 3,712 inserts/s, 90% of the saturation of a primary with about 40% of steal | 10, 8, 7 | 114, 392, 36; 52, 241, 40 | 0 |
+| 5,789 production writes/s on 800 connections | 14, 12, 18 | Failures, 7,847, 6,883; failures | 37%, 36%, 37% |
+
+- I first suspected a regression of the primary's rate. A switchover to a machine without steal, and 800 connections, raised it from 4,124 to 12,814/s.
+- The production load reached 6,433/s for 10 s on 800 connections, but could not sustain 90% of that even before the resize. On 200 connections it could.
+- In the first run at 10,000/s, p99 began to rise when the recipients attached, and stayed above 2 s with four replicas. I read this as the primary's
+  capacity with two more dump threads and K=2. `plan` does not predict it.
+- A new replica applies nothing for about 3 s when it returns to MySQL's applier and begins to ack, and is often drained at once. I did not look for the cause.
+
+## Constants
+
+| Constant | Value | Why it holds at 2 TB |
+|---|---|---|
+| `BATCH_SIZE`, `MAX_TRANSACTION_SIZE` | 512 KiB, 4 MiB | They bound the worker's memory and a rollback, whatever the size of the data. |
+| `BATCH_TIMEOUT` | 3 s | A slower batch is rolled back, and MySQL's applier has no timeout. |
+| `MAX_RETRY_DELAY` | 300 s | A load with frequent XA or statement events runs on MySQL's applier, and pays for two changes in 5 minutes. |
