@@ -118,4 +118,4 @@ recipients' start. These were the others:
 |---|---|---|
 | `BATCH_SIZE`, `MAX_TRANSACTION_SIZE` | 512 KiB, 4 MiB | They bound the worker's memory and a rollback, whatever the size of the data. |
 | `BATCH_TIMEOUT` | 3 s | A slower batch is rolled back, and MySQL's applier has no timeout. |
-| `MAX_RETRY_DELAY` | 300 s | A load with frequent XA or statement events runs on MySQL's applier, and pays for two changes in 5 minutes. |
+| The retry delay | 0.5 s, doubled by each short run | Each run discards the relay log. With the first limit of 300 s, a load with frequent XA would have received its whole backlog again every 5 minutes. |

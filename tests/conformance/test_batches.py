@@ -6,7 +6,7 @@ import pytest
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import ApplierMode
-from ackctl.engines.mysql.batches import events
+from ackctl.engines.mysql.batches import events, runner
 from ackctl.engines.mysql.batches.builder import BatchBuilder
 from ackctl.engines.mysql.batches.prefetch import Prefetcher
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
@@ -67,6 +67,14 @@ async def test_batches_of_an_encrypted_log_leave_no_clear_row_on_disk(mysql_clus
     assert (await replica.engine.read_status()).purged_set == expected_set
     assert await replica.execute_as_root("SELECT value FROM app.items") == CARD_NUMBER
     assert not find_files_with_text(tmp_path, CARD_NUMBER)
+
+
+@pytest.mark.parametrize(
+    ("previous_delay", "run_duration", "expected"),
+    [(256, 1.0, 512), (4096, 1.0, 8192), (4096, 6.0, 0.5), (1, None, 2), (256, None, 300), (512, None, 512)],
+)
+def test_retry_delay_is_unlimited_only_after_short_runs(previous_delay, run_duration, expected):
+    assert runner.compute_retry_delay(previous_delay, run_duration) == expected
 
 
 def split_events(log):

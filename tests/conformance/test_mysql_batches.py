@@ -45,7 +45,7 @@ UNBATCHABLE_SCRIPTS = {
 
 @pytest.fixture(autouse=True)
 def retry_at_once(monkeypatch):
-    monkeypatch.setattr(runner, "MAX_RETRY_DELAY", 0.0)
+    monkeypatch.setattr(runner, "MIN_RETRY_DELAY", 0.0)
 
 
 @pytest.fixture(params=["mysql-8.4", "mysql-9"])

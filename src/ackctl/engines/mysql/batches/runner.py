@@ -37,6 +37,7 @@ MIN_USEFUL_DURATION = 5.0
 """Seconds. A shorter run of batches gains less than its two changes of the applier cost."""
 MIN_RETRY_DELAY = 0.5
 MAX_RETRY_DELAY = 300.0
+"""Seconds. Failed starts of the worker, which change nothing on the server, raise the delay no further."""
 
 _PRECONDITION_QUERY = f"""
     SELECT @@server_uuid AS server_uuid, @@server_id AS server_id,
@@ -84,6 +85,13 @@ class _Run:
     """By the source's clock."""
 
 
+def compute_retry_delay(previous_delay: float, run_duration: float | None) -> float:
+    """Each run discards the relay log, which can hold hours, so short runs double the delay without limit."""
+    if run_duration is None:
+        return max(previous_delay, min(2 * previous_delay, MAX_RETRY_DELAY))
+    return MIN_RETRY_DELAY if run_duration >= MIN_USEFUL_DURATION else 2 * previous_delay
+
+
 async def finish_batches(session: Session) -> None:
     """Undo what a run of batches has changed, also one of an earlier agent. Its worker must be gone."""
     if thread_id := await session.read_value("SELECT IS_USED_LOCK(%s)", LOCK_NAME):
@@ -113,8 +121,8 @@ class BatchRunner:
             if time.monotonic() >= self._retry_at:
                 await self._start_worker(session)
         elif worker is None or (worker.report and worker.report.end_cause):
-            is_useful = self._run and time.monotonic() - self._run.started_at >= MIN_USEFUL_DURATION
-            self._retry_delay = MIN_RETRY_DELAY if is_useful else min(2 * self._retry_delay, MAX_RETRY_DELAY)
+            run_duration = time.monotonic() - self._run.started_at if self._run else None
+            self._retry_delay = compute_retry_delay(self._retry_delay, run_duration)
             cause = worker and worker.report and worker.report.end_cause
             structlog.get_logger().info("batches_ended", instance=self._context.instance, cause=cause)
             await self.resume_native_applier(session)
