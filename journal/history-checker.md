@@ -156,3 +156,8 @@ Every run passed. Four simulator runs or three MySQL runs shared an 8-core machi
 - Corrupted retained copies in the final runs. Only one foreign data directory occurred there, on the simulator. Earlier runs had a corrupted and a wiped one on MySQL.
 - The content of the simulator's preloaded data, a slow or stalled clone recipient, and the pacing of clones.
 - Draining by lag, holds, long transactions and DDL during a switchover, a tail with DDL or XA, upgrades, `release`, two histories and `--lost-host`.
+## A discarded relay log
+
+MySQL's samples are 50 ms apart, so an acker can receive, acknowledge and discard a write that no sample shows. The checker counts it as a holder of the writes that were
+in flight between the two samples around a discard, as it does around the end of a process. It still requires those writes on the final primary. The first version excused any instance whose set shrank, and had no
+test. A copy that applies batches discards its relay log without having acked, and so was counted too. The excuse now needs `rpl_semi_sync_replica_enabled` in one of the two samples.

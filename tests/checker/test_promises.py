@@ -252,14 +252,16 @@ def test_mysql_keeps_every_row(evidence: ClusterEvidence) -> None:
     assert get_kinds(evidence) == {"missing_value"}
 
 
-def sample_instance(name: str, samples: list[tuple[float, str, int]]) -> list[Incarnation]:
+def sample_instance(
+    name: str, samples: list[tuple[float, str, int]], is_acker: bool = False
+) -> list[Incarnation]:
     location = InstanceLocation(
         cluster="test", name=name, engine="mysql", address="", data_directory="", runtime_directory=""
     )
     sampler = MysqlSampler(location, absent_at=-math.inf)
     for time, held_set, ack_count in samples:
         state = REPLICA_STATE._replace(held_set=GtidSet.parse(held_set), ack_count=ack_count)
-        sampler.record_sample(name, state, time, time + 0.001)
+        sampler.record_sample(name, state, time, time + 0.001, is_acker=is_acker)
     return sampler.incarnations
 
 
@@ -283,6 +285,31 @@ def test_samples_prove_a_violation_or_report_none(
         incarnations=[
             *sample_instance("a", [(0, "", before), (2, "a:1", after)]),
             *sample_instance("b", replica_samples),
+        ],
+        final_states={"a": PRIMARY_STATE._replace(ack_count=1, connected_replica_count=1)},
+    )
+    assert get_kinds(evidence) == expected
+
+
+@pytest.mark.parametrize(
+    ("is_acker", "sampled_at", "discarded_at", "expected"),
+    [
+        pytest.param(True, 0.9, 1.5, set(), id="the discard may hide the write"),
+        pytest.param(False, 0.9, 1.5, {"under_replicated"}, id="the replica does not ack"),
+        pytest.param(True, 0.5, 0.9, {"under_replicated"}, id="the discard precedes the write"),
+        pytest.param(True, 1.2, 1.5, {"under_replicated"}, id="a sample after the write lacks it"),
+    ],
+)
+def test_discarded_relay_log_excuses_only_writes_that_an_acker_may_have_received_between_two_samples(
+    is_acker: bool, sampled_at: float, discarded_at: float, expected: set[str]
+) -> None:
+    samples = [(0, "", 0), (sampled_at, "x:1", 0), (discarded_at, "", 0), (1.8, "", 0), (2, "a:1", 0)]
+    evidence = ClusterEvidence(
+        history=create_history([Write(1, 1, 1.1, number=1, ack_count=UNREPORTED_ACK_COUNT)], MYSQL_LOAD),
+        declarations=[Declaration(0, 1, 1, 1)],
+        incarnations=[
+            *sample_instance("a", [(0, "", 1), (2, "a:1", 1)]),
+            *sample_instance("b", samples, is_acker),
         ],
         final_states={"a": PRIMARY_STATE._replace(ack_count=1, connected_replica_count=1)},
     )

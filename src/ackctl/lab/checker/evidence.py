@@ -67,7 +67,7 @@ class Incarnation:
     unobserved_interval: tuple[float, float] | None = None
     """From the last sample until the process was known to be gone. It may have received any write."""
     discard_intervals: list[tuple[float, float]] = field(default_factory=list)
-    """Between two samples it discarded received transactions, perhaps also some that neither shows."""
+    """Between two samples this acker discarded received transactions, perhaps some that neither shows."""
 
 
 class FinalState(NamedTuple):

@@ -26,6 +26,7 @@ SELECT @@server_uuid, @@read_only, @@offline_mode, @@rpl_semi_sync_source_wait_f
         WHERE VARIABLE_NAME = 'Rpl_semi_sync_source_status'),
     (SELECT COUNT(DISTINCT PROCESSLIST_USER) FROM performance_schema.threads
         WHERE PROCESSLIST_COMMAND LIKE 'Binlog Dump%'),
+    @@rpl_semi_sync_replica_enabled,
     CONCAT_WS(',', @@global.gtid_executed,
         (SELECT RECEIVED_TRANSACTION_SET FROM performance_schema.replication_connection_status LIMIT 1))
 """
@@ -63,6 +64,7 @@ class MysqlSampler:
         self._sampled_at = -math.inf
         self._state: FinalState | None = None
         self._held_set = EMPTY_GTID_SET
+        self._was_acker = False
 
     async def sample_forever(self) -> None:
         while True:
@@ -84,14 +86,18 @@ class MysqlSampler:
             await asyncio.sleep(SAMPLE_INTERVAL)
         return self._state
 
-    def record_sample(self, uuid: str, state: FinalState, started: float, finished: float) -> None:
+    def record_sample(
+        self, uuid: str, state: FinalState, started: float, finished: float, *, is_acker: bool = False
+    ) -> None:
         if not self.incarnations or self.incarnations[-1].uuid != uuid:
             self.incarnations.append(Incarnation(self._location.name, uuid, started_at=started))
             self._sampled_at, self._held_set = self._absent_at, EMPTY_GTID_SET
         incarnation = self.incarnations[-1]
         previous = self._state if incarnation.receipts else None
-        if previous and not previous.held_set <= state.held_set:
+        # A copy that applies batches discards its relay log too, but has acknowledged nothing.
+        if previous and (is_acker or self._was_acker) and not previous.held_set <= state.held_set:
             incarnation.discard_intervals.append((self._sampled_at, finished))
+        self._was_acker = is_acker
         new_set = state.held_set - self._held_set
         incarnation.receipts.extend(Receipt(self._sampled_at, *span) for span in new_set.iterate_intervals())
         changes = incarnation.ack_count_changes
@@ -108,7 +114,9 @@ class MysqlSampler:
                 async with connection.cursor() as cursor:
                     await cursor.execute(_SAMPLE_QUERY)
                     row = await cursor.fetchone()
-                uuid, is_read_only, is_offline, ack_count, is_semi_sync, replica_count, held_set = row
+                uuid, is_read_only, is_offline, ack_count, is_semi_sync, replica_count, is_acker, held_set = (
+                    row
+                )
                 state = FinalState(
                     is_primary=not is_read_only,
                     is_gate_open=not is_offline,
@@ -116,7 +124,7 @@ class MysqlSampler:
                     ack_count=ack_count if is_semi_sync else ASYNC,
                     held_set=GtidSet.parse(held_set),
                 )
-                self.record_sample(uuid, state, started, monotonic())
+                self.record_sample(uuid, state, started, monotonic(), is_acker=bool(is_acker))
                 await asyncio.sleep(SAMPLE_INTERVAL)
         finally:
             connection.close()
