@@ -26,3 +26,13 @@ since it would otherwise end the only controllers that can manage those agents.
 retried across the upgrade was refused as "a different request". Its idempotency key stores a digest of the encoded
 request, and requests had begun to omit default values. Accepting any request under an old key would answer a reused key
 wrongly, so the controller computes the old digest too, after a mismatch.
+
+## A resize that seemed blocked on a free slot
+
+One full run at 0.3.0 ended in "payments is blocked: no reachable host has a free slot". The first guesses were a lost `uncordon` and a cluster that
+is not woken by one, but the host is edited after a catch-up of the cache, and every change of a host wakes the waiting clusters. The test cordons a host on purpose, so
+that is the correct status until its `uncordon`, and every timeout before that prints it.
+
+With the statuses traced at 0.3.0, 2 of 4 runs on a loaded machine reproduced the failure. The test declared a rate for a clone of 60 s, and waited for a status with copied bytes.
+The old fleet was 0.2.0, which cloned without a relay, and the 76 MB were copied in 5 to 6 s. The status showed 0 bytes, and then either the whole size or, in the failures, no clone.
+The wait thus missed a transient state. In the passing runs the copy had also ended before the first agent was upgraded. Placement had no fault.

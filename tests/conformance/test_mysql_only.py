@@ -209,3 +209,12 @@ async def test_long_path_works_and_a_bad_option_is_named(mysql_cluster, tmp_path
     instance.engine = instance.engine_class(replace(instance.context, settings=settings))
     with pytest.raises(EngineError, match="unknown variable 'innodb_no_such_option=1'"):
         await instance.start_process()
+
+
+async def test_bad_option_that_a_recipient_omits_is_named_by_a_server_with_data(mysql_cluster):
+    (instance,) = await mysql_cluster.start_copies(1)
+    await instance.engine.stop()
+    settings = MysqlSettings({"no_such_option": "1"})
+    instance.engine = instance.engine_class(replace(instance.context, settings=settings))
+    with pytest.raises(EngineError, match="unknown variable 'no_such_option=1'"):
+        await instance.start_process()

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.lab.model import commands, database, faults, liveness, safety
 from ackctl.lab.model.execution import Execution, list_system_actions
+from ackctl.lab.model.random_search import PURGING_SEED_INTERVAL, RandomSchedule
 from ackctl.lab.model.state import CONFIGURATIONS_HELD, ISOLATED, ViolationError, copy_world
 from ackctl.protocol import steps
 from ackctl.protocol.planner import candidates, election
@@ -51,11 +52,22 @@ def test_election_prefers_the_candidate_whose_log_serves_the_lagging_replica(pur
     assert world.record.primary.instance == get_writable_primary(world) == expected
 
 
-def test_mutant_election_that_ignores_logs_promotes_the_purged_candidate():
+def test_mutant_election_that_ignores_logs_is_caught():
     world = fail_over_beside_a_purged_log("db-2")
-    with mock.patch.object(candidates, "can_replicate_from", return_value=True):
-        run_until(world, lambda: world.record.primary.instance != "db-1")
-    assert world.record.primary.instance == "db-2"
+    with (
+        mock.patch.object(candidates, "can_replicate_from", return_value=True),
+        pytest.raises(ViolationError, match="election: db-2 is promoted, although only db-3 has the log"),
+    ):
+        run_until_idle(world)
+
+
+def test_random_schedules_catch_the_election_that_ignores_logs():
+    """The search starts at a seed that has caught it."""
+    with pytest.raises(ViolationError, match=r"^election: "):
+        for seed in range(960, 20_000, PURGING_SEED_INTERVAL):
+            schedule = RandomSchedule(seed)
+            with mock.patch.object(candidates, "can_replicate_from", return_value=True):
+                schedule.run_schedule()
 
 
 @pytest.mark.parametrize(("purged_name", "expected"), [("db-2", "db-3"), ("db-3", "db-2")])

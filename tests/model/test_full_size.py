@@ -13,7 +13,11 @@ from tests.model.test_regressions import run_until
 
 
 @pytest.mark.parametrize("seed", [1517001868, 1517079864, 1801032225, 1884158257])
-def test_seed_that_has_failed(seed):
+@pytest.mark.parametrize("has_log_faults", [False, True])
+def test_seed_that_has_failed(seed, has_log_faults, monkeypatch):
+    """These seeds failed before any schedule had purges by an agent or damaged relay logs."""
+    for name in ("PURGING_SEED_INTERVAL", "RELAY_LOG_SEED_INTERVAL"):
+        monkeypatch.setattr(f"ackctl.lab.model.random_search.{name}", 1 if has_log_faults else seed + 1)
     trace, is_passed = replay_seed(seed)
     assert is_passed, "\n".join(trace)
 

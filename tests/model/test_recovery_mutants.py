@@ -60,7 +60,7 @@ def rule_r3_ignore_missing_hosts(original, recovery):
     return set()
 
 
-@register_mutant(rebuild._Recovery, "_restore_roles")
+@register_mutant(rebuild._Recovery, "_restore_roles", 534)
 def rule_r3_omit_unverified_ackers(original, *arguments):
     record = original(*arguments)
     durability = replace(record.durability, ack_set=record.durability.active_members, retiring=frozenset())

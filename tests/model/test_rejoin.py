@@ -195,18 +195,20 @@ def cut_after_accepted_data_loss(record, checkpoint):
     ],
 )
 @pytest.mark.parametrize(
-    ("check_step", "message"),
+    ("check_step", "decide_tail", "message"),
     [
-        (guard.check_step, "rule 15"),
-        (mock.Mock(), "cuts a committed transaction|reports the loss .* which no fault explains"),
+        (guard.check_step, tail.decide_tail, "rule 15"),
+        (mock.Mock(), tail.decide_tail, "reports the loss .* which no fault explains"),
+        (mock.Mock(), lambda *_: tail.TailDecision(None), "cuts a committed transaction"),
     ],
 )
 def test_mutant_of_the_order_is_refused_or_cuts_an_acknowledged_write(
-    mutant, fail_primary, check_step, message
+    mutant, fail_primary, check_step, decide_tail, message
 ):
     world = create_world_with_tail()
     with (
         mock.patch.object(promotion, "_order_tail_cut", mutant),
+        mock.patch.object(tail, "decide_tail", decide_tail),
         mock.patch.object(guard, "check_step", check_step),
         pytest.raises(ViolationError, match=message),
     ):

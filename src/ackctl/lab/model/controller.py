@@ -117,8 +117,11 @@ def run_planner(world: World, controller_index: int) -> planner.Progress | None:
     if progress.outcome.until is not None and progress.outcome.until <= now:
         raise ViolationError("liveness", f"the planner waits until {progress.outcome.until}, at now={now}")
     safety.record_reported_exposure(world, controller.observations)
+    record = world.record
     for step in progress.steps:
-        disk.check_step(world, step, progress.record, controller.observations, now)
+        disk.check_step(world, step, record, controller.observations, now)
+        if step is not progress.steps[-1]:
+            record = step.apply(record, now)
         if world.is_full_size:
             durations.check_step_keeps_work(step, controller.observations)
     if progress.steps:

@@ -16,7 +16,7 @@ from ackctl.protocol.log import purge, retention
 from ackctl.protocol.log.purge import LogFacts, LogHold, PurgeDecision
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
-from ackctl.protocol.steps import DeleteInstance, ReuseInstance, Step
+from ackctl.protocol.steps import DeleteInstance, Promote, ReuseInstance, Step
 from ackctl.protocol.view import ClusterView
 
 CAPACITY = 8 * 1000**4
@@ -127,19 +127,44 @@ def _check_purge(world: World, node: Node, transaction: int) -> None:
             raise ViolationError("purge", f"{node.name} purges {gtid_set}, which {name} has not applied")
 
 
+def _check_election(record: ClusterRecord, name: str, observations: dict[str, Observation]) -> None:
+    """No replica with the same transactions has a longer log that serves a further replica."""
+    reports = {
+        instance.name: report
+        for instance in record.instances.values()
+        if instance is not record.primary_instance and not (instance.is_defective or instance.is_removed)
+        if (report := observations.get(instance.name))
+        and report.confirmed_version == instance.configuration.version
+        and instance.configuration.incarnation == report.incarnation
+    }
+    if (elected := reports.get(name)) is None:
+        return
+    for other in reports.values():
+        if other.is_log_failed or other.is_applier_failed or not other.purged_set <= elected.purged_set:
+            continue
+        if not other.applied_set == other.held_set == elected.held_set:
+            continue
+        for replica in reports.values():
+            is_served = other.purged_set <= replica.held_set <= other.held_set
+            if is_served and not elected.purged_set <= replica.held_set:
+                raise ViolationError(
+                    "election",
+                    f"{name} is promoted, although only {other.instance} has the log for {replica.instance}",
+                )
+
+
 def check_step(
     world: World, step: Step, record: ClusterRecord, observations: dict[str, Observation], now: float
 ) -> None:
     """Only disk pressure shortens `removal_retention`, and no copy is started that cannot catch up.
 
-    `record` is the result of all steps of one decision, which can change the primary before or after `step`.
+    `record` is the one to which `step` applies. Earlier steps of the same decision can change the primary.
     """
-    if isinstance(step, ReuseInstance):
-        node = world.nodes[step.instance]
-        reports = [observations.get(item.primary.instance) for item in (world.record, record) if item.primary]
-        if not node.lost and all(
-            report and convert_to_transactions(world, report.purged_set) & ~node.held for report in reports
-        ):
+    if isinstance(step, Promote) and record.failover and not record.failover.target:
+        _check_election(record, step.member.instance, observations)
+    if isinstance(step, ReuseInstance) and record.primary:
+        report, node = observations.get(record.primary.instance), world.nodes[step.instance]
+        if report and not node.lost and convert_to_transactions(world, report.purged_set) & ~node.held:
             raise ViolationError("reuse", f"{node.name} is started, although its backlog is known as purged")
     if isinstance(step, DeleteInstance) and not world.nodes[step.instance].disk_pressure:
         instance = world.record.instances[step.instance]
