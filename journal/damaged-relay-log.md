@@ -33,3 +33,17 @@ its connection to the source is not repaired, since a failover may be about to r
 
 Each restart of the failed applier also restarts the receiver, which makes the lag unknown. The planner took that for no lag and restored the syncs, and relaxed them
 at the next report. It no longer relaxes a replica that has a problem. This cause was read from the code, and a planner test has that sequence.
+
+## The last copy
+
+21 of 300,000 model schedules lost every other copy, and `failover --accept-data-loss` then stayed at `candidate_cannot_apply`. The first answer was to
+have the operator, and the model's, run `RESET REPLICA`. That hid a product fault from the liveness check, and the reset erased the set that names the loss.
+
+| Option | Result |
+|---|---|
+| Order the fenced replica to discard, and elect again | Not built. The discard restarts the process, and meanwhile a worse copy could win. |
+| Discard under any primary role, since only a forced promotion has a backlog | Built first, and wrong. A recovery can continue a promotion that never took effect, of a member that has received acknowledged writes since. The model also failed over again at once, for a stuck backlog. |
+| Promote at the applied set, and name the backlog in the role (`abandoned_set`) | **Chosen.** The event names the loss, and the agent discards nothing beyond that set. The guard requires accepted data loss and a reported damage. |
+
+A damaged copy now also competes with what it has applied, where any working copy used to win. An applier that has failed on a statement still blocks, because a repair
+would save its backlog. On MySQL 8.4 the scenario lost 33 acknowledged writes, and the cluster became ready without a manual statement.

@@ -193,8 +193,19 @@ The first 5,000 schedules with the product's decisions about data had no violati
 |---|---|---|
 | A purge took a no-op that a replica had received but not applied. A power loss of that replica would then have cost a clone. | 40 | A replica's applied position omits such no-ops. Only schedules with the durations of 2 TB write no-ops. |
 | A deposed primary cut its tail, received it again from a second successor, and reported it as lost commits, which blocks the cluster | 5 | The storage engine's GTIDs are evidence only until the new incarnation is registered. |
-| `--accept-data-loss` could not promote the last copy, whose relay log was damaged | 21 | The operator first resets that replica, as the troubleshooting page now says. The planner cannot order the discard. More than K copies have failed. |
+| `--accept-data-loss` could not promote the last copy, whose relay log was damaged | 21 | At first the model's operator reset that replica. [The product now promotes it](damaged-relay-log.md#the-last-copy), and that step is gone. |
 | The invariant failed after a discard | 3 | Model: it replaced what an incarnation had received, instead of adding to it. |
 
 The next 300,000, with other seeds, had one violation, in the model's check. One decision ended a switchover and then reused a copy, and the check compared
 that copy with the old primary's purged log (seed 305717478). On 8-core virtual machines a schedule took 33 ms of CPU, 39 ms with the durations of 2 TB, and 29 ms with restores.
+
+## A review of the checks that had been relaxed
+
+| Change | Finding | Now |
+|---|---|---|
+| The reuse check accepted a copy that either primary of a decision could serve | Weaker: a copy that only the old primary could serve passed after a switchover. | Each step is checked against the record to which it applies. |
+| A raise of K did not await an older replica that the record called unhealthy | The check trusted the planner's own field. | The model must also have injected a fault into that instance. |
+| The guard counts an outpaced replica that has received the barrier | The model has no rates, so it never takes this branch, and its check was not relaxed for it. | Only `test_lag.py` covers it. |
+| Multiples of 5 and 7 became other schedules | No pinned regression seed is a multiple of 7, and 1801032225 is one of 5. Five mutants searched for 6 to 180 s. | Each regression seed runs with and without those faults. The mutants have new first seeds. |
+| A mutant of the tail order could end in either of two violations | `decide_tail` refused the cut in both cases, so no cut was shown any more. | Each layer is disabled in turn, with its exact message. |
+| The election that ignores logs broke no property | A handover to the longer log repairs its choice, so liveness holds. | A property: no replica with the same transactions has a longer log that serves a further replica. Seed 960 is the first to catch the mutant. |

@@ -39,6 +39,14 @@ CASES = {
         {"db-2": report_log(300, 200, is_applier_failed=True), "db-3": report_log(298)},
         "promote db-3 with accepted data loss: this loses at most 2 known transactions (new-db-1:299-300)",
     ),
+    "a damaged relay log has applied most": (
+        [],
+        {
+            "db-2": report_log(300, 295, is_applier_failed=True, is_relay_log_damaged=True),
+            "db-3": report_log(290),
+        },
+        "promote db-2 with accepted data loss: this loses at most 5 known transactions (new-db-1:296-300)",
+    ),
     "an acker is missing": (
         [],
         {"db-3": report_log(290)},

@@ -3,11 +3,12 @@
 from unittest import mock
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.lab.model import agent, controller, database, faults, liveness, relay_log
 from ackctl.lab.model.execution import Execution
-from ackctl.lab.model.state import ISOLATED, ViolationError
+from ackctl.lab.model.state import ISOLATED, ViolationError, convert_to_sparse_set
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.log import continuity
 from ackctl.protocol.reasons import FailoverUnsafe
@@ -159,3 +160,19 @@ def test_operator_can_promote_the_last_copy_although_its_relay_log_is_damaged():
     assert relay_log.damage_relay_log(world, "db-2")
     faults.destroy_host(world, "db-1")
     assert liveness.check_completion(Execution(world)) == "ready after accepted data loss"
+    assert world.record.primary.incarnation == "db-2-run1"
+
+
+def test_primary_role_discards_no_backlog_beyond_the_accepted_loss():
+    """A recovery can assign that role to a replica whose backlog has acknowledged writes."""
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    assert relay_log.damage_relay_log(world, "db-2")
+    node = world.nodes["db-2"]
+    backlog = convert_to_sparse_set(world, node.unreadable)
+    for abandoned_set in (UNSET, EMPTY_GTID_SET, backlog):
+        assert node.unreadable
+        role = replace(world.record.primary_role, abandoned_set=abandoned_set)
+        node.configuration = replace(node.configuration, role=role)
+        relay_log.repair_relay_log(world, node)
+    assert not node.unreadable and not node.continuity.has_loss

@@ -196,6 +196,13 @@ PROMOTION_REFUSALS = [
         [PROMOTE, configure_instance("db-1", role=ReplicaRole(draining=True))],
         FAILOVER,
     ),
+    Refusal("abandoned_set=other:1 needs accepted data loss", [configure_primary(abandoned_set=ERRANT_SET)]),
+    Refusal(
+        "needs accepted data loss and a damaged relay log",
+        [PROMOTE, configure_primary(abandoned_set=ERRANT_SET)],
+        FAILOVER,
+        {"db-2": {"is_relay_log_damaged": True}},
+    ),
     Refusal("db-2 is not fenced", [PROMOTE], FAILOVER[:2]),
     Refusal(
         "the lease of the old primary",

@@ -6,7 +6,7 @@ from asyncmy.errors import MySQLError
 from ackctl.engines.mysql.replica.damaged_relay_log import COPY_DIRECTORY_NAME
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
-from tests.support.scenario import assert_throughout
+from tests.support.scenario import CLUSTER, assert_throughout
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
@@ -16,29 +16,35 @@ READ_FAILURE_QUERY = (
 )
 
 
+def damage_backlog(scenario, name):
+    """Call while the controllers are paused. Return the damaged file once the applier has failed on it."""
+
+    def has_read_failure():
+        try:
+            return scenario.run_as_root(name, READ_FAILURE_QUERY)
+        except (OSError, MySQLError):
+            return False
+
+    with scenario.inject(faults.Pause(f"agent:{name}")):
+        scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
+        for _ in range(2):
+            scenario.run_as_root(name, "FLUSH LOCAL RELAY LOGS")
+            scenario.wait_for_writes()
+        damaged_path = sorted(scenario.fleet.get_instance(name).data_directory.glob("relay.0*"))[-2]
+        with damaged_path.open("r+b") as relay_log:
+            relay_log.seek(damaged_path.stat().st_size // 2)
+            relay_log.write(bytes(512))
+        scenario.inject(faults.PowerLoss(name)).heal()
+    wait_until(has_read_failure, "the applier to fail")
+    return damaged_path
+
+
 def test_only_acker_receives_a_damaged_relay_log_again_without_a_clone(start_scenario):
     with start_scenario(replicas=1, host_count=3) as scenario:
         (name,) = scenario.replicas
         data_directory = scenario.fleet.get_instance(name).data_directory
-
-        def has_read_failure():
-            try:
-                return scenario.run_as_root(name, READ_FAILURE_QUERY)
-            except (OSError, MySQLError):
-                return False
-
         with scenario.inject(faults.Pause("controllers")):
-            with scenario.inject(faults.Pause(f"agent:{name}")):
-                scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
-                for _ in range(2):
-                    scenario.run_as_root(name, "FLUSH LOCAL RELAY LOGS")
-                    scenario.wait_for_writes()
-                damaged_path = sorted(data_directory.glob("relay.0*"))[-2]
-                with damaged_path.open("r+b") as relay_log:
-                    relay_log.seek(damaged_path.stat().st_size // 2)
-                    relay_log.write(bytes(512))
-                scenario.inject(faults.PowerLoss(name)).heal()
-            wait_until(has_read_failure, "the applier to fail")
+            damaged_path = damage_backlog(scenario, name)
             # Without a source, the relay log can be the only copy of a write.
             assert_throughout(1, damaged_path.exists)
 
@@ -47,3 +53,22 @@ def test_only_acker_receives_a_damaged_relay_log_again_without_a_clone(start_sce
         scenario.wait_for_writes()
         wait_until(lambda: not (data_directory / COPY_DIRECTORY_NAME).exists(), "the deletion of the copies")
         assert not scenario.get_events("start_clone")
+
+
+def test_accepted_data_loss_promotes_the_last_copy_without_its_unreadable_backlog(start_scenario):
+    with start_scenario(replicas=1, host_count=3) as scenario:
+        (name,) = scenario.replicas
+        with scenario.inject(faults.Pause("controllers")):
+            damaged_path = damage_backlog(scenario, name)
+            scenario.experiment.checker.record_fault(CLUSTER, name, destroys_data=True)
+            scenario.inject(faults.Destroy(scenario.primary))
+        scenario.wait_for_status(lambda status: status.state == "blocked")
+        assert damaged_path.exists()
+
+        scenario.experiment.allows_loss = True
+        scenario.fleet.run_command("failover", CLUSTER, "--accept-data-loss", check=False)
+        (promotion,) = scenario.wait_for_events("promote_with_data_loss")
+        assert promotion.details["abandoned_set"] and "known transactions" in promotion.message
+        assert scenario.wait_until_ready().primary == name
+        scenario.wait_for_writes()
+        assert list(damaged_path.with_name(COPY_DIRECTORY_NAME).glob(f"*/{damaged_path.name}"))

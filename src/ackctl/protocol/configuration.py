@@ -115,6 +115,11 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """The one that this promotion has deposed. `Manifest.predecessors` has it too, for the retries."""
     no_op_set: GtidSet = EMPTY_GTID_SET
     """The agent commits an empty transaction for each of these GTIDs that the primary lacks."""
+    abandoned_set: GtidSet | UnsetType = UNSET
+    """The unreadable backlog whose loss an operator has accepted. The agent discards it."""
+
+    def abandons(self, backlog: GtidSet) -> bool:
+        return self.abandoned_set is not UNSET and backlog <= self.abandoned_set
 
 
 class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from ackctl.protocol.commit_statistics import CommitStatistics
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
@@ -175,6 +176,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The agent has drained the replica, by order or because it cannot bound the replica's lag."""
     is_applier_failed: bool = False
     """The applier has stopped with an error, or has work and has made no progress for several seconds."""
+    is_relay_log_damaged: bool = False
+    """The applier cannot read its backlog, and has skipped no transaction."""
     lag_seconds: float | None = None
     """The age of the oldest commit that is not applied. None without a connection to the source."""
     apply_rate: float = 0.0
@@ -202,6 +205,12 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
         """Return the long statement or the lock with which the applier is busy."""
         activity = self.activities.get(ActivityKind.APPLY)
         return activity.detail if activity and not self.is_applier_failed else None
+
+    def omit_unreadable_backlog(self) -> "Observation":
+        """Return the state in which a promotion with accepted data loss leaves the instance."""
+        if not self.is_relay_log_damaged:
+            return self
+        return replace(self, held_set=self.applied_set, is_applier_failed=False, is_relay_log_damaged=False)
 
     def is_stalled(self, kind: ActivityKind) -> bool:
         return kind in self.activities and self.activities[kind].state is ActivityState.STALLED

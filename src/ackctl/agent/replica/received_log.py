@@ -13,7 +13,7 @@ from ackctl.agent.storage.position_file import read_uptime
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import list_instance_files, load_layout
-from ackctl.protocol.configuration import Peer, ReplicaRole
+from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole, Role
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.continuity import (
     LogContinuity,
@@ -58,10 +58,10 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
         raise EngineError("the process was stopped, because it has discarded its relay log")
 
 
-def expect_relay_log_reset(instance: Instance, unapplied_set: GtidSet = EMPTY_GTID_SET) -> None:
+def expect_relay_log_reset(instance: Instance, role: Role, unapplied_set: GtidSet = EMPTY_GTID_SET) -> None:
     """Also call before a change of the role, in which the driver may discard a fully applied relay log."""
     if continuity := instance.position_file.current.continuity:
-        instance.position_file.save(continuity=expect_discard(continuity, unapplied_set))
+        instance.position_file.save(continuity=expect_discard(continuity, unapplied_set, role))
 
 
 async def _fetch_held_set(instance: Instance, source: Peer) -> GtidSet | None:
@@ -87,15 +87,20 @@ class RelayLogRepair:
         self._first_source_set: GtidSet | None = None
 
     def is_needed(self, status: EngineStatus) -> bool:
-        is_possible = not (self._has_attempted or self._instance.is_receiver_paused)
-        return is_possible and should_discard_relay_log(status, self._instance.configuration)
+        configuration = self._instance.configuration
+        can_receive = not (self._has_attempted or self._instance.is_receiver_paused)
+        is_possible = can_receive or isinstance(configuration.role, PrimaryRole)
+        return is_possible and should_discard_relay_log(status, configuration)
 
     async def discard_log(self, status: EngineStatus) -> None:
+        role = self._instance.configuration.role
+
         async def record_loss(lost_set: GtidSet) -> None:
-            expect_relay_log_reset(self._instance, lost_set)
+            expect_relay_log_reset(self._instance, role, lost_set)
 
         self._has_attempted = self._may_have_copies = True
-        self._instance.add_notice("relay_log_damaged", "its relay log is unreadable, and is received again")
+        action = "its promotion discards it" if isinstance(role, PrimaryRole) else "is received again"
+        self._instance.add_notice("relay_log_damaged", f"its relay log is unreadable, and {action}")
         await self._instance.engine.discard_relay_log(record_loss)
 
     async def track_losses(self, role: ReplicaRole, status: EngineStatus) -> None:

@@ -393,6 +393,7 @@ class IncarnationMonitor:
                 "is_source_connected": status.is_source_connected,
                 "is_applier_failed": (is_applier_stalled or is_applier_stopped)
                 and not self._repair.is_held(self._role),
+                "is_relay_log_damaged": status.is_relay_log_damaged,
                 "refuses_readers": self._replica_monitor.refuses_readers,
                 "lag_seconds": self._replica_monitor.get_lag(status),
             }

@@ -60,7 +60,7 @@ def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) 
 
 
 async def apply_role(instance: Instance, role: Role, status: EngineStatus) -> None:
-    expect_relay_log_reset(instance)
+    expect_relay_log_reset(instance, role)
     source_address = get_source_address(instance.host.settings, role)
     is_prepared = _get_demotion(instance) is not None
     transition = plan_transition(role, source_address, status, is_demotion_prepared=is_prepared)

@@ -215,6 +215,7 @@ def _copy_log(observed: Observation, modeled: Observation) -> Observation:
         continued_incarnations=observed.continued_incarnations,
         exposure=observed.exposure,
         is_applier_failed=observed.is_applier_failed,
+        is_relay_log_damaged=observed.is_relay_log_damaged,
         is_log_failed=observed.is_log_failed,
     )
 

@@ -392,6 +392,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         if source
         else None,
         is_applier_failed=database.is_applier_stalled(node) and not is_primary and node.held != node.applied,
+        is_relay_log_damaged=bool(node.unreadable),
         barrier_set=convert_to_gtid_set(origins, node.barrier) if node.barrier else None,
         connected_replicas=frozenset([replica.name for replica in replicas]),
         connected_acker_count=sum(map(database.is_acking, replicas)),

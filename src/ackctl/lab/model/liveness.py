@@ -3,7 +3,7 @@
 import functools
 
 from ackctl.config.spec import ClusterSpec
-from ackctl.lab.model import commands, controller, database, disk, faults, relay_log, restore
+from ackctl.lab.model import commands, controller, database, disk, faults, restore
 from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.lab.model.state import Controller, ViolationError, World, combine_writes, copy_world
 from ackctl.protocol.commands import create_record
@@ -83,7 +83,6 @@ def check_completion(execution: Execution) -> str:
     if _is_failover_blocked(world) and _has_lost_too_many_copies(world):
         if not _has_usable_copy(world):
             return "no usable copy"
-        execution.run_actions([(relay_log.reset_damaged_replica, (name,)) for name in world.nodes])
         execution.run_action((commands.order_failover, (True,)))
         run_until_idle(execution)
         ending = "ready after accepted data loss"

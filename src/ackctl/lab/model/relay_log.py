@@ -88,7 +88,8 @@ def repair_relay_log(world: World, node: Node) -> bool:
         is_source_connected=source is not None,
     )
     if continuity.should_discard_relay_log(status, node.configuration):
-        node.continuity = continuity.expect_discard(node.continuity, status.held_set - status.applied_set)
+        backlog = status.held_set - status.applied_set
+        node.continuity = continuity.expect_discard(node.continuity, backlog, node.configuration.role)
         _drop_backlog(node)
         return True
     return was_awaited or node.continuity != previous
@@ -127,13 +128,3 @@ def discard_relay_log(world: World, name: str) -> bool:
         node.is_discard_unobserved = True
         _drop_backlog(node)
     return bool(backlog)
-
-
-def reset_damaged_replica(world: World, name: str) -> bool:
-    """Follow docs/troubleshooting.md, before a failover that accepts the loss of the unreadable backlog."""
-    node = world.nodes[name]
-    if not (node.unreadable and database.is_running(node)):
-        return False
-    node.is_discard_unobserved = True
-    _drop_backlog(node)
-    return True

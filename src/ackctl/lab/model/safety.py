@@ -2,7 +2,15 @@
 
 from collections.abc import Mapping
 
-from ackctl.lab.model.state import Node, ViolationError, World, Write, combine_writes, get_gtid
+from ackctl.lab.model.state import (
+    Node,
+    ViolationError,
+    World,
+    Write,
+    combine_writes,
+    convert_to_transactions,
+    get_gtid,
+)
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, PrimaryRole, Version, WriteMode
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
@@ -133,6 +141,10 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     held = world.received[world.record.primary.incarnation]
     is_forced = previous_record.failover is not None and previous_record.failover.accepts_data_loss
     world.has_accepted_data_loss |= is_forced
+    if is_forced:
+        held &= ~world.nodes[world.record.primary.instance].lost | convert_to_transactions(
+            world, world.record.durability.checkpoint
+        )
     if previous_record.primary and world.nodes[previous_record.primary.instance].has_lease and not is_forced:
         raise ViolationError(
             "promise 6", f"{previous_record.primary.instance} still serves as its successor is promoted"
@@ -188,6 +200,7 @@ def _check_ack_count(world: World, previous_record: ClusterRecord) -> None:
     failed_count = sum(
         instance.added_generation <= previous_record.completed_generation
         and instance.unhealthy_since is not None
+        and world.nodes[instance.name].has_had_fault
         and instance.configuration.incarnation not in world.caught_up_incarnations
         and not (instance.is_removed or instance.replacement_cause)
         for instance in record.instances.values()

@@ -9,7 +9,7 @@ position reveals it, unless the snapshot is newer than that observation.
 from msgspec import Struct
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import Configuration, ReplicaRole, Role
+from ackctl.protocol.configuration import Configuration, PrimaryRole, ReplicaRole, Role
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -68,8 +68,15 @@ def update_continuity(continuity: LogContinuity, status: EngineStatus, now: floa
     )
 
 
-def expect_discard(continuity: LogContinuity, unapplied_set: GtidSet) -> LogContinuity:
-    """The agent itself discards the relay log, with the receiver stopped, so the loss is known."""
+def expect_discard(continuity: LogContinuity, unapplied_set: GtidSet, role: Role) -> LogContinuity:
+    """The agent itself discards the relay log, with the receiver stopped, so the loss is known.
+
+    A promotion has removed `unapplied_set` from the cluster's history, so a primary does not await it.
+    """
+    if isinstance(role, PrimaryRole):
+        return replace(
+            continuity, logged_set=continuity.logged_set - unapplied_set, relay_log_set=EMPTY_GTID_SET
+        )
     discarded_set = continuity.discarded_set | unapplied_set
     return replace(continuity, discarded_set=discarded_set, relay_log_set=EMPTY_GTID_SET)
 
@@ -96,11 +103,12 @@ def should_discard_relay_log(status: EngineStatus, configuration: Configuration)
 
     A replica that cannot reach it keeps its damaged relay log, whose set a failover may need as evidence.
     """
+    if not status.is_relay_log_damaged or configuration.incarnation != status.incarnation:
+        return False
+    if isinstance(configuration.role, PrimaryRole):
+        return configuration.role.abandons(status.held_set - status.applied_set)
     return (
-        status.is_relay_log_damaged
-        and isinstance(configuration.role, ReplicaRole)
-        and configuration.role.source is not None
-        and configuration.incarnation == status.incarnation
+        configuration.role.source is not None
         and (status.is_source_connected or status.source_address is None)
         and not configuration.is_held
     )

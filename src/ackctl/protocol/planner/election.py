@@ -1,5 +1,7 @@
 """Rule 9: which fenced instance becomes the primary. `candidates.py` ranks those that are safe."""
 
+from msgspec.structs import replace
+
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.candidates import choose_candidate
@@ -27,6 +29,10 @@ from ackctl.protocol.view import ClusterView
 def elect_primary(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Promote | Wait | Blocked:
     """Return the promotion that the evidence permits, or what it waits for."""
     return _Election(view, primary, failover).decide()
+
+
+def _can_work(instance: InstanceRecord, evidence: Observation) -> bool:
+    return not (instance.is_defective or evidence.is_applier_failed or evidence.is_log_failed)
 
 
 class _Election:
@@ -75,8 +81,7 @@ class _Election:
         return self.view.now >= self.failover.started_at + timeout
 
     def _is_working(self, instance: InstanceRecord) -> bool:
-        evidence = self.fenced[instance.name]
-        return not (instance.is_defective or evidence.is_applier_failed or evidence.is_log_failed)
+        return _can_work(instance, self.fenced[instance.name])
 
     def _get_required_set(self, instances: list[InstanceRecord]) -> GtidSet:
         required_set = self.durability.required_set
@@ -198,21 +203,26 @@ class _Election:
             )
         if not candidates:
             return None
+        observations = self.fenced
         if self._has_elapsed(TIMEOUTS.failover):
-            candidates = list(filter(self._is_working, candidates)) or candidates
+            observations = {name: item.omit_unreadable_backlog() for name, item in self.fenced.items()}
+            candidates = [
+                item for item in candidates if _can_work(item, observations[item.name])
+            ] or candidates
         # Here a shorter wait would lose more.
-        held_counts = {candidate.name: len(self.fenced[candidate.name].held_set) for candidate in candidates}
+        held_counts = {candidate.name: len(observations[candidate.name].held_set) for candidate in candidates}
         candidates = [item for item in candidates if held_counts[item.name] == max(held_counts.values())]
-        member, evidence = self._choose_candidate(candidates)
+        member, evidence = self._choose_candidate(candidates, observations)
         return self._await_apply(evidence) or self._bound_loss(member, evidence.held_set)
 
     def _bound_loss(self, member: Member, held_set: GtidSet) -> PromoteWithDataLoss:
         """With a quorum the bound is complete. Otherwise the logs that nobody has read can add to it."""
+        abandoned_set = self.fenced[member.instance].held_set - held_set
+        step = PromoteWithDataLoss(member, held_set, abandoned_set=abandoned_set)
         if (bound := self._find_acknowledged_bound()) is not None:
-            return PromoteWithDataLoss(member, held_set, lost_set=bound - held_set)
+            return replace(step, lost_set=bound - held_set)
         known_set = self._get_required_set([item for item in self.view.instances if item.name in self.fenced])
-        names = self._get_missing_instances()
-        return PromoteWithDataLoss(member, held_set, missing_instances=names, lost_set=known_set - held_set)
+        return replace(step, missing_instances=self._get_missing_instances(), lost_set=known_set - held_set)
 
     def _can_apply(self, instance: InstanceRecord, required_set: GtidSet) -> bool:
         evidence = self.fenced[instance.name]
@@ -220,12 +230,17 @@ class _Election:
             not (evidence.is_applier_failed or evidence.is_log_failed) and required_set <= evidence.held_set
         )
 
-    def _choose_candidate(self, candidates: list[InstanceRecord]) -> tuple[Member, Observation]:
+    def _choose_candidate(
+        self, candidates: list[InstanceRecord], observations: dict[str, Observation] | None = None
+    ) -> tuple[Member, Observation]:
+        observations = observations or self.fenced
         targets = [
             item for item in candidates if item.name == self.failover.target and self._is_working(item)
         ]
         elapsed = self.view.now - self.failover.started_at
-        evidence = self.fenced[choose_candidate(self.view, targets or candidates, self.fenced, elapsed).name]
+        evidence = observations[
+            choose_candidate(self.view, targets or candidates, observations, elapsed).name
+        ]
         return Member(evidence.instance, str(evidence.incarnation)), evidence
 
     def _await_apply(self, evidence: Observation) -> Wait | Blocked | None:

@@ -26,7 +26,7 @@ from ackctl.protocol.view import ClusterView
 def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Decisions:
     observation = view.primary_observation
     is_primary_healthy = observation is not None and not (
-        observation.is_log_failed or primary.is_defective or has_stuck_backlog(observation)
+        observation.is_log_failed or primary.is_defective or has_stuck_backlog(view, observation)
     )
     if is_primary_healthy and not (failover.is_ordered or failover.target):
         yield AbortFailover(primary.name, "the same incarnation is healthy again")

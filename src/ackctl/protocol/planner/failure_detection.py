@@ -16,7 +16,7 @@ DISK_RETURN_TIMEOUT = 300.0
 def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decision | None:
     """Return None while the primary is healthy."""
     if view.primary_observation and not primary.is_defective:
-        if has_stuck_backlog(view.primary_observation):
+        if has_stuck_backlog(view, view.primary_observation):
             return StartFailover(f"{primary.name} cannot apply the transactions that it has received")
         return _plan_log_failure(view, primary, view.primary_observation)
     observation = view.get_current_observation(primary)
@@ -45,9 +45,12 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
     return StartFailover(f"no agent has a session with {primary.name}", is_primary_running=True)
 
 
-def has_stuck_backlog(primary: Observation) -> bool:
+def has_stuck_backlog(view: ClusterView, primary: Observation) -> bool:
     """A recovery can continue a promotion that never took effect, of a member that has replicated since."""
-    return primary.is_applier_failed and primary.held_set != primary.applied_set
+    if not primary.is_applier_failed or primary.held_set == primary.applied_set:
+        return False
+    role = view.record.primary_role
+    return not (role and role.abandons(primary.held_set - primary.applied_set))
 
 
 def _has_received_from(replica: Observation, primary: InstanceRecord) -> bool:

@@ -208,9 +208,14 @@ class PromoteWithDataLoss(Promote, frozen=True):
 
     missing_instances: tuple[str, ...] = ()
     lost_set: GtidSet = EMPTY_GTID_SET
+    abandoned_set: GtidSet = EMPTY_GTID_SET
+    """The backlog that `member` cannot read from its damaged relay log."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return super().apply(replace(record, forced_epoch=record.version.epoch), now)
+        record = super().apply(replace(record, forced_epoch=record.version.epoch), now)
+        if self.abandoned_set:
+            record = record_updates.configure_primary(record, now, abandoned_set=self.abandoned_set)
+        return record
 
     def describe(self) -> str:
         lost_count = len(self.lost_set)

@@ -146,6 +146,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "is_donor": STEP,  # Policy
         "predecessor": STEP,  # Rule 13
         "no_op_set": STEP,  # Rule 2
+        "abandoned_set": STEP,  # Rule 9
         "passed_barrier": STEP,  # Rule 2
     },
     ReplicaRole: {

@@ -35,6 +35,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
     _check_write_start(view, after)
     _check_no_ops(view, after)
     _check_syncs(view, after)
+    _check_abandoned_set(view, after)
     if after.primary != before.primary:
         _check_promotion(view, after)
     else:
@@ -305,6 +306,22 @@ def _check_acks(view: ClusterEvidence, after: ClusterRecord) -> None:
         )
 
 
+def _get_abandoned_set(record: ClusterRecord) -> GtidSet:
+    return (record.primary_role and record.primary_role.abandoned_set) or EMPTY_GTID_SET
+
+
+def _check_abandoned_set(view: ClusterEvidence, after: ClusterRecord) -> None:
+    """Rule 9: only a promotion with accepted data loss discards a backlog, and only an unreadable one."""
+    before, abandoned_set = view.record, _get_abandoned_set(after)
+    if not abandoned_set or (after.primary == before.primary and abandoned_set == _get_abandoned_set(before)):
+        return
+    evidence = view.get_evidence(before.instances.get(after.primary.instance) if after.primary else None)
+    require(
+        before.failover and before.failover.accepts_data_loss and evidence and evidence.is_relay_log_damaged,
+        f"rule 9: abandoned_set={abandoned_set} needs accepted data loss and a damaged relay log",
+    )
+
+
 def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
     """Rules 9 and 11: the new primary holds every acknowledged write, and the old one commits no more."""
     before, durability = view.record, after.durability
@@ -312,8 +329,8 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
     evidence = view.get_evidence(candidate)
     if candidate is None or evidence is None or candidate.member != after.primary:
         raise UnsafeTransitionError(f"rule 2: primary={after.primary} has not confirmed its configuration")
-    name, held_set = candidate.name, evidence.held_set
     accepts_data_loss = before.failover and before.failover.accepts_data_loss
+    name, held_set = candidate.name, evidence.held_set - _get_abandoned_set(after)
     is_errant = candidate.is_defective or view.get_errant_set(evidence)
     require(
         accepts_data_loss or not is_errant or (before.failover and view.has_deposed_history(candidate)),
