@@ -57,11 +57,12 @@ async def test_acks_that_a_kill_has_blocked_are_reported(mysql_cluster):
 
     async def kill_acker():
         """Return whether the acks are blocked. A KILL between two TLS records has no such effect."""
-        async with connect_acker(*login) as thread_id:
+        # The ack receiver can read from the killed connection's descriptor after a new session has reused it.
+        async with primary.open_root_session() as session, connect_acker(*login) as thread_id:
             # The ack receiver adds a new acker only after its current poll, which this commit ends.
-            await primary.execute_as_root("REPLACE INTO app.items VALUES ('key', UUID())")
-            await primary.execute_as_root("KILL %s", thread_id)
-            while await read_thread_state(primary, thread_id):
+            await session.execute("REPLACE INTO app.items VALUES ('key', UUID())")
+            await session.execute("KILL %s", thread_id)
+            while await session.list_threads("id = %s", thread_id):
                 if (await primary.engine.read_status()).are_acks_blocked:
                     return True
         return False

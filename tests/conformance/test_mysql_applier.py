@@ -230,7 +230,9 @@ async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluste
         return has_log_threads, {os.sched_getscheduler(worker["id"]) for worker in workers}
 
     default_settings = await read_settings()
-    assert default_settings == (1, {os.SCHED_OTHER})
+    assert default_settings[1] == {os.SCHED_OTHER}
+    # MySQL 9 derives the default from the number of CPUs.
+    assert default_settings[0] or not (await replica.engine.read_status()).engine_version.startswith("8.")
     async with replica.open_root_session() as lock_holder:
         await lock_holder.execute("LOCK TABLES app.items READ LOCAL")
         assert await primary.write_row("first") and await primary.write_row("second")

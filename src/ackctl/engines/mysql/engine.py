@@ -166,7 +166,11 @@ class MysqlEngine(Engine):
                 session = await connector.open_session(ADMIN_USER)
             await session.kill_threads(await session.list_threads("user = %s", MARKER_USER))
             await session.end_threads(
-                await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
+                await session.list_threads(
+                    "user = %s AND id != CONNECTION_ID() AND NOT info <=> %s",
+                    ADMIN_USER,
+                    password_rotation.LOG_ROTATION_STATEMENT,
+                )
             )
             await cloned_keys.wait_for_checkpoint(session, self.context)
             if self.context.unsynced_marker_path.exists():

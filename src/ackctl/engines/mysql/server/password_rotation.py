@@ -1,6 +1,7 @@
 """Gives a running server the passwords and the certificate of the declared secrets."""
 
 import asyncio
+import contextlib
 import hashlib
 import time
 
@@ -11,13 +12,16 @@ from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection import secret_file
-from ackctl.engines.mysql.connection.credentials import ROOT_USER, derive_password
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
 from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 from ackctl.protocol.node.engine_status import EngineWarning
 
 RETRY_INTERVAL = 5.0
+LOG_ROTATION_TIMEOUT = 0.5
+LOG_ROTATION_STATEMENT = "FLUSH LOCAL BINARY LOGS"
+"""It waits for every commit that waits for acks, and KILL does not end it. Nothing may wait for its end."""
 
 _MAY_BE_OWN_ROOT = (
     f"(user, host) = ('{ROOT_USER}', 'localhost') AND user_attributes -> '$.Password_locking' IS NULL"
@@ -100,7 +104,7 @@ async def _update_server(
     await asyncio.to_thread(files.write_credential_files, context)
     await session.execute("ALTER INSTANCE RELOAD TLS")
     if secrets.connected_with != secrets.accepted[0]:
-        await _reconnect_replication(session, context)
+        await _reconnect_replication(session, connector, context)
         secrets = msgspec.structs.replace(secrets, connected_with=secrets.accepted[0])
         await asyncio.to_thread(secret_file.write_secrets, context, secrets)
     return True
@@ -114,7 +118,7 @@ async def _list_outdated_accounts(
     return [row for row in accounts if row["user"] != ROOT_USER or await connector.can_log_in(ROOT_USER)]
 
 
-async def _reconnect_replication(session: Session, context: InstanceContext) -> None:
+async def _reconnect_replication(session: Session, connector: Connector, context: InstanceContext) -> None:
     """A receiver reconnects with the password that it was started with."""
     channel = await replication.read_channel(session)
     if channel and channel["Replica_IO_Running"] != "No":
@@ -122,4 +126,12 @@ async def _reconnect_replication(session: Session, context: InstanceContext) -> 
         await replication.start_receiver(session, context)
     elif await session.read_value("SELECT NOT (@@global.read_only OR @@global.offline_mode)"):
         # Each replica is about to reconnect, and cannot ack while its dump thread scans the current file.
-        await session.execute("FLUSH LOCAL BINARY LOGS")
+        with contextlib.closing(await connector.open_session(ADMIN_USER)) as rotation_session:
+            await _rotate_log(rotation_session)
+
+
+async def _rotate_log(session: Session) -> None:
+    """After `LOG_ROTATION_TIMEOUT` the session is closed, and the server finishes the statement alone."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(LOG_ROTATION_TIMEOUT):
+            await session.execute(LOG_ROTATION_STATEMENT)
