@@ -1,6 +1,7 @@
 """What batches mean for other copies on both engines, and how they read MySQL's rows and encrypted logs."""
 
 import random
+from pathlib import Path
 
 import pytest
 
@@ -61,8 +62,14 @@ async def test_batches_of_an_encrypted_log_leave_no_clear_row_on_disk(mysql_clus
     await get_result(replica.engine.wait_for_exit())
     cloned_keys.add_master_keys(replica.context, cloned_keys.encode_master_keys(primary.context))
     await replica.start_process()
+    await replica.execute_as_root(
+        "SET GLOBAL general_log = ON, GLOBAL slow_query_log = ON, GLOBAL long_query_time = 0"
+    )
 
     expected_set = await apply_in_batches(primary, replica, CARD_NUMBER)
+    for variable in ("general_log_file", "slow_query_log_file"):
+        log = Path(await replica.execute_as_root(f"SELECT @@{variable}")).read_bytes()
+        assert b"SOURCE_DELAY" in log and b"BINLOG '" not in log, variable
     await replica.engine.set_skips_fsync(skips_fsync=False)
     assert (await replica.engine.read_status()).purged_set == expected_set
     assert await replica.execute_as_root("SELECT value FROM app.items") == CARD_NUMBER

@@ -15,7 +15,7 @@ from ackctl.engines.mysql.batches.builder import (
     BatchBuilder,
 )
 from ackctl.engines.mysql.batches.events import FORMAT_DESCRIPTION, TYPE_OFFSET, UnbatchableError
-from ackctl.engines.mysql.batches.messages import LOCK_NAME, Order, Report
+from ackctl.engines.mysql.batches.messages import DISABLE_QUERY_LOGS, LOCK_NAME, Order, Report
 from ackctl.engines.mysql.batches.pipeline import BatchPipeline
 from ackctl.engines.mysql.batches.prefetch import Prefetcher
 from ackctl.engines.mysql.batches.stream import open_stream
@@ -47,7 +47,9 @@ async def send_reports(pipeline: BatchPipeline) -> None:
 
 async def run_order(order: Order, may_write: asyncio.Event) -> None:
     async def open_session() -> Session:
-        return Session(await open_connection(Path(order.runtime_directory), ADMIN_USER, order.admin_password))
+        connection = await open_connection(Path(order.runtime_directory), ADMIN_USER, order.admin_password)
+        await (session := Session(connection)).execute(DISABLE_QUERY_LOGS)
+        return session
 
     session = await open_session()
     prefetcher = Prefetcher(await open_session(), open_session)
