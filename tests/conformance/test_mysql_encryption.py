@@ -140,3 +140,19 @@ def test_encrypted_logs_are_refused_with_a_keyring_that_cannot_be_read(mysqld_pa
     assert find_option_error(str(mysqld_path), options, ()) is None
     error = find_option_error(str(mysqld_path), options | {"early_plugin_load": "keyring_okv.so"}, ())
     assert "keys are in keyring_okv.so" in error
+
+
+@pytest.mark.parametrize("truncated_suffix", [".backup", ""])
+async def test_interrupted_write_of_the_keyring_loses_no_key(mysql_cluster, truncated_suffix):
+    """At its start, the component copies any backup file that is not empty over the keyring."""
+    primary = await start_encrypted_primary(mysql_cluster)
+    assert await primary.write_row("key", CARD_NUMBER)
+    await primary.engine.stop()
+    path = primary.context.keyring_path
+    content, expected_keys = path.read_bytes(), keyring_file.read_entries(path).keys()
+    path.with_name(f"{path.name}.backup").write_bytes(content)
+    path.with_name(path.name + truncated_suffix).write_bytes(content[: len(content) // 2])
+
+    await primary.start_process()
+    assert await primary.execute_as_root("SELECT value FROM app.items") == CARD_NUMBER
+    assert expected_keys <= keyring_file.read_entries(path).keys()

@@ -1,11 +1,12 @@
 """The data file of MySQL's component_keyring_file."""
 
+import contextlib
 import json
 from collections.abc import Mapping
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError
-from ackctl.transport.files import write_private_file
+from ackctl.transport.files import sync_directory, write_private_file
 
 Entries = dict[tuple[str, str], dict[str, object]]
 """The file's elements, by owner and key ID."""
@@ -20,10 +21,19 @@ def _parse_entries(content: bytes) -> Entries:
     return {(element["user"], element["data_id"]): element for element in elements}
 
 
+def _get_backup_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.backup")
+
+
+def _write_entries(path: Path, entries: Entries) -> None:
+    content = json.dumps({"version": "1.0", "elements": list(entries.values())})
+    write_private_file(path, content, is_durable=True)
+
+
 def read_entries(path: Path) -> Entries:
     """The server writes `path`.backup, then truncates and writes `path`, and then deletes the backup."""
     cause = None
-    for candidate in (path, path.with_name(f"{path.name}.backup"), path):
+    for candidate in (path, _get_backup_path(path), path):
         try:
             if entries := _parse_entries(candidate.read_bytes()):
                 return entries
@@ -39,8 +49,20 @@ def read_entries(path: Path) -> Entries:
 def add_entries(path: Path, entries: Mapping[tuple[str, str], dict[str, object]]) -> None:
     """Durably add the keys that `path` lacks. A server that has it open drops them at its next write."""
     if not entries.keys() <= (current := read_entries(path)).keys():
-        content = json.dumps({"version": "1.0", "elements": list({**entries, **current}.values())})
-        write_private_file(path, content, is_durable=True)
+        _write_entries(path, {**entries, **current})
+
+
+def merge_backup(path: Path) -> None:
+    """Call before each start, which would copy even an incomplete backup over `path`."""
+    if (backup_path := _get_backup_path(path)).exists():
+        entries: Entries = {}
+        for candidate in (path, backup_path):
+            with contextlib.suppress(FileNotFoundError, ValueError, KeyError, TypeError):
+                entries |= _parse_entries(candidate.read_bytes())
+        if entries:
+            _write_entries(path, entries)
+            backup_path.unlink()
+            sync_directory(path.parent)
 
 
 def read_key(path: Path, key_id: str) -> bytes:
