@@ -9,6 +9,7 @@ import signal
 import subprocess
 import threading
 from collections.abc import Iterator
+from itertools import islice
 from pathlib import Path
 
 import psutil
@@ -44,6 +45,9 @@ _STORAGE_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-\d+\] \[Inn
 _DATA_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[\w+\] \[MY-0(?:12226|12351)\] \[InnoDB\] (.*)")
 """A tablespace's master key or file is missing. The server starts, and serves its other tables."""
 _READY_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010931\]")
+_PATTERN_LITERALS = (b"[System] [MY-0", b"[MY-010119]", b"] [InnoDB] ")
+"""Each match contains one. A stuck ack receiver logs 60 MB/s, which is twice what the patterns can scan."""
+_SCAN_SIZE = 256 * 1024
 
 
 def resolve_program(mysqld_path: str) -> str:
@@ -171,8 +175,8 @@ class ServerProcess:
     def read_errors(self) -> str:
         """Return the first errors of the last run, which name the cause of a failed start."""
         with contextlib.suppress(FileNotFoundError), self._error_log_path.open(errors="replace") as error_log:
-            errors = [line.split("] ", 3)[-1].strip() for line in error_log if "[ERROR]" in line]
-            return f"{' '.join(map(redact_applier_error, errors[:3]))} (see {self._error_log_path})"
+            errors = (line.split("] ", 3)[-1].strip() for line in error_log if "[ERROR]" in line)
+            return f"{' '.join(map(redact_applier_error, islice(errors, 3)))} (see {self._error_log_path})"
         return "mysqld has not been started"
 
     async def wait_for_exit(self) -> None:
@@ -228,18 +232,24 @@ class ServerProcess:
 
     def _read_shutdown_flag(self) -> bool:
         with contextlib.suppress(FileNotFoundError), self._error_log_path.open("rb") as error_log:
-            if os.fstat(error_log.fileno()).st_size < self._error_log_offset:
+            if (size := os.fstat(error_log.fileno()).st_size) < self._error_log_offset:
                 self._error_log_offset = 0
             error_log.seek(self._error_log_offset)
-            new_text = error_log.read()
-            self._error_log_offset += new_text.rfind(b"\n") + 1
-            self._has_logged_shutdown |= _SHUTDOWN_PATTERN.search(new_text) is not None
-            if _ABORT_PATTERN.search(new_text):
-                self.guard.permit_shutdown()
-            self._is_ready |= _READY_PATTERN.search(new_text) is not None
-            if match := _DATA_ERROR_PATTERN.search(new_text):
-                self._data_error = f"a tablespace is unreadable: {match[1].decode(errors='replace')}"
-            if self._storage_error is None and (match := _STORAGE_ERROR_PATTERN.search(new_text)):
-                self._storage_error = match[1].decode(errors="replace")
+            while error_log.tell() < size and (text := error_log.read(_SCAN_SIZE) + error_log.readline()):
+                self._error_log_offset += text.rfind(b"\n") + 1
+                if any(literal in text for literal in _PATTERN_LITERALS):
+                    self._scan_messages(text)
+                if not text.endswith(b"\n"):
+                    break
         # The statement SHUTDOWN is logged before its signal is sent.
         return self._has_logged_shutdown and self.guard.read_guarded_pid() is None
+
+    def _scan_messages(self, text: bytes) -> None:
+        self._has_logged_shutdown |= _SHUTDOWN_PATTERN.search(text) is not None
+        if _ABORT_PATTERN.search(text):
+            self.guard.permit_shutdown()
+        self._is_ready |= _READY_PATTERN.search(text) is not None
+        if match := _DATA_ERROR_PATTERN.search(text):
+            self._data_error = f"a tablespace is unreadable: {match[1].decode(errors='replace')}"
+        if self._storage_error is None and (match := _STORAGE_ERROR_PATTERN.search(text)):
+            self._storage_error = match[1].decode(errors="replace")
