@@ -119,3 +119,22 @@ recipients' start. These were the others:
 | `BATCH_SIZE`, `MAX_TRANSACTION_SIZE` | 512 KiB, 4 MiB | They bound the worker's memory and a rollback, whatever the size of the data. |
 | `BATCH_TIMEOUT` | 3 s | A slower batch is rolled back, and MySQL's applier has no timeout. |
 | The retry delay | 0.5 s, doubled by each short run | Each run discards the relay log. With the first limit of 300 s, a load with frequent XA would have received its whole backlog again every 5 minutes. |
+
+## Checked against the source
+
+A model that had written none of it read `batches/` against 8.4.8: `mysql_client_binlog_statement`, `Rows_log_event::do_apply_event`, the filters for
+functional indexes and generated keys, the search for old dump threads, and `log_slow_applicable`. It did not read 9.x, the row lookups or the GTID table's
+compression. The experiments ran on 8.4.2 and 9.6.0.
+
+**Rows reached the general and slow logs.** Both held each `BINLOG` statement, also on an encrypted cluster. The marker tests missed it, because those logs
+were off and the rows are in base64. The worker's sessions now set `sql_log_off` and the largest `min_examined_row_limit`, which unlike `long_query_time`
+also covers `log_queries_not_using_indexes`.
+
+Suspicions that were wrong:
+
+- The binary client character set might change how a table's expressions are parsed when a batch opens it first. Non-ASCII names, generated columns,
+  defaults, checks and list partitions gave the same rows as the source and the native applier.
+- MySQL skips rows whose table ID has no map, without an error. Each statement carries the map of each of its rows.
+- A batch has no GTID event, so the source's version is undefined. The filter for functional indexes takes that for a current version, and the
+  differential test has such an index and a generated key.
+- The worker has its replica's `server_id`. A dump thread without a UUID replaces only another one without a UUID.

@@ -50,6 +50,14 @@ that rotation passed both phase changes. An agent of 0.3.0 cannot confirm a phas
 
 This mechanism replaced the switch from the stored replication passwords of 0.2.0, so a running fleet of that release upgrades through 0.3.0.
 
+## A rotation on a primary that lacks acks
+
+A reading against the 8.4.8 source (`MYSQL_BIN_LOG::new_file_impl`) found that a log rotation waits for all prepared transactions, and ignores KILL.
+The agent rotated on its control session. With a commit waiting for acks, it then could not admit the missing acker, so the stall was permanent (8.4.2).
+
+A check for waiting commits would leave a race. The rotation now has its own session, which is closed after 0.5 s, and a restarted agent does not wait for
+that thread. An acker can connect while the rotation holds the log's lock, on 8.4.2 and 9.6.0. Account statements and the TLS reload did not wait.
+
 ## Tests
 
 One test runs the commands of the guide on a simulated cluster whose machines have their own files, under writes and during a

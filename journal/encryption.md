@@ -23,6 +23,12 @@ A running server that shares a file may hold its key only in memory. The agent c
 with the file, and rotates the master key if one is missing, because that makes the server write all its keys. A server that
 was already stopped has lost the key. It is reported as failed, and counts in no proof.
 
+## An interrupted write of the keyring
+
+In 8.4.8 (`components/keyrings/common/data_file/`) the component writes a backup, rewrites the keyring, and deletes the backup. Its next start copies
+any backup that is not empty over the keyring, before it parses it. On 8.4.2, half a backup, as a power loss or a full disk can leave it, so destroyed
+an intact keyring. A complete one would drop the donor's keys that the agent had added. Before each start, the agent now merges the files that parse.
+
 ## A clone that crashes before its first checkpoint
 
 The cloned redo log can hold tablespace keys under the donor's master key. Only the first recovery skips those records, so a

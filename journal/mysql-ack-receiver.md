@@ -54,3 +54,24 @@ Not handled: by the source, a partition in the middle of one TLS record blocks t
   It now revokes first, and ends only the sessions that ack.
 - The agent closes the gate before it cuts off an acker. That disconnected any acker without `CONNECTION_ADMIN`, so the driver then found none and
   revoked nothing. The driver now reports such an acker until it has been denied.
+
+## Two hangs of the detector's test
+
+The test of the last row above once hung for 120 s, with a single read error in the log, at the moment when the test closed its connections.
+The 8.4.8 source of the reader, its socket listener, `vio_shutdown` and `THD::awake` was read again.
+
+**The reader can read another client's socket.** KILL closes the descriptor while the reader may be inside `SSL_read`, and the next connection
+reuses its number. The test opened a connection right after its KILL, and never reached its status read. 40 runs with the reader on a busy CPU did not
+show this. A preloaded library that delays the reader's `read` by 20 ms did, on 8.4.2:
+
+| The new session | Result |
+|---|---|
+| Sends a query | It lost its connection in 5 of 6 runs. In the other it hung, with the same single error in the log. |
+| Stays idle | The reader blocked on its Unix socket and a commit waited. The detector reported it at the sixth sample, 0.1 s apart, in 4 of 4 runs. |
+
+So that stall is detected. The original hang left no stack, so its cause is inferred from the log. The test now opens its session before the KILL.
+It also waits until the reader reads: without that, a run could need over 180 attempts.
+
+**The agent fell behind the error log.** One run of that experiment never ended, and wrote 19 GB of errors in 325 s (59 MB/s). Each status read
+scanned the new part with five regular expressions at 27 MB/s, on the event loop. So each read took longer than the last, and the detector needs four.
+A search for three literals now comes first, in blocks of 256 KiB: 700 MB/s on the same file.

@@ -127,6 +127,13 @@ counts a rule's matches, so an `IGNORE` rule without a match costs no copy. Any 
 - The donor's data depends on no content of an ACK but its stage and error code, so merged ACKs are valid for every recipient.
 - Recovery reads only the last log file, and only if it is marked as in use, as the cut assumes.
 
+A later reading of the changes of 0.4.0 had more wrong suspicions, each tried on 8.4.2 and 9.6.0:
+
+- A removed filter might get a new time when its channel is created again, and so cost a healthy copy. Three kinds of rules did not, after a restart of
+  the applier, `RESET REPLICA`, `RESET REPLICA ALL` and a restart of the server.
+- The drain still refuses a reader under a global `sql_mode` of `ANSI`, or of `NO_BACKSLASH_ESCAPES` with `PAD_CHAR_TO_FULL_LENGTH`.
+- `innodb_log_writer_threads = DEFAULT` restores the value that 9.6.0 computed at its start. Only a test had assumed that it is ON.
+
 ### Not fixed
 
 | Finding | Evidence |

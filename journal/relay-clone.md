@@ -153,6 +153,13 @@ now lasts until the throttle permits more. That changed the model's case from 1.
 - Only one member can be last. Of two slow senders one still leaves, if step 4 holds.
 - A slow member that step 4 keeps delays the others by more than 0.1 T.
 
+## Deltas during a migration
+
+An independent reading found that the offsets in `clone_stream.py` match `clone0desc.cc` of 8.4.8. It suspected that a renamed, dropped or sparse file would
+give a page the wrong path. That can only cost a lookup, because each omitted page is verified against a digest of the donor's bytes. A test swaps, drops,
+rebuilds and extends tables during a delta, with both kinds of compression, and the copy is equal on 8.4.2 and 9.6.0. Its first version failed on
+auto-increment values that the donor had only reserved in memory. InnoDB's handling of these statements during a clone was not read.
+
 ## The relay and 9.x, checked against the source
 
 A model that had written none of it read all of `agent/transfer/relay/`, the relay's agent code and the clone protocol in

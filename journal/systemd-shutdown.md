@@ -55,3 +55,6 @@ The units cover only a stop through systemd. A SIGTERM from elsewhere, during a 
 
 With the guard, one run each: 0 of 8 waiting commits succeeded after SIGTERM, and the partitioned primary lost none of 789 writes.
 The stop of a host now also flushes a replica that catches up without fsyncs. It rejoined in the run that used to wipe it.
+
+The guard suspends every signal of that thread. On 8.4.2 and 9.6.0, SIGHUP and SIGUSR1 therefore reopen no log, and they do not count as a request to stop.
+The manual names the statement for logrotate. A failed start also waits for that thread (`unireg_abort` in 8.4.8), which the agent already permits.

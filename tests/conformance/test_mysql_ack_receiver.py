@@ -9,6 +9,10 @@ from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, w
 pytestmark = pytest.mark.mysql
 
 ACKER = "test-9"
+IS_READING_QUERY = (
+    "SELECT LEFT(processlist_state, 7) = 'Reading' FROM performance_schema.threads "
+    "WHERE name = 'thread/semisync/Ack_receiver'"
+)
 
 
 async def allow_acker(primary, replica):
@@ -61,6 +65,7 @@ async def test_acks_that_a_kill_has_blocked_are_reported(mysql_cluster):
         async with primary.open_root_session() as session, connect_acker(*login) as thread_id:
             # The ack receiver adds a new acker only after its current poll, which this commit ends.
             await session.execute("REPLACE INTO app.items VALUES ('key', UUID())")
+            await wait_until(lambda: session.read_value(IS_READING_QUERY))
             await session.execute("KILL %s", thread_id)
             while await session.list_threads("id = %s", thread_id):
                 if (await primary.engine.read_status()).are_acks_blocked:
