@@ -21,7 +21,7 @@ BLOCK_DURATION = 0.02
 COMPRESSION_WINDOW = 2 * THREAD_COUNT
 DELTA_WINDOW = 48
 """Blocks between the donor and the link. The source holds them, and each member holds their basis pages."""
-MAX_DATA_RATE_FACTOR = 8
+MAX_DATA_RATE_FACTOR = 16
 """The donor is read at up to this multiple of the link's limit, so commit latency also bounds its disk."""
 READ_BURST_DURATION = 0.05
 FAILURES_PER_SKIP = 16

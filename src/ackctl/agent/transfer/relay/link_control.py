@@ -4,6 +4,7 @@ import math
 from collections import deque
 from typing import NamedTuple
 
+from ackctl.agent.transfer.relay.pacing import TIMER_RESOLUTION
 from ackctl.agent.transfer.relay.rate_law import RateLaw
 
 WINDOW_DURATION = 0.01
@@ -21,7 +22,10 @@ BACKLOG_MARGIN = 0.001
 """With less, a queue empties while the sender waits for its window, and so never shows."""
 NOISE_FACTOR = 24.0
 """Noise is the lower quartile of the changes between windows, which the clone's own queues hardly move."""
-MAX_NOISE_MARGIN = 0.002
+SHORT_PATH_NOISE_MARGIN = 0.002
+SHORT_PATH_TIME = 0.0005
+LONG_PATH_NOISE_MARGIN = 0.005
+"""The highest margins for noise. The round trips between idle virtual machines vary by up to 5 ms."""
 HISTORY_DURATION = 3.0
 """The base round-trip time is the lowest of this many seconds. The law empties its queue far sooner."""
 
@@ -36,7 +40,6 @@ class Delivery(NamedTuple):
 class Window(NamedTuple):
     ended_at: float
     round_trip_time: float
-    network_time: float
     change: float
 
 
@@ -45,7 +48,7 @@ class LinkController:
         self.law = RateLaw(START_RATE, MIN_RATE, RETRY_WINDOW_COUNT)
         self.threshold = math.inf
         """The round-trip time above which the link has a queue."""
-        self._windows = deque([Window(-math.inf, math.inf, 0.0, 0.0)])
+        self._windows = deque([Window(-math.inf, math.inf, 0.0)])
         self._round_trip_time = self._network_time = math.inf
         self._sample_count, self._sampled_at = 0, -math.inf
 
@@ -71,14 +74,15 @@ class LinkController:
         self._end_window(now)
 
     def _end_window(self, now: float) -> None:
-        windows, previous_time = self._windows, self._windows[-1].network_time
+        windows, previous_time = self._windows, self._windows[-1].round_trip_time
         while windows and windows[0].ended_at < now - HISTORY_DURATION:
             windows.popleft()
         base_time = min([self._round_trip_time, *(window.round_trip_time for window in windows)])
-        network_time = max(base_time, self._network_time)
-        change = abs(network_time - previous_time) if windows else 0.0
-        windows.append(Window(now, self._round_trip_time, network_time, change))
+        # Changes below the timer's resolution come from the sender's own sleeps.
+        change = abs(max(self._round_trip_time, TIMER_RESOLUTION) - max(previous_time, TIMER_RESOLUTION))
+        windows.append(Window(now, self._round_trip_time, change if windows else 0.0))
         noise = sorted(window.change for window in windows)[len(windows) // 4]
-        self.threshold = base_time + QUEUE_MARGIN + min(NOISE_FACTOR * noise, MAX_NOISE_MARGIN)
+        max_margin = LONG_PATH_NOISE_MARGIN if base_time > SHORT_PATH_TIME else SHORT_PATH_NOISE_MARGIN
+        self.threshold = base_time + QUEUE_MARGIN + min(NOISE_FACTOR * noise, max_margin)
         self._round_trip_time = self._network_time = math.inf
         self._sample_count = 0
