@@ -250,7 +250,7 @@ class Benchmark:
         return resize
 
     def wait_for_fault(self, resize: Resize, status: api.ClusterStatus) -> None:
-        """Hold the clone almost still until an attempt has failed. The resize's time includes the wait."""
+        """Hold the clone almost still until an instance fails. The resize's time includes the wait."""
         self.apply_spec(
             replicas=status.spec.replicas, ack_count=status.spec.ack_count, max_clone_rate=HELD_RATE
         )
@@ -261,9 +261,9 @@ class Benchmark:
 
         def has_failed() -> bool:
             resize.add_status(current := self.get_status(), time.monotonic() - resize.start)
-            return any(instance.error for instance in current.instances if instance.name in clone.chain)
+            return any(item.error or item.state not in ("serving", "cloning") for item in current.instances)
 
-        wait_until(has_failed, "a failed clone", OPERATION_TIMEOUT)
+        wait_until(has_failed, "a failed instance", OPERATION_TIMEOUT)
         self.apply_spec(replicas=status.spec.replicas, ack_count=status.spec.ack_count)
 
     def measure_round(self, rate: float, case: str) -> None:

@@ -84,3 +84,14 @@ def test_new_replica_that_reconnects_to_ack_degrades_the_cluster_only_with_an_er
     observations["db-4"] = replace(observations["db-4"], is_source_connected=False, error=error)
     state = get_cluster_state(record, observations, Wait(CatchingUp(("db-4",))))
     assert (state, get_instance_state(record, "db-4", observations)) == expected
+
+
+def test_recovered_copy_is_not_shown_as_cloning_until_the_record_has_its_data():
+    cluster = PlannedCluster()
+    instances = cluster.record.instances
+    record = replace(
+        cluster.record, instances=instances | {"db-2": replace(instances["db-2"], has_data=False)}
+    )
+    observations = cluster.get_observations()
+    observations["db-2"] = replace(observations["db-2"], incarnation="first")
+    assert get_instance_state(record, "db-2", observations) == "fenced"

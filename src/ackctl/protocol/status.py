@@ -107,7 +107,7 @@ def get_instance_state(
     if observation.state is InstanceState.DOWN:
         start = observation.activities.get(ActivityKind.START)
         return "recovering" if start and start.state is ActivityState.PROGRESSING else "down"
-    if not instance.has_data:
+    if not instance.has_data and observation.state is not InstanceState.RUNNING:
         return "cloning" if instance.clone_order else "provisioning"
     if observation.state is not InstanceState.RUNNING:
         return observation.state.value
