@@ -27,6 +27,12 @@ a stamp in every commit, which only MySQL could write.
 
 The stamp also covers the marker of unsynced writes: the marker is in the data directory, and no log from another moment starts with it.
 
+The first version reported an absent volume as `wiped`, like a mismatch, and the planner never takes that back. A review cut the power of all
+three hosts and mounted their log volumes after the agents had started. All copies were intact, but the cluster was still blocked after 180 s, with
+three `wiped` instances. An absent volume now makes the instance `down`, and the stamps decide when it returns. The same holds for the linked data
+directory of an adopted server. A real loss now costs what a lost host does: `replace_after`, and a restarted primary does not resume
+without that acker. Taking `wiped` back on a return would avoid that, but would let a primary resume while the only other holder of a write is merely unmounted.
+
 ## Paths
 
 The layout is stored once, at the initialization, and a changed option applies only to new instances. Moving the files at a restart

@@ -86,6 +86,26 @@ def test_existing_directory_never_becomes_an_instances_own(tmp_path):
     assert not load_layout(directory.with_name("run")).directories
 
 
+def test_only_absent_files_on_another_volume_may_be_unmounted(tmp_path, context):
+    log_directory = load_layout(context.runtime_directory).directories[0]
+    assert not log_volumes.may_be_unmounted(context)
+    log_directory.rename(tmp_path / "detached")
+    assert log_volumes.may_be_unmounted(context)
+    log_directory.mkdir()
+    assert not log_volumes.may_be_unmounted(context)
+    (tmp_path / "detached").replace(log_directory)
+
+    (context.data_directory / DATA_STAMP_NAME).write_text("other")
+    assert not log_volumes.may_be_unmounted(context)
+    shutil.rmtree(context.data_directory)
+    assert not log_volumes.may_be_unmounted(context)
+
+    context.data_directory.symlink_to(tmp_path / "imported")
+    assert log_volumes.may_be_unmounted(context)
+    (tmp_path / "imported").mkdir()
+    assert log_volumes.may_be_unmounted(context)
+
+
 def test_data_without_its_layout_is_no_copy(context):
     log_volumes.get_layout_path(context.runtime_directory).unlink()
     assert "does not name" in find_volume_error(context)

@@ -144,10 +144,15 @@ def test_only_acker_with_one_bad_volume_is_no_copy(volume, start_scenario, tmp_p
             status = scenario.wait_for_status(lambda status: status.state == "blocked")
             assert status.reason_code == "failover_unsafe"
             assert scenario.fleet.get_instance(acker).find_process() is None
+            if fault == "unmounted":
+                # It may hold writes that the restarted primary lacks, so that one does not resume without it.
+                (volume / "detached").rename(directory)
 
 
 def test_primary_that_loses_its_log_volume_is_replaced(volume, start_scenario):
-    with start_scenario(host_count=4, mysql={"options": create_options(volume)}) as scenario:
+    with start_scenario(
+        host_count=4, replace_after="10s", mysql={"options": create_options(volume)}
+    ) as scenario:
         get_log_directory(scenario, scenario.primary).rename(volume / "detached")
         scenario.wait_for_status(
             lambda status: (
@@ -157,6 +162,28 @@ def test_primary_that_loses_its_log_volume_is_replaced(volume, start_scenario):
         )
         scenario.wait_for_writes()
         assert any((volume / "detached").glob("mysql-bin.0*"))
+
+
+def test_cluster_resumes_when_its_log_volumes_are_mounted_late(volume, start_scenario):
+    with start_scenario(host_count=3, mysql={"options": create_options(volume)}) as scenario:
+        directories = {
+            name: get_log_directory(scenario, name) for name in (scenario.primary, *scenario.replicas)
+        }
+        with contextlib.ExitStack() as outages:
+            for name in directories:
+                outages.enter_context(scenario.inject(faults.Kill(f"host:{name}")))
+            for name, directory in directories.items():
+                directory.rename(volume / name)
+        for name in directories:
+            wait_for_error(scenario, name, "is mounted")
+        scenario.wait_for_status(lambda status: status.state == "blocked")
+        assert not scenario.get_events("schedule_replacement")
+
+        for name, directory in directories.items():
+            (volume / name).rename(directory)
+        scenario.wait_until_ready()
+        scenario.wait_for_writes()
+        assert not scenario.get_events("start_clone")
 
 
 def test_copied_log_volume_ends_the_continuity(volume, start_scenario):

@@ -92,6 +92,17 @@ def find_volume_error(context: InstanceContext) -> str | None:
     return None
 
 
+def may_be_unmounted(context: InstanceContext) -> bool:
+    """Return whether only files on another volume are absent. They can return intact, and the stamps tell."""
+    data_directory = context.data_directory
+    if data_directory.is_symlink() and not any(data_directory.glob("*")):
+        return True
+    layout = load_layout(context.runtime_directory)
+    # An owned directory is on its volume, while that of an imported server can be the mount point.
+    paths = layout.owned_directories or list_instance_files(context, layout, DATA_STAMP_NAME)
+    return bool(_read_stamps(data_directory / DATA_STAMP_NAME)) and not all(map(os.path.exists, paths))
+
+
 def write_stamps(context: InstanceContext, layout: LogLayout) -> None:
     """The data directory accepts both values until every log has the new one, so any step may be the last."""
     data_path = context.data_directory / DATA_STAMP_NAME

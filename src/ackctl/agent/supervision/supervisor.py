@@ -16,7 +16,7 @@ from ackctl.agent.supervision.provisioning import provision_instance
 from ackctl.agent.takeover.release import observe_released_instance
 from ackctl.agent.timing import Backoff
 from ackctl.agent.transfer.donor_keys import fetch_donor_keys
-from ackctl.engines.log_volumes import find_volume_error, load_layout
+from ackctl.engines.log_volumes import find_volume_error, load_layout, may_be_unmounted
 from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
@@ -87,7 +87,9 @@ class Supervisor:
             await instance.stop_process()
             context = instance.engine.context
             error = find_volume_error(context) or f"data_directory={context.data_directory} has no data"
-            instance.publish_observation(InstanceState.WIPED, error=error)
+            # `WIPED` discards the copy for good, and after a power loss every host can mount a volume late.
+            state = InstanceState.DOWN if may_be_unmounted(context) else InstanceState.WIPED
+            instance.publish_observation(state, error=error)
             await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
         elif instance.clone_defect:
             await instance.stop_process()
