@@ -7,8 +7,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.lab.model import agent, controller, database, faults, liveness, relay_log
-from ackctl.lab.model.execution import Execution
-from ackctl.lab.model.state import ISOLATED, ViolationError, convert_to_sparse_set
+from ackctl.lab.model.execution import Execution, list_system_actions
+from ackctl.lab.model.state import APPLIER_STALLED, ISOLATED, ViolationError, convert_to_sparse_set
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.log import continuity
 from ackctl.protocol.reasons import FailoverUnsafe
@@ -161,6 +161,23 @@ def test_operator_can_promote_the_last_copy_although_its_relay_log_is_damaged():
     faults.destroy_host(world, "db-1")
     assert liveness.check_completion(Execution(world)) == "ready after accepted data loss"
     assert world.record.primary.incarnation == "db-2-run1"
+
+
+@pytest.mark.parametrize("has_write", [False, True])
+def test_no_op_in_the_damaged_relay_log_of_a_successor_is_discarded_too(has_write):
+    world = liveness.create_ready_world(2, 1, 1)
+    faults.add_condition(world, "db-2", APPLIER_STALLED)
+    assert faults.write_no_op(world, "db-3")
+    while Execution(world).run_actions(list_system_actions(world)):
+        pass
+    node, no_op = world.nodes["db-2"], world.nodes["db-3"].no_ops
+    faults.heal_node(world, "db-2")
+    if has_write:
+        commit_write(world, "db-2")
+    assert relay_log.damage_relay_log(world, "db-2") and no_op & node.unreadable
+    for name in ("db-1", "db-3"):
+        faults.destroy_host(world, name)
+    assert liveness.check_completion(Execution(world)) == "ready after accepted data loss"
 
 
 def test_primary_role_discards_no_backlog_beyond_the_accepted_loss():

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines import log_volumes
 from ackctl.engines.interface import EngineError, InstanceContext
@@ -11,6 +12,7 @@ from ackctl.engines.log_volumes import DATA_STAMP_NAME, find_volume_error, load_
 from ackctl.engines.mysql.configuration.files import get_log_paths
 from ackctl.engines.mysql.configuration.options import validate_mysql_options
 from ackctl.engines.mysql.server.log_directories import create_log_directories
+from tests.support.fleet_files import format_fleet_file
 
 
 def create_instance(tmp_path, name="pay-1", **options):
@@ -57,6 +59,16 @@ def context(tmp_path):
 def test_bad_log_path_is_rejected(value):
     with pytest.raises(ValueError, match="log_bin"):
         validate_mysql_options({"log-bin": value})
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("binlog_encryption", "ON"), ("log_bin", "../logs/binlog"), ("innodb_log_group_home_dir", "../logs")],
+)
+def test_fleet_file_may_encrypt_the_logs_and_move_them(name, value):
+    text = format_fleet_file(engine="mysql", mysql={"options": {name: value}})
+    (spec,) = parse_fleet_file(text.encode()).clusters.values()
+    assert spec.mysql.get_server_options()[name] == value
 
 
 def test_base_name_without_a_directory_stays_in_the_data_directory(tmp_path):

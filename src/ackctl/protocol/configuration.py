@@ -119,7 +119,8 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """The unreadable backlog whose loss an operator has accepted. The agent discards it."""
 
     def abandons(self, backlog: GtidSet) -> bool:
-        return self.abandoned_set is not UNSET and backlog <= self.abandoned_set
+        """The planner's sets omit no-ops, which the primary commits again."""
+        return backlog <= (self.abandoned_set or EMPTY_GTID_SET) | self.no_op_set
 
 
 class ReplicaRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
