@@ -47,3 +47,6 @@ have the operator, and the model's, run `RESET REPLICA`. That hid a product faul
 
 A damaged copy now also competes with what it has applied, where any working copy used to win. An applier that has failed on a statement still blocks, because a repair
 would save its backlog. On MySQL 8.4 the scenario lost 33 acknowledged writes, and the cluster became ready without a manual statement.
+
+24,000 schedules then found a fault in that fix (seed 1400026859). The planner's sets omit no-ops, so a backlog with one exceeded `abandoned_set`, and the agent
+never discarded it. The role's `no_op_set` now counts too. On MySQL a backlog with a gap or from two origins is not reported as damaged, and still needs the manual reset.

@@ -97,3 +97,6 @@ A model read the first lines of each hunk that removes test code or adds a wait,
 | Features | Fault | Change |
 |---|---|---|
 | Continuous logs, ordered failover | One acker lost its last writes unnoticed, and `failover` promoted it although the fenced primary held them. That loses a write after K failures. | A working primary is part of a quorum of restarted ackers. |
+
+A second model compared the restored scenarios with their originals, and found the same faults, workloads and limits. With paused controllers, 0.3.0 promotes nothing
+past a stalled applier on either engine. Without `needs_restart`, the variant with a paused primary promotes the wrong replica. The checker's interval now [needs an acker](history-checker.md#a-discarded-relay-log).

@@ -209,3 +209,6 @@ that copy with the old primary's purged log (seed 305717478). On 8-core virtual 
 | Multiples of 5 and 7 became other schedules | No pinned regression seed is a multiple of 7, and 1801032225 is one of 5. Five mutants searched for 6 to 180 s. | Each regression seed runs with and without those faults. The mutants have new first seeds. |
 | A mutant of the tail order could end in either of two violations | `decide_tail` refused the cut in both cases, so no cut was shown any more. | Each layer is disabled in turn, with its exact message. |
 | The election that ignores logs broke no property | A handover to the longer log repairs its choice, so liveness holds. | A property: no replica with the same transactions has a longer log that serves a further replica. Seed 960 is the first to catch the mutant. |
+
+One check was relaxed in that review. Seed 1500009545 purged the log of a replica whose applier had failed for `replace_after` and that no longer acked, which is intended. A second
+fault had reset its `unhealthy_since`, so the check took it for a member. It now excuses a replica that is being replaced as lost, does not ack, and has a stalled applier in the model.

@@ -58,3 +58,8 @@ The stop of a host now also flushes a replica that catches up without fsyncs. It
 
 The guard suspends every signal of that thread. On 8.4.2 and 9.6.0, SIGHUP and SIGUSR1 therefore reopen no log, and they do not count as a request to stop.
 The manual names the statement for logrotate. A failed start also waits for that thread (`unireg_abort` in 8.4.8), which the agent already permits.
+
+## The scenario passed without the guard
+
+With a guard that permits every shutdown, the scenario that sends SIGTERM to an isolated primary still had no false success. MySQL gives its client threads about 2 s before it
+ends the dump threads, and the agent's lease closes the gate after 1.75 s. The original reproduction had terminated the agent too. The scenario now has that variant, in which the mutant reports success.

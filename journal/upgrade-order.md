@@ -36,3 +36,5 @@ that is the correct status until its `uncordon`, and every timeout before that p
 With the statuses traced at 0.3.0, 2 of 4 runs on a loaded machine reproduced the failure. The test declared a rate for a clone of 60 s, and waited for a status with copied bytes.
 The old fleet was 0.2.0, which cloned without a relay, and the 76 MB were copied in 5 to 6 s. The status showed 0 bytes, and then either the whole size or, in the failures, no clone.
 The wait thus missed a transient state. In the passing runs the copy had also ended before the first agent was upgraded. Placement had no fault.
+
+The test is unchanged. Its old fleet is now 0.3.0, whose relay enforces the rate: in a traced run the copy advanced by about 1 MiB/s throughout the upgrade.

@@ -146,6 +146,10 @@ def test_random_schedules_catch_the_mutant(owner, name, mutant, property_name):
             RandomSchedule(seed).run_schedule()
 
 
+def test_lost_applier_holds_no_log_although_a_second_fault_restarts_its_timeout():
+    assert RandomSchedule(1500009545).run_schedule() == "ready"
+
+
 def test_no_op_that_a_replica_has_received_and_not_applied_is_not_released():
     world = create_purging_world()
     faults.add_condition(world, "db-3", APPLIER_STALLED)

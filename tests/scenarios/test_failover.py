@@ -3,6 +3,8 @@
 from base64 import b64encode
 from pathlib import Path
 
+import pytest
+
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.gtid import GtidSet
@@ -123,13 +125,17 @@ def test_18_killed_primary_resumes_without_a_clone(start_scenario):
         assert not scenario.get_events("start_clone")
 
 
-def test_sigterm_to_an_isolated_primary_reports_no_success(start_scenario):
+@pytest.mark.parametrize("target_prefix", ["", "host:"], ids=["server", "host"])
+def test_sigterm_to_an_isolated_primary_reports_no_success(start_scenario, target_prefix):
+    """An agent that survives can close the gate before MySQL's shutdown releases the commits."""
     with start_scenario(commit_timeout="60s") as scenario:
         with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
             write = scenario.start_write(scenario.primary)
             assert_throughout(0.5, lambda: not write.done())
-            with scenario.inject(faults.Partition(scenario.primary)):
-                scenario.inject(faults.Terminate(scenario.primary))
+            with (
+                scenario.inject(faults.Partition(scenario.primary)),
+                scenario.inject(faults.Terminate(target_prefix + scenario.primary)),
+            ):
                 [promotion] = scenario.wait_for_events("promote")
             assert write.result() != SUCCESS
             assert promotion.details["member"][0] != scenario.primary

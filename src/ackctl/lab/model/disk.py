@@ -15,7 +15,7 @@ from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk, InstanceDis
 from ackctl.protocol.log import purge, retention
 from ackctl.protocol.log.purge import LogFacts, LogHold, PurgeDecision
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, ReplacementCause
 from ackctl.protocol.steps import DeleteInstance, Promote, ReuseInstance, Step
 from ackctl.protocol.view import ClusterView
 
@@ -43,7 +43,7 @@ def send_log_hold(world: World, name: str, controller_index: int) -> bool:
     view = ClusterView(world.record, controller.observations, world.now + controller.clock_offset)
     if (hold := retention.create_log_hold(view, instance, usage)) is None:
         return False
-    world.has_ended_hold |= any(_may_lose_hold(view, member) for member in view.instances)
+    world.has_ended_hold |= any(_may_lose_hold(world, view, member) for member in view.instances)
     return deliver_log_hold(world, hold)
 
 
@@ -102,9 +102,15 @@ def apply_in_batches(world: World, name: str) -> bool:
     return True
 
 
-def _may_lose_hold(view: ClusterView, instance: InstanceRecord) -> bool:
+def _may_lose_hold(world: World, view: ClusterView, instance: InstanceRecord) -> bool:
     since = instance.unhealthy_since
     is_lost = since is not None and view.now - since >= view.record.spec.replace_after
+    # A second fault can reset `unhealthy_since` of a replica whose applier has failed for that long.
+    is_lost |= (
+        instance.detected_cause is ReplacementCause.LOST
+        and database.is_applier_stalled(world.nodes[instance.name])
+        and not view.is_acker(instance)
+    )
     return (
         is_lost or instance.is_defective or (instance.is_leaving and instance.name not in view.observations)
     )
