@@ -18,6 +18,7 @@ from pathlib import Path
 import psutil
 
 from ackctl.agent.transfer import relay_process
+from ackctl.agent.transfer.relay import fork_server
 from ackctl.agent.transfer.relay.messages import RelayUpdate
 from ackctl.agent.transfer.relay_process import RelayProcess
 from ackctl.config.spec import MysqlSettings
@@ -86,12 +87,13 @@ async def fill_donor(donor: Member, database_count: int, directory: Path) -> Non
 class UsageMeter:
     def __init__(self, relay: RelayProcess) -> None:
         self.cpu_seconds = self.peak_size = 0.0
-        self._process = relay.find_process()
+        self._relay = relay
 
     def sample_usage(self) -> None:
         with contextlib.suppress(psutil.Error):
-            self.cpu_seconds = sum(self._process.cpu_times()[:2])
-            self.peak_size = max(self.peak_size, self._process.memory_info().rss)
+            if process := self._relay.find_process():
+                self.cpu_seconds = sum(process.cpu_times()[:2])
+                self.peak_size = max(self.peak_size, process.memory_info().rss)
 
 
 async def measure_copy(
@@ -182,7 +184,11 @@ def main() -> int:
     arguments = parser.parse_args()
     if arguments.release:
         environment = ("/usr/bin/env", f"PYTHONPATH={arguments.release.resolve()}")
-        relay_process.RELAY_COMMAND = (*environment, *relay_process.RELAY_COMMAND)
+        script = (
+            "import runpy; from ackctl.agent.transfer.relay.__main__ import run_relay; "
+            f"runpy.run_path({fork_server.__file__!r})['serve_requests'](run_relay)"
+        )
+        relay_process.RELAY_COMMAND = (*environment, sys.executable, "-c", script)
     return 0 if asyncio.run(run_cases(arguments)) else 1
 
 

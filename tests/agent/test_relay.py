@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.transfer.bases import BasisStore
 from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, Subscription, send_message
-from ackctl.agent.transfer.relay_process import list_relays
+from ackctl.agent.transfer.relay_process import RelayProcess, list_relays
 from ackctl.protocol.configuration import ChainMember, CloneChain
 from ackctl.protocol.observation import InstanceState
 from ackctl.sim.files import BULK_FILE
@@ -85,6 +85,33 @@ async def test_every_thread_of_a_relay_ranks_below_the_primary(agent):
         for thread in get_relays(agent, name)[0].find_process().threads():
             assert psutil.Process(thread.id).nice() > database.nice()
             assert psutil.Process(thread.id).ionice() == (psutil.IOPRIO_CLASS_BE, 7)
+
+
+async def test_relays_outlive_their_fork_server_which_the_next_clone_replaces(agent):
+    await start_chain(agent, 6 * MIB, max_rate=MIB // 8)
+    get_relays(agent, PRIMARY)[0].find_process().parent().kill()
+    await assert_copies_complete(agent, NAMES)
+
+    await agent.send_configuration("orders-5", provisioning=agent.create_clone_order())
+    await agent.wait_for_state("orders-5", InstanceState.RUNNING)
+
+
+async def test_relay_that_is_not_forked_yet_counts_as_running_and_obeys_a_stop_request(agent, tmp_path):
+    await start_chain(agent, 6 * MIB, max_rate=MIB // 8)
+    [source], relay = get_relays(agent, PRIMARY), RelayProcess(tmp_path, "source-late")
+    fork_server = source.find_process().parent()
+    fork_server.suspend()
+    try:
+        credentials = (source.directory / CREDENTIALS_FILE).read_text()
+        relay.start(source.read_settings(), agent.host.settings, 0, credentials)
+        relay.request_stop()
+        assert relay.is_running() and relay.find_process() is None
+    finally:
+        fork_server.resume()
+
+    async with asyncio.timeout(WAIT_TIMEOUT):
+        while relay.is_running():
+            await asyncio.sleep(0.05)
 
 
 async def test_chain_starts_without_a_member_that_never_arrives(agent):

@@ -81,7 +81,7 @@ class CloneSources:
             self._needs_update.set()
         else:
             status = await relay.exchange_update(RelayUpdate(request.limits))
-            if not relay.find_process():
+            if not relay.is_running():
                 raise EngineError(
                     f"the donor's relay has ended: {(status and status.error) or 'it was stopped'}"
                 )
@@ -106,10 +106,10 @@ class CloneSources:
 
     def _list_running_relays(self) -> list[RelayProcess]:
         return [
-            relay for relay in list_relays(self._directory, SOURCE_DIRECTORY_PREFIX) if relay.find_process()
+            relay for relay in list_relays(self._directory, SOURCE_DIRECTORY_PREFIX) if relay.is_running()
         ]
 
     def _delete_oldest_relays(self) -> None:
-        directories = [relay.directory for relay in list_relays(self._directory) if not relay.find_process()]
+        directories = [relay.directory for relay in list_relays(self._directory) if not relay.is_running()]
         for directory in sorted(directories, key=lambda path: path.stat().st_mtime)[:-MAX_ENDED_RELAY_COUNT]:
             shutil.rmtree(directory)

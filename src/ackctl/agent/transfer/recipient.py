@@ -43,7 +43,7 @@ class ChainMembership:
 
     def is_stream_consumed(self) -> bool:
         """Return whether it is too late for the engine to start its clone."""
-        return self.has_relay() and (self.status.offset > 0 or not self._relay.find_process())
+        return self.has_relay() and (self.status.offset > 0 or not self._relay.is_running())
 
     def ensure_relay(self) -> str | None:
         """Return the address from which the engine clones, or None until the donor's agent has answered."""
@@ -75,7 +75,7 @@ class ChainMembership:
 
     def get_error(self) -> str | None:
         """The source also ends after a complete stream, but then later than this instance's relay."""
-        has_ended = self.has_relay() and not self._relay.find_process()
+        has_ended = self.has_relay() and not self._relay.is_running()
         return self.status.error or (None if has_ended else self._source_error)
 
     async def request_source_forever(self) -> None:

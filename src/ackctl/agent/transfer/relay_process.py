@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import socket
 import subprocess
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.settings import AgentSettings
+from ackctl.agent.transfer.relay.fork_server import STOP_REQUEST_FILE
 from ackctl.agent.transfer.relay.messages import (
     CLOSE_TIMEOUT,
     CONNECTION_ERRORS,
@@ -56,6 +58,47 @@ def derive_credentials(secrets: tuple[str, ...], cluster_secret: str) -> str:
     return "".join(derive_pinned_certificates(secrets, cluster_secret, "relay:certificate"))
 
 
+class ForkServer:
+    """Starts at the first request, and exits after this process. Its relays inherit its low priority."""
+
+    def __init__(self) -> None:
+        self._requests: socket.socket | None = None
+
+    def request_relay(self, descriptors: list[int]) -> None:
+        """This does not wait for the fork."""
+        if self._requests is not None:
+            with contextlib.suppress(ConnectionError):
+                socket.send_fds(self._requests, [b"\n"], descriptors)
+                return
+            self._requests.close()
+            self._requests = None
+        self._requests = self._start_process()
+        socket.send_fds(self._requests, [b"\n"], descriptors)
+
+    def _start_process(self) -> socket.socket:
+        requests, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        requests.setblocking(False)
+        with server_end:
+            child = subprocess.Popen(
+                RELAY_COMMAND,
+                cwd="/",
+                env=os.environ | {"GLIBC_TUNABLES": ALLOCATOR_TUNABLES},
+                stdin=server_end.fileno(),
+                stdout=subprocess.DEVNULL,
+                start_new_session=True,
+            )
+
+        def supervise_child() -> None:
+            lower_cpu_priority(child.pid)
+            child.wait()
+
+        threading.Thread(target=supervise_child, name=f"wait-{child.pid}", daemon=True).start()
+        return requests
+
+
+_fork_server = ForkServer()
+
+
 class RelayProcess:
     def __init__(self, runtime_directory: Path, name: str) -> None:
         self.directory = runtime_directory / RELAYS_DIRECTORY_NAME / name
@@ -70,7 +113,8 @@ class RelayProcess:
         """The process inherits listening sockets, so its addresses accept connections at once."""
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private_file(self.directory / CREDENTIALS_FILE, credentials)
-        (self.directory / SOCKET_FILE).unlink(missing_ok=True)
+        for name in (SOCKET_FILE, STOP_REQUEST_FILE):
+            (self.directory / name).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             listeners = [stack.enter_context(socket.socket(socket.AF_UNIX))]
             listeners[0].bind(stack.enter_context(self._open_socket_path()))
@@ -89,24 +133,24 @@ class RelayProcess:
                 listeners.append(stack.enter_context(socket.create_server(("127.0.0.1", 0))))
                 settings = replace(settings, engine_address=format_address(*listeners[-1].getsockname()))
             write_private_file(self.directory / SETTINGS_FILE, msgspec.json.encode(settings))
-            descriptors = [listener.fileno() for listener in listeners]
+            directory = os.open(self.directory, os.O_RDONLY | os.O_DIRECTORY)
+            stack.callback(os.close, directory)
             log_file = stack.enter_context((self.directory / LOG_FILE).open("ab"))
-            # Both processes write the PID: either can be delayed, and the agent can crash.
-            script = f'echo $$ 1<> {PID_FILE} && exec "$@"'
-            child = subprocess.Popen(
-                ["/bin/sh", "-c", script, "sh", *RELAY_COMMAND, *map(str, descriptors)],
-                cwd=self.directory,
-                env=os.environ | {"GLIBC_TUNABLES": ALLOCATOR_TUNABLES},
-                stdin=subprocess.DEVNULL,
-                stdout=log_file,
-                stderr=log_file,
-                pass_fds=descriptors,
-                start_new_session=True,
-            )
-        threading.Thread(
-            target=_supervise_child, args=(child,), name=f"wait-{child.pid}", daemon=True
-        ).start()
-        write_private_file(self.directory / PID_FILE, f"{child.pid}\n")
+            pid_file = stack.enter_context((self.directory / PID_FILE).open("wb"))
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            descriptors = [listener.fileno() for listener in listeners]
+            _fork_server.request_relay([directory, pid_file.fileno(), log_file.fileno(), *descriptors])
+
+    def is_running(self) -> bool:
+        """The PID file is locked while the fork server has the request, so the order of the tests matters."""
+        try:
+            with (self.directory / PID_FILE).open("rb") as pid_file:
+                fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        except FileNotFoundError:
+            return False
+        return self.find_process() is not None
 
     def find_process(self) -> psutil.Process | None:
         """The working directory tells the relay from a process that has reused its PID."""
@@ -124,7 +168,7 @@ class RelayProcess:
                 with contextlib.closing(writer):
                     send_message(writer, update)
                     return await read_message(reader, _STATUS_DECODER)
-        if self.find_process():
+        if self.is_running():
             return None
         try:
             return msgspec.json.decode((self.directory / RESULT_FILE).read_bytes(), type=RelayStatus)
@@ -133,6 +177,8 @@ class RelayProcess:
 
     def request_stop(self) -> None:
         """SIGTERM lets a member leave its chain, and a source release its donor."""
+        with contextlib.suppress(OSError):
+            (self.directory / STOP_REQUEST_FILE).touch()
         with contextlib.suppress(psutil.NoSuchProcess):
             if process := self.find_process():
                 process.terminate()
@@ -141,8 +187,10 @@ class RelayProcess:
         deadline = time.monotonic() + STOP_TIMEOUT
         self.request_stop()
         with contextlib.suppress(psutil.NoSuchProcess):
-            while process := self.find_process():
+            while self.is_running():
                 if time.monotonic() > deadline:
+                    if (process := self.find_process()) is None:
+                        return  # The fork server is late, and its child will find the stop request.
                     process.kill()
                 await asyncio.sleep(EXIT_POLL_INTERVAL)
 
@@ -154,11 +202,6 @@ class RelayProcess:
             yield f"/proc/self/fd/{descriptor}/{SOCKET_FILE}"
         finally:
             os.close(descriptor)
-
-
-def _supervise_child(child: subprocess.Popen[bytes]) -> None:
-    lower_cpu_priority(child.pid)
-    child.wait()
 
 
 def list_relays(runtime_directory: Path, prefix: str = "") -> list[RelayProcess]:

@@ -1,18 +1,17 @@
-"""Run a relay in the current directory. The arguments are the descriptors of its listening sockets."""
+"""Serve an agent's requests for relays. Each one runs in its own directory."""
 
 import asyncio
 import contextlib
 import os
 import signal
 import socket
-import sys
 import traceback
 from pathlib import Path
 
 import msgspec
-import uvloop
 from msgspec.structs import replace
 
+from ackctl.agent.transfer.relay.fork_server import serve_requests
 from ackctl.agent.transfer.relay.member import MemberRelay
 from ackctl.agent.transfer.relay.messages import (
     CLOSE_TIMEOUT,
@@ -66,4 +65,4 @@ async def run_relay(agent_listener: socket.socket, *listeners: socket.socket) ->
 
 
 if __name__ == "__main__":
-    uvloop.run(run_relay(*(socket.socket(fileno=int(argument)) for argument in sys.argv[1:])))
+    serve_requests(run_relay)
