@@ -16,7 +16,7 @@ from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_re
 from ackctl.agent.transfer.throttle import CLONE_START_SHARE, Throttle
 from ackctl.engines.interface import CloneStatus, EngineError, ProcessState
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
-from ackctl.protocol.disk import DiskPressure, HostDisk
+from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.instance.activity import (
     Activity,
     ActivityKind,
@@ -32,6 +32,7 @@ from ackctl.protocol.instance.provisioning import (
     ProvisioningEvent,
     ProvisioningPhase,
 )
+from ackctl.protocol.log.eviction import should_delete_bases
 from ackctl.protocol.observation import CloneProgress, InstanceState
 
 CLONE_POLL_INTERVAL = 0.1
@@ -84,11 +85,10 @@ async def maintain_bases(instance: Instance, get_disk: Callable[[], HostDisk | N
     while not instance.state_file.current.configuration.is_final:
         state, interval = instance.state_file.current.provisioning, MIN_BASIS_SYNC_INTERVAL
         try:
-            if state.has_had_data:
+            if should_delete_bases(get_disk(), has_complete_copy=state.has_had_data):
                 await instance.bases.delete_bases()
-                return
-            if (disk := get_disk()) and disk.file_system.get_pressure() >= DiskPressure.HIGH:
-                await instance.bases.delete_bases()
+                if state.has_had_data:
+                    return
             elif state.phase is ProvisioningPhase.COPYING and state.attempt:
                 started_at = time.monotonic()
                 paths = await asyncio.to_thread(instance.engine.list_page_files, is_receiving=True)

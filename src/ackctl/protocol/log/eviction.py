@@ -1,4 +1,4 @@
-"""Which stopped copies a host gives up before `removal_retention` ends. Each still needs its proof."""
+"""Which old data a host gives up early. A stopped copy still needs its proof."""
 
 from ackctl.protocol.disk import DiskPressure, HostDisk
 
@@ -23,3 +23,8 @@ def should_evict(disk: HostDisk | None, instance: str, clone_shortage: int = 0) 
         if other.is_stopped and not other.file_system
     )
     return pressure >= (DiskPressure.LOW if is_largest else DiskPressure.HIGH)
+
+
+def should_delete_bases(disk: HostDisk | None, *, has_complete_copy: bool) -> bool:
+    """A recipient keeps old pages through any failure of its clone, unless they cost other instances log."""
+    return has_complete_copy or (disk is not None and disk.file_system.get_pressure() >= DiskPressure.HIGH)
