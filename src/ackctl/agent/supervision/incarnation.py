@@ -18,9 +18,9 @@ from ackctl.agent.replica.replication_repair import ReplicationRepair
 from ackctl.agent.storage.log_tail import (
     find_markers,
     needs_stop_for_demotion,
-    stop_when_deposed,
     track_commits,
 )
+from ackctl.agent.storage.state_flusher import StateFlusher
 from ackctl.agent.supervision.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.supervision.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
@@ -32,6 +32,7 @@ from ackctl.agent.supervision.roles import (
     close_gate,
     find_differences,
 )
+from ackctl.agent.supervision.unresponsive_timer import UNRESPONSIVE_TIMEOUT, UnresponsiveTimer
 from ackctl.agent.supervision.warning_filter import WarningFilter
 from ackctl.agent.timing import (
     MIN_POLL_INTERVAL,
@@ -59,7 +60,6 @@ from ackctl.protocol.node.guarantee import find_guarantee_violation
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.timeouts import TIMEOUTS
 
-UNRESPONSIVE_TIMEOUT = 2.0
 BUSY_APPLY_RATE = 2.0
 """Above this many transactions per second, the instance has more than heartbeats to process."""
 HANDOVER_DURATION = 0.1
@@ -82,10 +82,10 @@ class IncarnationMonitor:
         self._role: Role = FENCED_ROLE
         self._role_changed_at = time.monotonic()
         self._error: str | None = None
-        self._flush_task: asyncio.Task[None] | None = None
-        self._flush_error: str | None = None
-        self._unresponsive_timer: asyncio.TimerHandle | None = None
-        self._stop_task: asyncio.Task[None] | None = None
+        self._flusher = StateFlusher(instance)
+        self._unresponsive_timer = UnresponsiveTimer(
+            instance, lambda: (self._role, self._status, self._error)
+        )
         self._repair = ReplicationRepair(instance)
         self._relay_log_repair = RelayLogRepair(instance)
         self._activity_tracker = ActivityTracker()
@@ -117,7 +117,7 @@ class IncarnationMonitor:
                 and instance.engine.has_data_files()
             ):
                 try:
-                    self._start_unresponsive_timer()
+                    self._unresponsive_timer.start()
                     async with asyncio.timeout(OPERATION_TIMEOUT):
                         if not is_connected:
                             await self._connect()
@@ -134,10 +134,10 @@ class IncarnationMonitor:
                 else:
                     backoff.reset()
                     timeout = align_poll_interval(self._get_poll_interval(status))
-                self._start_state_flush()
+                self._flusher.start_flush()
                 await instance.wait_for_wakeup(timeout)
         finally:
-            self._cancel_unresponsive_timer()
+            self._unresponsive_timer.cancel()
             self._gate.stop_watchdog()
             self._gate.cancel_markers()
             instance.host.leases.remove_instance(self._grantor)
@@ -168,28 +168,12 @@ class IncarnationMonitor:
             self._withdraw_confirmation()
         self._publish_status(status)
 
-    def _start_state_flush(self) -> None:
-        """The gate and the reports must not wait for the disk."""
-        state_file = self._instance.state_file
-        is_needed = state_file.current != state_file.durable or self._flush_error
-        if is_needed and (self._flush_task is None or self._flush_task.done()):
-            self._flush_task = asyncio.create_task(self._flush_state())
-
-    async def _flush_state(self) -> None:
-        try:
-            await self._instance.state_file.flush()
-        except OSError as error:
-            self._flush_error = f"cannot store the agent's state: {error}"
-            self._instance.amend_observation(error=self._flush_error)
-        else:
-            self._flush_error = None
-
     async def _read_status(self) -> EngineStatus:
         self._gate.collect_barrier()
         read_at = time.monotonic()
         status = self._repair.add_applier_error(await self._instance.engine.read_status())
         status = self._track_activities(status, read_at)
-        self._cancel_unresponsive_timer()
+        self._unresponsive_timer.cancel()
         state_file = self._instance.state_file
         if status.skips_fsync:
             self._instance.verify_unsynced_writes()
@@ -227,7 +211,7 @@ class IncarnationMonitor:
             instance.engine.declare_settings(configuration.engine_settings)
             instance.declare_secrets()
         if reused_status := self._get_reusable_status(configuration):
-            self._cancel_unresponsive_timer()
+            self._unresponsive_timer.cancel()
         status = await self._check_guarantee(reused_status or await self._read_status())
         if self._relay_log_repair.is_needed(status):
             self._withdraw_confirmation()
@@ -436,7 +420,7 @@ class IncarnationMonitor:
             recovery_size=status.recovery_size,
             redo_rate=status.redo_rate,
             page_write_rate=status.page_write_rate,
-            error=self._flush_error or self._error or self._gate.error or status.replication_error,
+            error=self._flusher.error or self._error or self._gate.error or status.replication_error,
             activities=select_reported_activities(self._activities),
             is_log_failed=status.is_log_failed,
             apply_rate=round(self._apply_meter.rate, 1),
@@ -482,30 +466,3 @@ class IncarnationMonitor:
         if watches := self._instance.watches:
             interval = min(interval, get_wait_poll_interval(now - watches.added_at))
         return interval
-
-    def _start_unresponsive_timer(self) -> None:
-        if self._unresponsive_timer is None:
-            loop = asyncio.get_running_loop()
-            self._unresponsive_timer = loop.call_later(UNRESPONSIVE_TIMEOUT, self._publish_unresponsive)
-
-    def _cancel_unresponsive_timer(self) -> None:
-        if self._stop_task is not None:
-            self._stop_task.cancel()
-            self._stop_task = None
-        if self._unresponsive_timer is not None:
-            self._unresponsive_timer.cancel()
-            self._unresponsive_timer = None
-
-    def _publish_unresponsive(self) -> None:
-        self._unresponsive_timer = None
-        self._start_unresponsive_timer()
-        if self._stop_task is None and isinstance(self._role, PrimaryRole):
-            self._stop_task = asyncio.create_task(stop_when_deposed(self._instance))
-        incarnation, status = self._instance.state_file.current.incarnation, self._status
-        self._instance.publish_observation(
-            InstanceState.UNRESPONSIVE if incarnation else InstanceState.DOWN,
-            incarnation=incarnation,
-            held_set=status.held_set if status else EMPTY_GTID_SET,
-            applied_set=status.applied_set if status else EMPTY_GTID_SET,
-            error=self._error,
-        )
