@@ -166,7 +166,7 @@ async def test_backlog_of_log_files_is_purged_singly_and_only_as_far_as_it_is_re
     await agent.send_message(LogHold(PRIMARY, 1, everything, Version(1, 0)))
     await agent.send_message(LogHold(REPLICA, 1, await engine.read_previous_set(files[5])))
     await wait_until(
-        lambda: sum(item.awaits_log_release for item in agent.host.disk.report.instances.values()) == 2
+        lambda: sum(item.awaits_log_hold for item in agent.host.disk.report.instances.values()) == 2
     )
     assert calls == [file.path for file in files[1:6]]
 

@@ -63,7 +63,7 @@ def test_later_configuration_voids_a_release_and_a_stale_hold_does_not_return():
     old_hold = node.log_hold
     commands.request_switchover(world, "db-2")
     run_without_timers(world)
-    assert not purge.is_released(old_hold.released_set, old_hold, node.configuration)
+    assert not purge.is_purgeable(old_hold.purgeable_set, old_hold, node.configuration)
     assert node.log_hold.version > old_hold.version and not disk.deliver_log_hold(world, old_hold)
 
 
@@ -158,4 +158,4 @@ def test_no_op_that_a_replica_has_received_and_not_applied_is_not_released():
     run_without_timers(world)
     commit_writes(world)
     assert no_op & world.nodes["db-3"].held & ~world.nodes["db-3"].applied
-    assert world.record.no_op_set and not world.record.no_op_set & world.nodes["db-1"].log_hold.released_set
+    assert world.record.no_op_set and not world.record.no_op_set & world.nodes["db-1"].log_hold.purgeable_set

@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log.retention import get_released_set
+from ackctl.protocol.log.retention import get_purgeable_set
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.record_updates import update_instance
 from ackctl.protocol.view import ClusterView
@@ -9,19 +9,19 @@ from tests.support.controller_records import create_placed_record, create_resour
 from tests.support.planned_cluster import PlannedCluster
 
 
-def get_release(cluster):
+def describe_purgeable_set(cluster):
     """Instance N has applied 10 N transactions, and has received all 100."""
     observations = {
         name: replace(item, held_set=GtidSet.parse("a:1-100"), applied_set=GtidSet.parse(f"a:1-{name[-1]}0"))
         for name, item in cluster.get_observations().items()
     }
     observations["db-1"] = replace(observations["db-1"], applied_set=GtidSet.parse("a:1-100"))
-    released_set = get_released_set(ClusterView(cluster.record, observations, cluster.now))
-    return released_set and str(released_set)
+    purgeable_set = get_purgeable_set(ClusterView(cluster.record, observations, cluster.now))
+    return purgeable_set and str(purgeable_set)
 
 
-def test_release_ends_at_what_the_slowest_member_has_applied():
-    assert get_release(PlannedCluster()) == "a:1-20"
+def test_purgeable_set_ends_at_what_the_slowest_member_has_applied():
+    assert describe_purgeable_set(PlannedCluster()) == "a:1-20"
 
 
 def test_clone_holds_only_the_log_that_follows_its_start():
@@ -29,19 +29,19 @@ def test_clone_holds_only_the_log_that_follows_its_start():
     cluster.resources.put_record(start_clone(create_placed_record("other", "a1 b1")))
     cluster.declare(replicas=3)
     cluster.run_for(5)
-    assert get_release(cluster) == "a:1-20"
+    assert describe_purgeable_set(cluster) == "a:1-20"
     cluster.resources.put_record(create_placed_record("other", "a1 b1"))
     cluster.run_for(0.2)
     later_set = GtidSet.parse("new-db-1:1-100")
     observations = {
         name: replace(item, applied_set=later_set) for name, item in cluster.get_observations().items()
     }
-    assert str(get_released_set(ClusterView(cluster.record, observations, cluster.now))) == "new-db-1:1"
+    assert str(get_purgeable_set(ClusterView(cluster.record, observations, cluster.now))) == "new-db-1:1"
 
     # A recovery of the store loses the start of a running clone.
     cluster.record = update_instance(cluster.record, "db-4", clone_base_set=None)
     cluster.run_for(0.1)
-    assert get_release(cluster) is None
+    assert describe_purgeable_set(cluster) is None
 
 
 class DisconnectingCluster(PlannedCluster):
@@ -56,23 +56,23 @@ def test_hold_for_a_lost_replica_ends_although_no_host_can_replace_it():
     cluster = DisconnectingCluster("a1 b1 c1", replace_after=600)
     cluster.unreachable.add("db-2")
     cluster.run_for(590, interval=1)
-    assert get_release(cluster) is None
+    assert describe_purgeable_set(cluster) is None
     cluster.run_for(20, interval=1)
     assert cluster.outcome.reason.code == "no_capacity"
-    assert get_release(cluster) == "a:1-30"
+    assert describe_purgeable_set(cluster) == "a:1-30"
 
 
-def test_release_includes_no_ops():
+def test_purgeable_set_includes_no_ops():
     """Otherwise the first log file that has one would never be purged, nor would any later file."""
     cluster = PlannedCluster()
     cluster.record = replace(cluster.record, no_op_set=GtidSet.parse("a:5"))
-    assert get_release(cluster) == "a:1-20"
+    assert describe_purgeable_set(cluster) == "a:1-20"
 
 
-def test_release_omits_a_no_op_that_a_member_lacks():
+def test_purgeable_set_omits_a_no_op_that_a_member_lacks():
     cluster = PlannedCluster()
     cluster.record = replace(cluster.record, no_op_set=GtidSet.parse("b:1"))
-    assert get_release(cluster) == "a:1-20"
+    assert describe_purgeable_set(cluster) == "a:1-20"
 
 
 def test_clone_holds_the_log_until_its_unreachable_recipient_is_replaced():
@@ -85,11 +85,11 @@ def test_clone_holds_the_log_until_its_unreachable_recipient_is_replaced():
     )
     cluster.unreachable.add("db-4")
     assert cluster.record.instances["db-4"].clone_order
-    assert get_release(cluster) == "a:1-5"
+    assert describe_purgeable_set(cluster) == "a:1-5"
     cluster.record = update_instance(
         cluster.record, "db-4", detected_cause=ReplacementCause.PROVISIONING_FAILED
     )
-    assert get_release(cluster) == "a:1-20"
+    assert describe_purgeable_set(cluster) == "a:1-20"
 
 
 class FailedApplierCluster(PlannedCluster):
@@ -106,10 +106,10 @@ def test_hold_for_a_failed_applier_ends_although_its_receiver_stays_connected():
     cluster = FailedApplierCluster("a1 b1 c1", replace_after=600)
     cluster.failed_names = {"db-2"}
     cluster.run_for(590, interval=1)
-    assert get_release(cluster) == "a:1-20"
+    assert describe_purgeable_set(cluster) == "a:1-20"
     cluster.run_for(20, interval=1)
     assert "db-2" in cluster.get_observations()["db-1"].connected_replicas
-    assert get_release(cluster) == "a:1-30"
+    assert describe_purgeable_set(cluster) == "a:1-30"
 
 
 def test_last_ackers_hold_the_log_although_their_appliers_have_failed():
@@ -117,4 +117,4 @@ def test_last_ackers_hold_the_log_although_their_appliers_have_failed():
     cluster = FailedApplierCluster("a1 b1 c1", replace_after=600)
     cluster.failed_names = {"db-2", "db-3"}
     cluster.run_for(700, interval=1)
-    assert get_release(cluster) == "a:1-20"
+    assert describe_purgeable_set(cluster) == "a:1-20"

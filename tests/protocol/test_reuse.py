@@ -9,7 +9,7 @@ from ackctl.config.spec import SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands, record_updates, steps
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.log.retention import get_released_set
+from ackctl.protocol.log.retention import get_purgeable_set
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.planner.reuse import plan_fallback
 from ackctl.protocol.planner.unsynced import plan_fsync_changes
@@ -65,7 +65,7 @@ def test_planner_plan_and_log_hold_follow_the_estimate(
     expected_kind = "reuse_instance" if reason_code == "reuse_is_faster" else "add_instance"
     progress = advance_record(cluster.record, observations, cluster.now, cluster.resources)
     assert progress.steps[0].kind == expected_kind
-    assert (len(get_released_set(ClusterView(cluster.record, observations, cluster.now))) == 1) == holds_log
+    assert (len(get_purgeable_set(ClusterView(cluster.record, observations, cluster.now))) == 1) == holds_log
 
     [plan] = preview_changes([cluster.record], {"db": observations}, cluster.resources, cluster.now).clusters
     assert (plan.steps[0].kind, plan.steps[0].description) == (expected_kind, progress.steps[0].describe())

@@ -2,7 +2,7 @@
 
 from enum import IntEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 MIN_RESERVE = 256 * 1024**2
 
@@ -51,8 +51,8 @@ class InstanceDisk(Struct, frozen=True, kw_only=True, omit_defaults=True):
     relay_log_size: int = 0
     max_log_size: int | None = None
     """From the last `LogHold`."""
-    awaits_log_release: bool = False
-    """A log file is due, but the last `LogHold` does not release it."""
+    awaits_log_hold: bool = field(default=False, name="awaits_log_release")
+    """A log file is due, but the last `LogHold` still keeps it."""
     is_stopped: bool = False
     file_system: FileSystem | None = None
     """Set if the data directory is not on the file system of the agent's state."""

@@ -128,6 +128,6 @@ def _find_device(path: Path) -> int | None:
 
 def _get_urgent_values(report: HostDisk) -> object:
     return report.get_max_pressure(), [
-        (name, usage.awaits_log_release, usage.max_log_size, usage.is_stopped, usage.data_size > 0)
+        (name, usage.awaits_log_hold, usage.max_log_size, usage.is_stopped, usage.data_size > 0)
         for name, usage in report.instances.items()
     ]

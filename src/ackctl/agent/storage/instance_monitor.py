@@ -119,7 +119,7 @@ class InstanceDiskMonitor:
                 if directories := self.layout.owned_directories:
                     log_size = await asyncio.to_thread(sum, map(measure_directory, directories))
                     size, usage = size + log_size, replace(usage, log_size=log_size, relay_log_size=0)
-                self.usage = replace(usage, total_size=size, is_stopped=is_stopped, awaits_log_release=False)
+                self.usage = replace(usage, total_size=size, is_stopped=is_stopped, awaits_log_hold=False)
             return IDLE_SCAN_INTERVAL
         async with asyncio.timeout(OPERATION_TIMEOUT):
             if instance.is_receiver_paused and observation.held_set == observation.applied_set:
@@ -132,9 +132,9 @@ class InstanceDiskMonitor:
             inventory.backlog_size, relay_file_system, is_paused=instance.is_receiver_paused
         )
         decision = await self._purge_files(inventory, file_system)
-        is_awaiting = decision in (PurgeDecision.AWAIT_RELEASE, PurgeDecision.PURGE_HELD)
+        is_awaiting = decision in (PurgeDecision.AWAIT_HOLD, PurgeDecision.PURGE_HELD)
         self._awaited_since = (self._awaited_since or time.monotonic()) if is_awaiting else None
-        self.usage = replace(self.usage, awaits_log_release=is_awaiting)
+        self.usage = replace(self.usage, awaits_log_hold=is_awaiting)
         is_busy = (
             self.usage.log_write_rate > BUSY_LOG_RATE
             or file_system.get_pressure()
@@ -171,10 +171,10 @@ class InstanceDiskMonitor:
         files = inventory.files
         for index, file in enumerate(files[:-1]):
             decision = await self._decide_purge(inventory, index, file_system.get_pressure())
-            self.is_purge_blocked = decision is PurgeDecision.AWAIT_RELEASE or (
+            self.is_purge_blocked = decision is PurgeDecision.AWAIT_HOLD or (
                 decision is PurgeDecision.KEEP and file_system.get_pressure() >= DiskPressure.HIGH
             )
-            if decision in (PurgeDecision.KEEP, PurgeDecision.AWAIT_RELEASE):
+            if decision in (PurgeDecision.KEEP, PurgeDecision.AWAIT_HOLD):
                 return decision
             if purge.yields_to_larger_log(
                 decision, self.usage.log_size, self._disk.get_max_purgeable_size(self)

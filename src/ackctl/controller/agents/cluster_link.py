@@ -89,7 +89,7 @@ class ClusterLink:
         return bool(sent_configurations)
 
     def send_log_policies(self, view: ClusterView) -> bool:
-        """Answer the instances that await a release or have another size limit. Return whether any did."""
+        """Answer the instances that await a log hold or have another size limit. Return whether any did."""
         has_sent = False
         for instance in view.instances:
             stream = self._streams.get(instance.placement.host)

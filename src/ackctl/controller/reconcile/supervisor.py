@@ -85,7 +85,7 @@ class Supervisor:
         self.resources.space.set_disk(host, disk)
         is_low = bool(disk.get_max_pressure())
         for usage in disk.instances.values():
-            needs_pass = usage.awaits_log_release or (usage.is_stopped and is_low)
+            needs_pass = usage.awaits_log_hold or (usage.is_stopped and is_low)
             if needs_pass and (reconciler := self.reconcilers.get(usage.cluster)):
                 reconciler.schedule_pass()
 

@@ -30,7 +30,7 @@ def get_host_disk(world: World, node: Node) -> HostDisk:
 
 def send_log_hold(world: World, name: str, controller_index: int) -> bool:
     node, controller = world.nodes[name], world.controllers[controller_index]
-    if (node.log_hold and not node.awaits_log_release) or world.store or not world.record.is_managed:
+    if (node.log_hold and not node.awaits_log_hold) or world.store or not world.record.is_managed:
         return False
     instance = world.record.instances.get(name)
     if instance is None or instance.is_removed or not database.is_running(node):
@@ -38,7 +38,7 @@ def send_log_hold(world: World, name: str, controller_index: int) -> bool:
     usage = InstanceDisk(
         cluster=world.record.name,
         max_log_size=node.log_hold.max_size if node.log_hold else None,
-        awaits_log_release=node.awaits_log_release,
+        awaits_log_hold=node.awaits_log_hold,
     )
     view = ClusterView(world.record, controller.observations, world.now + controller.clock_offset)
     if (hold := retention.create_log_hold(view, instance, usage)) is None:
@@ -61,7 +61,7 @@ def purge_log_files(world: World, name: str) -> bool:
     node = world.nodes[name]
     if node.configuration is None or AGENT_DOWN in node.conditions or not database.is_running(node):
         return False
-    previous, decision = (node.purged, node.awaits_log_release), PurgeDecision.KEEP
+    previous, decision = (node.purged, node.awaits_log_hold), PurgeDecision.KEEP
     while files := node.applied & ~node.purged:
         oldest_file, file_count = files & -files, files.bit_count()
         log = LogFacts(
@@ -69,18 +69,18 @@ def purge_log_files(world: World, name: str) -> bool:
             pressure=node.disk_pressure,
             later_file_count=file_count,
             later_size=(file_count - 1) * world.log_file_size,
-            wait_duration=purge.HOLD_RENEWAL_TIMEOUT * node.awaits_log_release,
+            wait_duration=purge.HOLD_RENEWAL_TIMEOUT * node.awaits_log_hold,
         )
         decision = purge.decide_purge(convert_to_sparse_set(world, oldest_file), log, node.configuration)
-        if decision in (PurgeDecision.KEEP, PurgeDecision.AWAIT_RELEASE):
+        if decision in (PurgeDecision.KEEP, PurgeDecision.AWAIT_HOLD):
             break
         # The engine keeps a file that a connected replica has not received.
         if any(oldest_file & ~replica.held for replica in database.get_connected_replicas(world, node)):
             break
         _check_purge(world, node, oldest_file)
         node.purged |= oldest_file
-    node.awaits_log_release = decision in (PurgeDecision.AWAIT_RELEASE, PurgeDecision.PURGE_HELD)
-    return (node.purged, node.awaits_log_release) != previous
+    node.awaits_log_hold = decision in (PurgeDecision.AWAIT_HOLD, PurgeDecision.PURGE_HELD)
+    return (node.purged, node.awaits_log_hold) != previous
 
 
 def set_disk_pressure(world: World, name: str, pressure: DiskPressure) -> bool:

@@ -100,7 +100,7 @@ class Node(Struct):
     """The commits with acks that the agent has reported since the last reboot."""
     lost_commits: int = 0
     log_hold: LogHold | None = None
-    awaits_log_release: bool = False
+    awaits_log_hold: bool = False
     fingerprint: tuple[int, bool] | None = None
     """`held` and `is_corrupt` when the instance was stopped."""
     clone: CloneProgress | None = None

@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import Configuration, Version
@@ -16,15 +16,15 @@ HOLD_RENEWAL_TIMEOUT = 3.0
 
 
 class LogHold(Struct, frozen=True, tag="LogPolicy"):
-    """`instance` keeps every transaction outside `released_set`. A controller sends it, and no one stores it.
+    """`instance` keeps every transaction outside `purgeable_set`. A controller sends it, and no one stores it.
 
-    A later configuration of the instance voids the release, because a promotion, an admission or a recovery
+    A later configuration of the instance voids that set, because a promotion, an admission or a recovery
     changes who may need the log. The agent then asks for a new hold when a file is due.
     """
 
     instance: str
     max_size: int
-    released_set: GtidSet | None
+    purgeable_set: GtidSet | None = field(name="released_set")
     """None while the position of a member is unknown."""
     version: Version | None = None
     """Of the record from which it was derived. A controller of release 0.3 sends none."""
@@ -39,7 +39,7 @@ def select_hold(current: LogHold | None, received: LogHold, configuration: Confi
 
 class PurgeDecision(StrEnum):
     KEEP = "keep"
-    AWAIT_RELEASE = "await_release"
+    AWAIT_HOLD = "await_hold"
     PURGE = "purge"
     PURGE_EARLY = "purge_early"
     """Disk pressure shortens the retention."""
@@ -59,7 +59,7 @@ class LogFacts(Struct, frozen=True, kw_only=True):
     """Of the oldest file."""
     expiry: float | None = None
     wait_duration: float = 0.0
-    """Since the log began to await a release."""
+    """Since the log began to await a newer hold."""
 
     @property
     def is_due(self) -> bool:
@@ -71,10 +71,10 @@ class LogFacts(Struct, frozen=True, kw_only=True):
         return self.pressure >= DiskPressure.HIGH and self.later_file_count >= MIN_FILE_COUNT
 
 
-def is_released(file_set: GtidSet, hold: LogHold | None, configuration: Configuration) -> bool:
-    if hold is None or hold.released_set is None or hold.version is None:
+def is_purgeable(file_set: GtidSet, hold: LogHold | None, configuration: Configuration) -> bool:
+    if hold is None or hold.purgeable_set is None or hold.version is None:
         return not file_set
-    return not file_set or (hold.version >= configuration.version and file_set <= hold.released_set)
+    return not file_set or (hold.version >= configuration.version and file_set <= hold.purgeable_set)
 
 
 def decide_purge(file_set: GtidSet, log: LogFacts, configuration: Configuration) -> PurgeDecision:
@@ -83,13 +83,13 @@ def decide_purge(file_set: GtidSet, log: LogFacts, configuration: Configuration)
         return PurgeDecision.KEEP
     if file_set & configuration.errant_set:
         return PurgeDecision.KEEP  # The export reads them from the log.
-    if is_released(file_set, log.hold, configuration):
+    if is_purgeable(file_set, log.hold, configuration):
         return PurgeDecision.PURGE if log.is_due else PurgeDecision.PURGE_EARLY
     # A burst can cross every level of pressure before the agent has asked what the members need.
     is_renewed = log.wait_duration >= HOLD_RENEWAL_TIMEOUT
     if log.is_space_needed and log.pressure >= DiskPressure.CRITICAL and is_renewed:
         return PurgeDecision.PURGE_HELD
-    return PurgeDecision.AWAIT_RELEASE
+    return PurgeDecision.AWAIT_HOLD
 
 
 def yields_to_larger_log(decision: PurgeDecision, size: int, max_purgeable_size: int) -> bool:

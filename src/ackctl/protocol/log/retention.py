@@ -38,7 +38,7 @@ def _get_position(view: ClusterView, instance: InstanceRecord) -> GtidSet | None
     return instance.clone_base_set if instance.clone_order else instance.retained_set
 
 
-def get_released_set(view: ClusterView) -> GtidSet | None:
+def get_purgeable_set(view: ClusterView) -> GtidSet | None:
     """Return what all members and reusable copies have applied, or None while a position is unknown.
 
     A restart can lose received transactions, so only applied ones count.
@@ -55,17 +55,17 @@ def get_released_set(view: ClusterView) -> GtidSet | None:
                 return None
             positions.append(position)
         elif position is not None and instance.is_leaving and not instance.is_defective:
-            # It is about to become a retained copy, and agents keep a release.
+            # It is about to become a retained copy, and agents keep the last hold.
             positions.append(position)
     return functools.reduce(operator.and_, positions) if positions else None
 
 
 def create_log_hold(view: ClusterView, instance: InstanceRecord, usage: InstanceDisk) -> LogHold | None:
-    """Return the answer to an instance that awaits a release or has another size limit."""
+    """Return the answer to an instance that awaits a newer hold or has another size limit."""
     max_size = view.record.spec.get_max_log_size()
     is_outdated = usage.max_log_size != max_size
-    if not (is_outdated or usage.awaits_log_release) or view.get_live_observation(instance) is None:
+    if not (is_outdated or usage.awaits_log_hold) or view.get_live_observation(instance) is None:
         return None
-    released_set = get_released_set(view) if usage.awaits_log_release else None
-    is_needed = is_outdated or released_set is not None
-    return LogHold(instance.name, max_size, released_set, view.record.version) if is_needed else None
+    purgeable_set = get_purgeable_set(view) if usage.awaits_log_hold else None
+    is_needed = is_outdated or purgeable_set is not None
+    return LogHold(instance.name, max_size, purgeable_set, view.record.version) if is_needed else None
