@@ -32,7 +32,7 @@ def trace_laws() -> None:
             latency,
             compute_latency_threshold(self._baseline),
             state,
-            self._verdict.back_off_count,
+            self._feedback.back_off_count,
         )
         return state
 

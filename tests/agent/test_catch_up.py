@@ -148,10 +148,10 @@ def test_back_offs_apply_unless_the_receiver_is_measured_to_be_too_slow(monkeypa
     monkeypatch.setattr(catch_up, "time", SimpleNamespace(monotonic=lambda: len(shares) * POLL_INTERVAL))
     for step in range(round(3 / POLL_INTERVAL)):
         instance.last_held_set = range(int(step * POLL_INTERVAL * receive_rate))
-        verdict = LatencyFeedback(
+        feedback = LatencyFeedback(
             state=LatencyState.SLOW, back_off_count=step, transaction_count=10**6, commit_rate=1000
         )
-        throttle._apply_verdicts({"orders": verdict})
+        throttle._apply_feedback({"orders": feedback})
         shares.append(throttle.get_share())
     assert shares[round(0.9 / POLL_INTERVAL)] < catch_up.START_SHARE
     assert (shares[-1] > catch_up.START_SHARE) == is_raised

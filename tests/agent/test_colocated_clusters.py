@@ -30,11 +30,11 @@ async def shared_agent(agent, monkeypatch):
     await agent.bootstrap_primary()
     other, counter = agent.host.instances[OTHER_PRIMARY], itertools.count()
 
-    def get_verdict(instance):
+    def get_feedback(instance):
         slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=next(counter))
         return slow if instance is other else LatencyFeedback()
 
-    monkeypatch.setattr(throttle, "get_local_verdict", get_verdict)
+    monkeypatch.setattr(throttle, "get_local_feedback", get_feedback)
     monkeypatch.setattr(throttle, "_get_dependent_commit_rate", lambda instance: 1000 * (instance is other))
     return agent
 

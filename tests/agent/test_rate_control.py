@@ -1,4 +1,4 @@
-"""The primary's verdicts and the transfers that follow them, against a model of a disk. No clock is read."""
+"""The primary's feedback and the transfers that follow them, against a model of a disk. No clock is read."""
 
 import itertools
 import random
@@ -32,7 +32,7 @@ def simulate_transfers(
         now = index * INTERVAL
         if index >= 0:
             for controller in controllers:
-                controller.update_share({"orders": history.request_verdict(now)})
+                controller.update_share({"orders": history.request_feedback(now)})
             shares.append(sum(MIN_SHARE if item.is_paused else item.law.rate for item in controllers))
             queue_delay = queue_delays[-1] + (shares[-1] / get_capacity(now) - 1) * INTERVAL
             queue_delays.append(min(MAX_QUEUE_DELAY, max(0.0, queue_delay)))
@@ -143,9 +143,9 @@ def test_commit_that_waits_through_a_window_is_its_latency(baseline, has_waiting
         history.add_sample(
             sample := AckWaitSample(index, 10 * index, 10 * index * baseline, has_waiting_commits)
         )
-    history.request_verdict(9)
+    history.request_feedback(9)
     history.add_sample(sample._replace(sampled_at=9.5))
-    assert history.request_verdict(9.5).state == expected
+    assert history.request_feedback(9.5).state == expected
 
 
 def test_threshold_needs_several_windows_and_covers_their_spread():

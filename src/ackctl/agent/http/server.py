@@ -18,7 +18,7 @@ from ackctl.agent.supervision.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.takeover.routes import ImportRoutes
 from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest
 from ackctl.agent.transfer.donor_keys import MASTER_KEYS_PATH, serve_master_keys
-from ackctl.agent.transfer.throttle import VERDICT_PATH, get_local_verdict
+from ackctl.agent.transfer.throttle import FEEDBACK_PATH, get_local_feedback
 from ackctl.engines.interface import get_wall_time
 from ackctl.engines.mysql.configuration.options import OPTION_CHECK_PATH
 from ackctl.protocol.recovery.inventory import InventoryEntry
@@ -52,12 +52,12 @@ class AgentRoutes:
             body=msgspec.json.encode(entries), content_type="application/json", headers=self._id_headers
         )
 
-    async def read_latency_verdict(self, request: web.Request) -> web.Response:
+    async def read_latency_feedback(self, request: web.Request) -> web.Response:
         name = request.match_info["instance"]
         if (instance := self._host.instances.get(name)) is None:
             return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
-        verdict = get_local_verdict(instance)
-        return web.Response(body=msgspec.json.encode(verdict), content_type="application/json")
+        feedback = get_local_feedback(instance)
+        return web.Response(body=msgspec.json.encode(feedback), content_type="application/json")
 
     async def wait_for_admission(self, request: web.Request) -> web.Response:
         name = request.match_info["instance"]
@@ -109,7 +109,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_get(ADMISSION_PATH, routes.wait_for_admission)
     application.router.add_get(CLOCK_PATH, routes.read_clock)
-    application.router.add_get(VERDICT_PATH, routes.read_latency_verdict)
+    application.router.add_get(FEEDBACK_PATH, routes.read_latency_feedback)
     application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)
     application.router.add_post(MASTER_KEYS_PATH, functools.partial(serve_master_keys, host.instances))
     LeaseServer(host.leases.answer_request).add_routes(application)

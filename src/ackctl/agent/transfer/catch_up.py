@@ -32,16 +32,19 @@ class CatchUpThrottle(Throttle):
         self._measured_at = math.inf
         """The meter has no rate before this time."""
 
-    def _apply_verdicts(self, verdicts: dict[str, LatencyFeedback]) -> None:
+    def _apply_feedback(self, feedback_by_cluster: dict[str, LatencyFeedback]) -> None:
         controller, previous_share = self._controller, self._controller.law.rate
-        super()._apply_verdicts(verdicts)
-        verdict, held_count = verdicts.get(self._instance.cluster), len(self._instance.last_held_set)
+        super()._apply_feedback(feedback_by_cluster)
+        feedback, held_count = (
+            feedback_by_cluster.get(self._instance.cluster),
+            len(self._instance.last_held_set),
+        )
         self._receive_meter.add_sample(now := time.monotonic(), held_count)
         self._measured_at = min(self._measured_at, now + RATE_WINDOW)
-        if verdict and verdict.state is not LatencyState.IDLE:
-            if verdict.transaction_count - held_count < MIN_BACKLOG_DURATION * verdict.commit_rate:
+        if feedback and feedback.state is not LatencyState.IDLE:
+            if feedback.transaction_count - held_count < MIN_BACKLOG_DURATION * feedback.commit_rate:
                 controller.is_paused = False
-            min_rate = MIN_RECEIVE_RATE_FACTOR * verdict.commit_rate
+            min_rate = MIN_RECEIVE_RATE_FACTOR * feedback.commit_rate
             if now >= self._measured_at and self._receive_meter.rate < min_rate:
                 controller.law.rate = min(1.0, previous_share * (1 + MAX_GROWTH))
         self.is_paused = controller.is_paused

@@ -1,6 +1,6 @@
-"""Judges, on a primary's agent and without I/O, whether transfers slow its commits.
+"""Decides, on a primary's agent and without I/O, whether transfers slow its commits.
 
-All transfers that affect a cluster follow one verdict. So they can pause together, and only latency from
+All transfers that affect a cluster follow the same feedback. So they can pause together, and only latency from
 such pauses, or from before any transfer, becomes the baseline. It follows the traffic, but never a transfer.
 """
 
@@ -75,7 +75,7 @@ class AckWaitHistory:
     def __init__(self) -> None:
         self._count_meter, self._seconds_meter, self._commit_meter = RateMeter(), RateMeter(), RateMeter()
         self._transaction_count = 0
-        self._verdict = LatencyFeedback()
+        self._feedback = LatencyFeedback()
         self._window_start: AckWaitSample | None = None
         self._baseline: deque[float] = deque(maxlen=BASELINE_WINDOW_COUNT)
         self._recent_back_off_count = 0
@@ -94,15 +94,15 @@ class AckWaitHistory:
             )
         else:
             # Behind a closed gate, a wait measures an outage.
-            self._window_start, self._verdict = None, replace(self._verdict, state=LatencyState.IDLE)
+            self._window_start, self._feedback = None, replace(self._feedback, state=LatencyState.IDLE)
 
     def get_recent_latency(self) -> float | None:
         return self._seconds_meter.rate / self._count_meter.rate if self._count_meter.rate else None
 
-    def request_verdict(self, now: float) -> LatencyFeedback:
+    def request_feedback(self, now: float) -> LatencyFeedback:
         self._requested_at = now
         return replace(
-            self._verdict, transaction_count=self._transaction_count, commit_rate=self._commit_meter.rate
+            self._feedback, transaction_count=self._transaction_count, commit_rate=self._commit_meter.rate
         )
 
     def add_sample(self, sample: AckWaitSample) -> None:
@@ -119,7 +119,7 @@ class AckWaitHistory:
             state = self._classify_window(duration / max(1, wait_count), sample.sampled_at)
         else:
             state = LatencyState.IDLE
-        self._verdict = replace(self._verdict, state=state)
+        self._feedback = replace(self._feedback, state=state)
 
     def _classify_window(self, latency: float, now: float) -> LatencyState:
         if now - self._requested_at > TRANSFER_TIMEOUT:
@@ -127,7 +127,7 @@ class AckWaitHistory:
             self._recent_back_off_count = 0
             self._measured_at = now
             return LatencyState.NORMAL
-        if self._verdict.state is LatencyState.MEASURING_BASELINE:
+        if self._feedback.state is LatencyState.MEASURING_BASELINE:
             return self._continue_pause(latency, now)
         threshold = compute_latency_threshold(self._baseline)
         if (
@@ -141,9 +141,9 @@ class AckWaitHistory:
             return LatencyState.MEASURING_BASELINE
         if latency <= threshold:
             return LatencyState.NORMAL
-        if self._verdict.state is LatencyState.SLOW:
+        if self._feedback.state is LatencyState.SLOW:
             self._recent_back_off_count += 1
-            self._verdict = replace(self._verdict, back_off_count=self._verdict.back_off_count + 1)
+            self._feedback = replace(self._feedback, back_off_count=self._feedback.back_off_count + 1)
         return LatencyState.SLOW
 
     def _continue_pause(self, latency: float, now: float) -> LatencyState:

@@ -1,4 +1,4 @@
-"""The latency controller: one transfer follows the verdicts of the clusters that it can slow. No I/O.
+"""The latency controller: one transfer follows the feedback of the clusters that it can slow. No I/O.
 
 It protects commits from contention for disks and CPUs, which the link controller cannot see.
 """
@@ -20,12 +20,18 @@ class LatencyController:
         self.law = RateLaw(start_share, MIN_SHARE, RETRY_POLL_COUNT)
         self.is_paused = False
         self._start_share = start_share
-        self._verdicts: Mapping[str, LatencyFeedback] = {}
+        self._feedback_by_cluster: Mapping[str, LatencyFeedback] = {}
 
-    def update_share(self, verdicts: Mapping[str, LatencyFeedback]) -> None:
-        """Take one step for each poll. `verdicts` omits unreachable primaries."""
-        changes = [(self._verdicts.get(name, verdict), verdict) for name, verdict in verdicts.items()]
-        states, self._verdicts = {verdict.state for verdict in verdicts.values()}, verdicts
+    def update_share(self, feedback_by_cluster: Mapping[str, LatencyFeedback]) -> None:
+        """Take one step for each poll. `feedback_by_cluster` omits unreachable primaries."""
+        changes = [
+            (self._feedback_by_cluster.get(name, feedback), feedback)
+            for name, feedback in feedback_by_cluster.items()
+        ]
+        states, self._feedback_by_cluster = (
+            {feedback.state for feedback in feedback_by_cluster.values()},
+            feedback_by_cluster,
+        )
         self.is_paused = LatencyState.MEASURING_BASELINE in states
         # One slow window is noise, unless the law expects it.
         is_overshoot = LatencyState.SLOW in states and self.law.expects_congestion()

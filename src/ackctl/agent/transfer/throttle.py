@@ -1,4 +1,4 @@
-"""Paces a transfer by the verdicts of the primaries that it can slow, read from their agents directly."""
+"""Paces a transfer by the feedback of the primaries that it can slow, read from their agents directly."""
 
 import asyncio
 import heapq
@@ -16,7 +16,7 @@ from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
-VERDICT_PATH = "/v1/instances/{instance}/latency-verdict"
+FEEDBACK_PATH = "/v1/instances/{instance}/latency-verdict"
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 POLL_INTERVAL = 0.1
 IDLE_POLL_INTERVAL = 0.5
@@ -26,10 +26,10 @@ MAX_COLOCATED_CLUSTER_COUNT = 2
 MIN_COLOCATED_COMMIT_RATE = 50.0
 
 
-def get_local_verdict(instance: Instance) -> LatencyFeedback:
+def get_local_feedback(instance: Instance) -> LatencyFeedback:
     is_primary = isinstance(instance.state_file.current.configuration.role, PrimaryRole)
     is_serving = is_primary and instance.observation is not None and instance.observation.is_gate_open
-    return instance.ack_waits.request_verdict(time.monotonic()) if is_serving else LatencyFeedback()
+    return instance.ack_waits.request_feedback(time.monotonic()) if is_serving else LatencyFeedback()
 
 
 class Throttle:
@@ -51,19 +51,19 @@ class Throttle:
     async def run(self, notify_share_change: Callable[[], None] = lambda: None) -> None:
         while True:
             share = self.get_share()
-            verdicts = await self._fetch_verdicts() if self._is_enabled else {}
-            self._apply_verdicts(verdicts)
+            feedback_by_cluster = await self._fetch_feedback_by_cluster() if self._is_enabled else {}
+            self._apply_feedback(feedback_by_cluster)
             if self.get_share() != share:
                 notify_share_change()
-            is_idle = all(verdict.state is LatencyState.IDLE for verdict in verdicts.values())
+            is_idle = all(feedback.state is LatencyState.IDLE for feedback in feedback_by_cluster.values())
             await asyncio.sleep(align_poll_interval(IDLE_POLL_INTERVAL if is_idle else POLL_INTERVAL))
 
-    def _apply_verdicts(self, verdicts: dict[str, LatencyFeedback]) -> None:
-        self._controller.update_share(verdicts)
+    def _apply_feedback(self, feedback_by_cluster: dict[str, LatencyFeedback]) -> None:
+        self._controller.update_share(feedback_by_cluster)
 
-    async def _fetch_verdicts(self) -> dict[str, LatencyFeedback]:
+    async def _fetch_feedback_by_cluster(self) -> dict[str, LatencyFeedback]:
         """Return them by cluster."""
-        own, verdicts, primaries = self._instance, {}, {}
+        own, feedback_by_cluster, primaries = self._instance, {}, {}
         colocated = (item for item in own.host.list_instances() if item.cluster != own.cluster)
         busiest = heapq.nlargest(MAX_COLOCATED_CLUSTER_COUNT, colocated, key=_get_dependent_commit_rate)
         for instance in (own, *filter(_get_dependent_commit_rate, busiest)):
@@ -72,16 +72,18 @@ class Throttle:
             if primary := source or (self.primary if instance is own else None):
                 primaries[instance.cluster] = primary
             else:
-                verdicts[instance.cluster] = get_local_verdict(instance)
-        fetched = await asyncio.gather(*map(self._fetch_verdict, primaries.values()))
-        return verdicts | {name: verdict for name, verdict in zip(primaries, fetched, strict=True) if verdict}
+                feedback_by_cluster[instance.cluster] = get_local_feedback(instance)
+        fetched = await asyncio.gather(*map(self._fetch_feedback, primaries.values()))
+        return feedback_by_cluster | {
+            name: feedback for name, feedback in zip(primaries, fetched, strict=True) if feedback
+        }
 
-    async def _fetch_verdict(self, primary: Peer) -> LatencyFeedback | None:
+    async def _fetch_feedback(self, primary: Peer) -> LatencyFeedback | None:
         host = self._instance.host
         try:
             address = host.settings.translate_address(primary.agent_address)
             url = get_base_url(address, host.settings.security.tls)
-            url += VERDICT_PATH.format(instance=primary.instance)
+            url += FEEDBACK_PATH.format(instance=primary.instance)
             async with host.http_session.get(url, timeout=REQUEST_TIMEOUT, raise_for_status=True) as response:
                 return msgspec.json.decode(await response.read(), type=LatencyFeedback)
         except (aiohttp.ClientError, TimeoutError, SettingsError, msgspec.DecodeError) as error:
