@@ -29,11 +29,11 @@ async def wait_for_thread(instance, condition, *, exists=True):
     await wait_until(lambda: instance.execute_as_root(query), lambda count: bool(count) == exists)
 
 
-async def wait_for_obstacle(instance, text):
-    async def get_obstacle():
+async def wait_for_precondition_error(instance, text):
+    async def get_error():
         return str(instance.engine.get_clone_precondition_error())
 
-    await wait_until(get_obstacle, lambda obstacle: text in obstacle)
+    await wait_until(get_error, lambda error: text in error)
 
 
 async def test_deadlock_of_a_clone_with_the_applier_ends_and_an_abandoned_clone_leaves(mysql_cluster):
@@ -148,14 +148,14 @@ async def test_donor_names_what_no_clone_can_copy(mysql_cluster, tmp_path, monke
     (donor,) = await mysql_cluster.start_members(0, ack_count=None)
 
     await donor.execute_as_root("SET GLOBAL max_allowed_packet = 1048576")
-    await wait_for_obstacle(donor, "max_allowed_packet=1048576")
+    await wait_for_precondition_error(donor, "max_allowed_packet=1048576")
     await donor.execute_as_root("SET GLOBAL max_allowed_packet = 2097152")
     await donor.execute_as_root(
         f"CREATE TABLE app.external (id INT PRIMARY KEY) DATA DIRECTORY = '{external_directory}'"
     )
-    await wait_for_obstacle(donor, "app/external is outside the data directory")
+    await wait_for_precondition_error(donor, "app/external is outside the data directory")
     await donor.execute_as_root("DROP TABLE app.external")
-    await wait_for_obstacle(donor, "None")
+    await wait_for_precondition_error(donor, "None")
 
 
 @pytest.mark.parametrize(
@@ -197,9 +197,9 @@ async def test_encrypted_tablespace_is_an_obstacle_without_a_keyring_for_new_ins
     await donor.promote(ack_count=None)
 
     await donor.execute_as_root("ALTER TABLE app.items ENCRYPTION = 'Y'")
-    await wait_for_obstacle(donor, "app/items is encrypted")
+    await wait_for_precondition_error(donor, "app/items is encrypted")
     shutil.copy(donor.context.data_directory / "mysqld.my", tmp_path / "mysql" / "bin")
-    await wait_for_obstacle(donor, "None")
+    await wait_for_precondition_error(donor, "None")
     os.unlink(program)
 
 

@@ -221,7 +221,7 @@ def test_successor_that_has_not_attached_is_no_degradation(cause, expected_state
 
 @pytest.mark.parametrize(
     ("backlog_count", "age", "expected_type"),
-    [(2000, 1, "Timer"), (2000, 2, "RelaxSyncs"), (2001, 0, "RelaxSyncs")],
+    [(2000, 1, "Timer"), (2000, 2, "SkipFsyncs"), (2001, 0, "SkipFsyncs")],
 )
 def test_only_a_small_backlog_is_first_applied_with_fsyncs(backlog_count, age, expected_type):
     cluster = create_shrunk_cluster()

@@ -17,11 +17,11 @@ from ackctl.protocol.node.gate_policy import (
     Closed,
     CloseGate,
     ClosureCause,
+    CommitReleaseCause,
     GateAction,
     GateState,
     GateStatus,
     OpenGate,
-    ReleaseCause,
     ReleaseCommits,
     WriteMarker,
     decide_gate,
@@ -39,10 +39,10 @@ _CLOSURE_MESSAGES = {
     ClosureCause.NOT_PERMITTED: "no barrier has passed since waiting commits were released",
 }
 _RELEASE_MESSAGES = {
-    ReleaseCause.CLONE_BLOCKED: "so that a clone can read from this primary",
-    ReleaseCause.LOGINS_BLOCKED: "because they block logins",
-    ReleaseCause.LOG_BLOCKED: "because they block the log",
-    ReleaseCause.TOO_MANY_MARKERS: "because {marker_count} markers got no ack",
+    CommitReleaseCause.CLONE_BLOCKED: "so that a clone can read from this primary",
+    CommitReleaseCause.LOGINS_BLOCKED: "because they block logins",
+    CommitReleaseCause.LOG_BLOCKED: "because they block the log",
+    CommitReleaseCause.TOO_MANY_MARKERS: "because {marker_count} markers got no ack",
 }
 
 

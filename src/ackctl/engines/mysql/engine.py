@@ -523,7 +523,7 @@ class MysqlEngine(Engine):
         return clone.create_endpoint(self.context)
 
     def get_clone_precondition_error(self) -> str | None:
-        return self._current_connection.donor_monitor.obstacle if self._current_connection else None
+        return self._current_connection.donor_monitor.precondition_error if self._current_connection else None
 
     async def find_clone_defect(self) -> str | None:
         return await self._connection.maintenance.omitted_data.find_clone_defect()

@@ -49,7 +49,7 @@ class ClosureCause(StrEnum):
     NOT_PERMITTED = "not_permitted"
 
 
-class ReleaseCause(StrEnum):
+class CommitReleaseCause(StrEnum):
     CLONE_BLOCKED = "clone_blocked"
     LOGINS_BLOCKED = "logins_blocked"
     LOG_BLOCKED = "log_blocked"
@@ -114,7 +114,7 @@ class OpenGate(Struct, frozen=True):
 
 
 class ReleaseCommits(Struct, frozen=True):
-    cause: ReleaseCause
+    cause: CommitReleaseCause
 
 
 class WriteMarker(Struct, frozen=True):
@@ -306,20 +306,20 @@ def _has_working_quorum(state: GateState, status: GateStatus, now: float) -> boo
 
 def _find_release_cause(
     state: GateState, role: PrimaryRole, status: GateStatus, now: float
-) -> ReleaseCause | None:
+) -> CommitReleaseCause | None:
     if state.ack_wait is None:
         return None
     if role.is_donor and state.shortage_since is not None:
-        return ReleaseCause.CLONE_BLOCKED
+        return CommitReleaseCause.CLONE_BLOCKED
     if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= TIMEOUTS.blocked_log:
-        return ReleaseCause.LOGINS_BLOCKED
+        return CommitReleaseCause.LOGINS_BLOCKED
     if state.isolated_at is not None and now - state.isolated_at < TIMEOUTS.min_contact_duration:
         # No commit could get K acks after the release, and a deposed primary would need a clone (rule 15).
         return None
     if _get_age(state.unlogged_marker_since, now) >= TIMEOUTS.blocked_log:
-        return ReleaseCause.LOG_BLOCKED
+        return CommitReleaseCause.LOG_BLOCKED
     if status.marker_session_count >= MAX_PENDING_MARKER_COUNT:
-        return ReleaseCause.TOO_MANY_MARKERS
+        return CommitReleaseCause.TOO_MANY_MARKERS
     return None
 
 

@@ -55,7 +55,7 @@ def plan_clones(
 
 
 def find_clone_precondition_error(view: ClusterView) -> CloneImpossible | None:
-    """Return the primary's obstacle if every running member reports one, or no copy can have all its data."""
+    """Return the primary's error if every running member reports one, or no copy can have all its data."""
     primary = view.primary_observation
     if primary is None or primary.clone_precondition_error is None:
         return None
@@ -187,8 +187,8 @@ def _plan_clone_start(
     recipient: InstanceRecord,
     resources: Resources,
 ) -> Decision:
-    if obstacle := find_clone_precondition_error(view):
-        return Blocked(obstacle)
+    if error := find_clone_precondition_error(view):
+        return Blocked(error)
     if step := _plan_chain_entry(view):
         return step
     if view.now < (retry_at := _get_retry_time(view, recipient)):

@@ -10,8 +10,8 @@ from ackctl.protocol.steps import (
     ConfigureReplica,
     EndUnsyncedCatchUp,
     MarkDurable,
-    RelaxSyncs,
     RequestBarrier,
+    SkipFsyncs,
 )
 from ackctl.protocol.view import ClusterView
 
@@ -49,7 +49,7 @@ def plan_fsync_changes(view: ClusterView) -> Decisions:
             ):
                 yield Timer(deadline)
             else:
-                yield RelaxSyncs(replica.name, replace(role, skips_fsync=True))
+                yield SkipFsyncs(replica.name, replace(role, skips_fsync=True))
 
 
 def _plan_end(view: ClusterView, replica: InstanceRecord, durable_role: ReplicaRole) -> Decision:

@@ -66,7 +66,7 @@ from ackctl.protocol.steps.replication import (
     ReadmitReaders,
     RecordNotice,
     RegisterIncarnation,
-    RelaxSyncs,
+    SkipFsyncs,
     UpdateEngineSettings,
     UpdateHealth,
 )
@@ -119,7 +119,7 @@ __all__ = [
     "RecordNotice",
     "RecoverPrimary",
     "RegisterIncarnation",
-    "RelaxSyncs",
+    "SkipFsyncs",
     "RemovalProof",
     "ReplaceIsolatedPrimary",
     "RequestBarrier",

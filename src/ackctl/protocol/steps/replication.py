@@ -181,8 +181,12 @@ class EndUnsyncedCatchUp(ConfigureReplica, frozen=True):
         return ConfigureReplica.apply(self, record, now)
 
 
-class RelaxSyncs(ConfigureReplica, frozen=True):
+class SkipFsyncs(ConfigureReplica, frozen=True):
     is_reported: ClassVar[bool] = True
+
+    @property
+    def kind(self) -> str:
+        return "relax_syncs"
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = record_updates.update_instance(record, self.instance, has_caught_up_unsynced=False)

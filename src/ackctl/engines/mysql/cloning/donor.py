@@ -18,11 +18,11 @@ from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 POLL_INTERVAL = 2.0
 DONOR_POLL_INTERVAL = 0.5
 MAX_SCAN_SHARE = 0.002
-"""The part of the time that the search for obstacles may take. It reads a row for each tablespace."""
+"""The part of the time that the check of the preconditions may take. It reads a row for each tablespace."""
 MAX_SCAN_INTERVAL = 60.0
 MIN_PACKET_SIZE = 2 * 1024**2
 
-_OBSTACLE_QUERIES = f"""
+_PRECONDITION_QUERIES = f"""
     SELECT @@global.max_allowed_packet AS packet_size;
     SELECT name AS name, path AS path FROM information_schema.innodb_tablespaces_brief
         WHERE path LIKE '/%.ibd' AND LEFT(path, CHAR_LENGTH(@@datadir)) != @@datadir LIMIT 1;
@@ -33,7 +33,7 @@ _DONOR_OPTIONS = {"innodb_redo_log_capacity", "clone_donor_timeout_after_network
 
 
 async def find_clone_precondition_error(session: Session, *, has_shared_keyring: bool) -> str | None:
-    (variables,), external, encrypted = await session.execute_batch(_OBSTACLE_QUERIES)
+    (variables,), external, encrypted = await session.execute_batch(_PRECONDITION_QUERIES)
     if (packet_size := variables["packet_size"]) < MIN_PACKET_SIZE:
         return f"max_allowed_packet={packet_size} is below {MIN_PACKET_SIZE}; raise it"
     if external:
@@ -75,7 +75,7 @@ class DonorMonitor:
         default_options: Mapping[str, str],
         has_shared_keyring: Callable[[], bool],
     ) -> None:
-        self.obstacle: str | None = None
+        self.precondition_error: str | None = None
         self._session = session
         self._has_shared_keyring = has_shared_keyring
         self._pending_defaults = {
@@ -102,7 +102,7 @@ class DonorMonitor:
                         await self._deadlock_breaker.check_progress(session)
                     await self._apply_defaults(session)
                     await self._redo_capacity.reconcile_capacity(session, is_donor=is_donor)
-                    await self._scan_for_obstacle(session)
+                    await self._check_preconditions(session)
             await asyncio.sleep(DONOR_POLL_INTERVAL if is_donor else POLL_INTERVAL)
 
     async def _apply_defaults(self, session: Session) -> None:
@@ -113,9 +113,9 @@ class DonorMonitor:
                 await session.execute(f"SET GLOBAL {name} = %s", value)
         self._pending_defaults = {}
 
-    async def _scan_for_obstacle(self, session: Session) -> None:
+    async def _check_preconditions(self, session: Session) -> None:
         if (started_at := time.monotonic()) >= self._next_scan_at:
-            self.obstacle = await find_clone_precondition_error(
+            self.precondition_error = await find_clone_precondition_error(
                 session, has_shared_keyring=self._has_shared_keyring()
             )
             self._next_scan_at = started_at + min(
