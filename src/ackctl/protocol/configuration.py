@@ -284,7 +284,7 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         return self.account_secrets.accepted if self.account_secrets else (self.cluster_secret,)
 
     def defers_recovery(self, incarnation: str) -> bool:
-        """Return whether the crashed `incarnation` awaits a `tail_order`. Release 0.2 sends no manifest."""
+        """Return whether the crashed `incarnation` awaits a `tail_order`. ackctl 0.2 sends no manifest."""
         is_primary = self.manifest is not None and self.manifest.primary == (self.instance, incarnation)
         return is_primary and self.tail_order != KeepTail()
 

@@ -170,7 +170,7 @@ class CloneDurations:
         """Return bytes of data per second. The cap bounds the bytes on the link."""
         rate = min(self._max_rate / self._link_share, max(self._max_rate, MAX_ENCODED_RATE))
         if timing and timing.copy_rate * timing.link_share < timing.max_rate * BOTTLENECK_SHARE:
-            # A clone of release 0.3 that missed its cap does not tell whether the link or a host limited it.
+            # A clone of ackctl 0.3 that missed its cap does not tell whether the link or a host limited it.
             is_encoded = timing.link_share != 1.0
             return min(rate, timing.copy_rate / (1.0 if is_encoded else self._link_share))
         return rate

@@ -1,4 +1,4 @@
-"""Conversion of records and configurations that an earlier release stored.
+"""Conversion of records and configurations that an earlier version stored.
 
 Each function edits decoded JSON in place. It must be deterministic: controllers migrate a value whenever they
 read it, and store the result only with its next change. A field with a default needs no migration.

@@ -33,7 +33,7 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     incarnation: str | None = None
     """None from the start of a process until its first answer."""
     log_continuity: LogContinuity | None = None
-    """From release 0.3. It moves to the `PositionFile`."""
+    """From ackctl 0.3. It moves to the `PositionFile`."""
     fingerprint: DirectoryFingerprint | None = field(default=None, name="seal")
     """Set from the stop of a removed instance until its files have been checked for a reuse."""
     guarantee: AckGuarantee | None = None

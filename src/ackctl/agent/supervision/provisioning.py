@@ -281,7 +281,7 @@ class CloneAttempt:
         )
         if activity.state is ActivityState.STALLED and sample.blocker:
             activity = Activity(ActivityState.BLOCKED, sample.blocker)
-        # A relay of release 0.3 sends the data as it is.
+        # A relay of ackctl 0.3 sends the data as it is.
         link_bytes = self._chain.status.link_bytes or status.copied_bytes
         self._copy_meter.add_sample(status.copied_bytes, link_bytes, self._order.max_rate, now)
         progress = CloneProgress(

@@ -1,6 +1,6 @@
 """Decides, on a primary's agent and without I/O, whether transfers slow its commits.
 
-All transfers that affect a cluster follow the same feedback. So they can pause together, and only latency from
+All transfers that affect a cluster share its feedback. So they can pause together, and only latency from
 such pauses, or from before any transfer, becomes the baseline. It follows the traffic, but never a transfer.
 """
 

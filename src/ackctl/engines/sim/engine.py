@@ -248,7 +248,7 @@ class SimEngine(Engine):
         await self._call_method("set_relaxed", is_relaxed=skips_fsync)
 
     async def set_applier_mode(self, mode: ApplierMode) -> None:
-        # A process of release 0.3 has no batches.
+        # A process of ackctl 0.3 has no batches.
         if "is_applier_ordered" in await self._call_method("read_status"):
             await self._call_method("set_batching", is_batching=mode is ApplierMode.BATCHES)
 

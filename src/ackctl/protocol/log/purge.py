@@ -16,7 +16,7 @@ HOLD_RENEWAL_TIMEOUT = 3.0
 
 
 class LogHold(Struct, frozen=True, tag="LogPolicy"):
-    """`instance` keeps every transaction outside `purgeable_set`. A controller sends it, and no one stores it.
+    """`instance` keeps every transaction outside `purgeable_set`. A controller sends it. It is not stored.
 
     A later configuration of the instance voids that set, because a promotion, an admission or a recovery
     changes who may need the log. The agent then asks for a new hold when a file is due.
@@ -27,7 +27,7 @@ class LogHold(Struct, frozen=True, tag="LogPolicy"):
     purgeable_set: GtidSet | None = field(name="released_set")
     """None while the position of a member is unknown."""
     version: Version | None = None
-    """Of the record from which it was derived. A controller of release 0.3 sends none."""
+    """Of the record from which it was derived. A controller of ackctl 0.3 sends none."""
 
 
 def select_hold(current: LogHold | None, received: LogHold, configuration: Configuration) -> LogHold:

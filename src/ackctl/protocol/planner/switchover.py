@@ -198,7 +198,7 @@ def _plan_handover(view: ClusterView, primary: InstanceRecord, target: InstanceR
         view.get_evidence(target),
     )
     if role and role.write_mode is not WriteMode.READ_ONLY:
-        return PostponeSwitchover("an earlier release has begun it")
+        return PostponeSwitchover("an earlier version has begun it")
     if primary_evidence is None and (decision := _plan_refused_demotion(view, primary)):
         return decision
     if role is None or primary_evidence is None or evidence is None or target.member is None:

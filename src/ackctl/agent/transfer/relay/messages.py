@@ -28,7 +28,7 @@ MessageT = TypeVar("MessageT")
 
 class StreamFormat(IntEnum):
     RAW = 1
-    """The donor's bytes. A chain uses it if one of its relays is of release 0.3."""
+    """The donor's bytes. A chain uses it if one of its relays is of ackctl 0.3."""
     FRAMES = 2
 
 
@@ -73,7 +73,7 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     offset: int = 0
     """The bytes of the donor's data that have passed this relay."""
     link_bytes: int = 0
-    """Their size on the link. `max_rate` and `rate_limit` bound these. 0 from a relay of release 0.3."""
+    """Their size on the link. `max_rate` and `rate_limit` bound these. 0 from a relay of ackctl 0.3."""
     max_rate: int = 1
     rate_limit: float = 0.0
     error: str | None = None

@@ -106,7 +106,7 @@ class DonorMonitor:
             await asyncio.sleep(DONOR_POLL_INTERVAL if is_donor else POLL_INTERVAL)
 
     async def _apply_defaults(self, session: Session) -> None:
-        """An imported server, or one that an earlier release started, may not restart for months."""
+        """An imported server, or one that an earlier version started, may not restart for months."""
         query = "SELECT variable_source FROM performance_schema.variables_info WHERE variable_name = %s"
         for name, value in self._pending_defaults.items():
             if await session.read_value(query, name) == "COMPILED":

@@ -17,7 +17,7 @@ MAX_PASSWORD_LENGTH = 32
 
 def derive_password(context: InstanceContext, user: str, secret: str | None = None) -> str:
     """The default is the secret in use. The prefix has each character class of validate_password."""
-    # Release 0.2 stored the password of a replica account without this suffix in data directories.
+    # ackctl 0.2 stored the password of a replica account without this suffix in data directories.
     purpose = f"mysql:password:{user}{':memory' if user.startswith(REPLICA_USER_PREFIX) else ''}"
     key = hmac.digest((secret or read_secrets(context).accepted[0]).encode(), purpose.encode(), "sha256")
     return f"Aa1-{key.hex()}"[:MAX_PASSWORD_LENGTH]
