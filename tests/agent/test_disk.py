@@ -60,21 +60,21 @@ def test_pressure_follows_free_space_and_the_share_of_the_instances(free_size, m
 
 
 @pytest.mark.parametrize(
-    ("later_size", "age", "is_released", "later_file_count", "pressure", "expected"),
+    ("later_size", "age", "is_purgeable", "later_file_count", "pressure", "expected"),
     [
         (99, 59, True, 9, "LOW", "keep"),
         (100, 0, True, 1, "NONE", "purge"),
         (0, 60, True, 1, "NONE", "purge"),
-        (100, 60, False, 9, "HIGH", "await_release"),
+        (100, 60, False, 9, "HIGH", "await_hold"),
         (99, 59, True, 9, "HIGH", "purge_early"),
-        (99, 59, False, 9, "HIGH", "await_release"),
+        (99, 59, False, 9, "HIGH", "await_hold"),
         (99, 59, False, 9, "CRITICAL", "purge_held"),
         (99, 59, False, 1, "EXHAUSTED", "keep"),
     ],
 )
-def test_purge_decision(later_size, age, is_released, later_file_count, pressure, expected):
+def test_purge_decision(later_size, age, is_purgeable, later_file_count, pressure, expected):
     log = LogFacts(
-        hold=LogHold("db-1", 100, FILE_SET if is_released else None, Version(1, 1)),
+        hold=LogHold("db-1", 100, FILE_SET if is_purgeable else None, Version(1, 1)),
         pressure=DiskPressure[pressure],
         later_file_count=later_file_count,
         later_size=later_size,
@@ -87,7 +87,7 @@ def test_purge_decision(later_size, age, is_released, later_file_count, pressure
 
 def test_full_disk_asks_for_a_newer_hold_before_it_ends_one():
     log = LogFacts(hold=None, pressure=DiskPressure.EXHAUSTED, later_file_count=9, later_size=99)
-    assert decide_purge(FILE_SET, log, CONFIGURATION) == "await_release"
+    assert decide_purge(FILE_SET, log, CONFIGURATION) == "await_hold"
 
 
 @pytest.mark.parametrize(
@@ -149,7 +149,7 @@ async def test_deletion_of_a_linked_directory_spares_what_other_links_refer_to(t
     assert not (tmp_path / "data").is_symlink()
 
 
-async def test_backlog_of_log_files_is_purged_singly_and_only_as_far_as_it_is_released(agent, monkeypatch):
+async def test_backlog_of_log_files_is_purged_singly_and_only_as_far_as_it_is_purgeable(agent, monkeypatch):
     agent.engine_settings = SimSettings(log_retention=0)
     await agent.create_cluster(REPLICA)
     engine = agent.host.instances[REPLICA].engine
