@@ -53,7 +53,7 @@ def test_sessions_on_a_deposed_primary_end_before_its_successor_serves(tmp_path,
         socket_path = f"{cleanup.enter_context(tempfile.TemporaryDirectory())}/admin.sock"
         text = format_haproxy_configuration(socket_path, *descriptors).replace("bind 127.0.0.1:", "bind fd@")
         (tmp_path / "haproxy.cfg").write_text(text)
-        command = [find_utility("haproxy"), "-W", "-f", tmp_path / "haproxy.cfg"]
+        command = [find_utility("haproxy"), "-f", tmp_path / "haproxy.cfg"]
         master = cleanup.enter_context(subprocess.Popen(command, pass_fds=descriptors))
         cleanup.callback(master.terminate)
         worker_ids, sessions = [], []
