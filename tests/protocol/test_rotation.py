@@ -86,3 +86,17 @@ def test_cancel_during_a_rotation_ends_the_resize_in_progress():
     cluster.declare(replicas=4)
     begin_rotation(cluster, "new")
     assert cancel_change(cluster.record).spec.replicas == 2
+
+
+def test_status_names_the_task_of_each_phase():
+    cluster = PlannedCluster()
+    begin_rotation(cluster, "new")
+    tasks = []
+    for _ in range(20):
+        cluster.run_for(0.1, interval=0.1)
+        tasks.append(getattr(cluster.outcome.reason, "task", None))
+    assert list(dict.fromkeys(filter(None, tasks))) == [
+        "accept the new passwords (phase 1 of 3)",
+        "use the new passwords (phase 2 of 3)",
+        "accept only the current passwords",
+    ]

@@ -248,8 +248,8 @@ class AwaitingConfirmation(Reason, frozen=True):
 
 
 class RotatingPasswords(Reason, frozen=True):
-    message_template = "rotating the passwords (phase {phase}): waiting for {instances}"
-    phase: str
+    message_template = "waiting for {instances} to {task}"
+    task: str
     instances: tuple[str, ...]
 
 

@@ -9,6 +9,13 @@ from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import AdvanceRotation, UpdateAccountSecrets
 from ackctl.protocol.view import ClusterView
 
+_PHASE_TASKS = {
+    RotationPhase.ACCEPTING: "accept the new passwords (phase 1 of 3)",
+    RotationPhase.SWITCHING: "use the new passwords (phase 2 of 3)",
+    # An instance also does this after each start, long after the rotation has ended.
+    RotationPhase.COMPLETE: "accept only the current passwords",
+}
+
 
 def _is_delivered(view: ClusterView, instance: InstanceRecord) -> bool:
     return instance.configuration.account_secrets == view.record.account_secrets
@@ -55,6 +62,6 @@ def plan_rotation(view: ClusterView, primary: InstanceRecord) -> Decisions:
     # The relays of a clone keep the secrets that they started with, and its recipient is not applied.
     if names := tuple(instance.name for instance in view.instances if not _is_applied(view, instance)):
         if is_rotating(view):
-            yield Wait(RotatingPasswords(secrets.phase.value, names))
+            yield Wait(RotatingPasswords(_PHASE_TASKS[secrets.phase], names))
     elif secrets.phase is not RotationPhase.COMPLETE:
         yield AdvanceRotation(secrets.advance_phase().phase)
