@@ -11,6 +11,7 @@ import os
 import socket
 import ssl
 import struct
+from collections.abc import Callable
 
 from ackctl.engines.clone_stream import (
     CloneEndpoint,
@@ -38,6 +39,8 @@ EXIT_TIMEOUT = 0.5
 _COM_QUERY, _COM_CLONE = b"\x03", b"\x20"
 _INIT, _EXECUTE, _ACK, _EXIT = b"\1", b"\4", b"\5", b"\6"
 _COMPLETE = b"\x63"
+_NETWORK_ERRORS = range(1158, 1162)
+"""ER_NET_READ_ERROR to ER_NET_WRITE_INTERRUPTED, which a recipient reports when its stream ends early."""
 _DESCRIPTOR, _DATA = b"\2", b"\3"
 _MAX_PAYLOAD_SIZE = 2**24 - 1
 """A payload of this size continues in the next packet."""
@@ -137,9 +140,10 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
                 task_group.create_task(self._accept_connections(listener, connections))
             ]
             data_connection = await connections.get()
-            tasks.append(task_group.create_task(_serve_commands(await connections.get(), port)))
+            ack_connection = await connections.get()
+            tasks.append(task_group.create_task(_serve_commands(ack_connection, port, lambda: end_cause)))
             tasks.append(task_group.create_task(copy_stream(data_connection)))
-            if not await _serve_commands(data_connection, port):
+            if not await _serve_commands(data_connection, port, lambda: end_cause):
                 # A recipient that lacks data connects again, and would keep doing so for 30 minutes.
                 await connections.get()
                 raise CloneStreamError(end_cause)
@@ -175,13 +179,17 @@ def _parse_descriptor(descriptor: bytes, paths: dict[int, str]) -> tuple[str | N
     return None, 0
 
 
-async def _serve_commands(connection: PacketConnection, port: RecipientPort) -> bool:
+async def _serve_commands(
+    connection: PacketConnection, port: RecipientPort, get_end_cause: Callable[[], str]
+) -> bool:
     """Return, once the connection is closed, whether the recipient had left the clone protocol."""
     command = b""
     with contextlib.suppress(OSError):
         while (command := await connection.read_packet()) != _EXIT:
             # The donor would abort the clone of every recipient.
             if command.startswith(_ACK) and (code := int.from_bytes(command[1:5], "little")):
+                if code in _NETWORK_ERRORS:
+                    raise CloneStreamError(get_end_cause())
                 raise CloneStreamError(f"the recipient cannot store the data: MySQL error {code}")
             if not command.startswith((_INIT, _EXECUTE, _ACK)):
                 raise CloneStreamError(f"the recipient sent the unexpected clone command {command[:1].hex()}")
