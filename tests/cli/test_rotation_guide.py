@@ -98,8 +98,8 @@ def test_every_credential_is_rotated_under_writes_and_during_a_clone(run_script,
         former_alice = create_frozen_client(tmp_path, "alice", "operator")
         assert all(map(get_status, revoked_clients))
         run_block("revoke bob")
-        for client in revoked_clients:
-            with pytest.raises(ApiError):
+        for client, expected_message in zip(revoked_clients, ("bob.pem is revoked", "token"), strict=True):
+            with pytest.raises(ApiError, match=expected_message):
                 get_status(client)
         assert get_status(former_alice)
         for keyword in ("old=", "renew db-01", "--superseded", "rotate-authority"):
@@ -107,7 +107,8 @@ def test_every_credential_is_rotated_under_writes_and_during_a_clone(run_script,
         with pytest.raises(ApiError):
             get_status(former_alice)
 
-        assert get_status(alice).instances[-1].state == "cloning"
+        # The controller replaces its streams from the retired authority, and has no observation meanwhile.
+        wait_until(lambda: get_status(alice).instances[-1].state == "cloning", "the running clone")
         apply_fleet(f"{data_size}replicas = 3", "--wait")
         is_stopped.set()
         assert writes.result() > 0

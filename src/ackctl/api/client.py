@@ -38,6 +38,7 @@ CONFIG_VARIABLE = "ACKCTL_CONFIG"
 PROBE_TIMEOUT = 1.0
 RETRY_INTERVAL = 0.2
 LONG_REQUEST_TIMEOUT = 300.0
+_DISCONNECTION_ERRORS = (ConnectionResetError, BrokenPipeError, ssl.SSLEOFError)
 _ERROR_CODES = {status: code for code, status in ERROR_STATUSES.items()}
 
 
@@ -140,7 +141,14 @@ class Client:
                 "unavailable", f"its certificate is not trusted: {error.verify_message}"
             ) from error
         except (OSError, http.client.HTTPException) as error:
-            raise ApiError("unavailable", getattr(error, "strerror", None) or str(error)) from error
+            message = getattr(error, "strerror", None) or str(error)
+            # asyncio closes the connection of a rejected certificate without a TLS alert.
+            if (tls := self._settings.security.tls) and isinstance(error, _DISCONNECTION_ERRORS):
+                message = (
+                    "it closed the connection, as it does if "
+                    f"certificate_file={tls.certificate_file} is revoked, expired or from another authority"
+                )
+            raise ApiError("unavailable", message) from error
         if status != http.HTTPStatus.OK:
             raise _decode_error(status, body)
         try:
