@@ -193,3 +193,12 @@ def test_primary_role_discards_no_backlog_beyond_the_accepted_loss():
         node.configuration = replace(node.configuration, role=role)
         relay_log.repair_relay_log(world, node)
     assert not node.unreadable and not node.continuity.has_loss
+
+
+def test_accepted_loss_includes_the_writes_received_after_the_damage():
+    world = liveness.create_ready_world(1, 1, 1)
+    commit_write(world, "db-2")
+    assert relay_log.damage_relay_log(world, "db-2")
+    commit_write(world, "db-2")
+    faults.destroy_host(world, "db-1")
+    assert liveness.check_completion(Execution(world)) == "ready after accepted data loss"

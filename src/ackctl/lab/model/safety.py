@@ -141,10 +141,8 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     held = world.received[world.record.primary.incarnation]
     is_forced = previous_record.failover is not None and previous_record.failover.accepts_data_loss
     world.has_accepted_data_loss |= is_forced
-    if is_forced:
-        held &= ~world.nodes[world.record.primary.instance].lost | convert_to_transactions(
-            world, world.record.durability.checkpoint
-        )
+    if is_forced and world.record.primary_role and (abandoned_set := world.record.primary_role.abandoned_set):
+        held &= ~convert_to_transactions(world, abandoned_set)
     if previous_record.primary and world.nodes[previous_record.primary.instance].has_lease and not is_forced:
         raise ViolationError(
             "promise 6", f"{previous_record.primary.instance} still serves as its successor is promoted"

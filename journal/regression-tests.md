@@ -1,5 +1,4 @@
-
-## Whether the regression tests of 0.4.0 can fail
+# Whether the regression tests of 0.4.0 can fail
 
 A model that had written none of them disabled each fix in a copy of the tree, mostly by an early return or a reverted hunk, and ran that fault's test once.
 
