@@ -10,7 +10,6 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.bases import BasisStore
 from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, Subscription, send_message
 from ackctl.agent.transfer.relay_process import RelayProcess, list_relays
 from ackctl.protocol.configuration import ChainMember, CloneChain
@@ -22,12 +21,6 @@ from tests.support.agent_harness import PRIMARY, WAIT_TIMEOUT
 
 MIB = 1024**2
 NAMES = ("orders-2", "orders-3", "orders-4")
-
-
-@pytest.fixture(autouse=True)
-def hide_donor_directory(monkeypatch):
-    """All instances share one agent, so the donor's data would be a basis, and the link would be idle."""
-    monkeypatch.setattr(BasisStore, "refer_to_directory", lambda *_: None)
 
 
 async def start_chain(agent, data_size, names=NAMES, **changes):
