@@ -46,6 +46,10 @@ the laws, and [Results](#results) has the product's figures. Every variant uses 
 
 `benchmarks/relay/laws.py` has the alternatives. This file at commit f8b3790 compares the laws on the old signal and actuator.
 
+A review suspected that a migration's bursts would hold a long clone at its minimum share. It fed the ack-wait history and the controller 3 modeled
+hours in which the clone had no effect, with fivefold waits for 0.2 to 1 s in every 1 to 30 s. The mean share was 0.93 to 0.99 in six patterns. After an hour at 3% of the
+cap, the law needed 451 steps, or 45 s, to return to it.
+
 ## What failed on real machines
 
 The link law of commit c74ebb5 used 90% of the link on one machine and in the fluid model of `tests/agent/test_link_control.py`. Between

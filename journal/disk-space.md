@@ -36,6 +36,9 @@ A connected replica held the log without a limit, and a replica whose applier ha
 the logs of all members would grow to critical pressure, which first costs the retained copies and then every other hold. Its hold now
 ends when it is being replaced and no longer acks.
 
+The decision to delete a recipient's bases was still made amid I/O, and is now in `eviction.py`. Which missing or changed files make a copy `wiped` is
+still decided in the supervisor, so the model does not run it.
+
 The model treats each transaction as one file. Its check is independent of the hold: below critical pressure, no purge may take what an
 intact member or clone lacks. Mutants that ignore the hold, release received instead of applied transactions, purge errant transactions or
 evict without pressure are caught.
