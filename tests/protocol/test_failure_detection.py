@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.controller.capacity.resources import RecordingResources
-from ackctl.protocol import steps
+from ackctl.protocol import reasons, steps
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import InstanceState
-from ackctl.protocol.planner import advance_record, tracking
+from ackctl.protocol.planner import acks, advance_record, tracking
+from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import PlannedCluster
 
 CLOSED_GATE, DISCONNECTED = {"is_gate_open": False}, {"is_source_connected": False}
@@ -73,3 +74,19 @@ def test_refused_step_is_reported_and_does_not_hold_up_a_failover(monkeypatch):
         assert progress.outcome.reason.code == "planner_failed"
     assert cluster.record.ack_count == 1
     assert cluster.get_observations()[cluster.record.primary.instance].is_gate_open
+
+
+@pytest.mark.parametrize("is_caught_up", [False, True])
+def test_late_replica_is_reported_as_slow_only_after_it_has_caught_up(is_caught_up):
+    """The last report of a restarted replica's previous process is overdue on any network."""
+    cluster = PlannedCluster(ack_count=1, ack_floor=1)
+    observations = cluster.get_observations()
+    record = steps.StopAcking("db-3", "restart").apply(cluster.record, 100)
+    replica = replace(record.instances["db-3"], is_caught_up=is_caught_up)
+    record = replace(record, instances={**record.instances, "db-3": replica})
+    for name, instance in record.instances.items():
+        version = instance.configuration.version
+        observations[name] = replace(observations[name], accepted_version=version, confirmed_version=version)
+    observations["db-1"] = replace(observations["db-1"], late_replicas=frozenset({"db-3"}))
+    decisions = list(acks.plan_ackers(ClusterView(record, observations, 100)))
+    assert (reasons.Wait(reasons.AckerTooSlow("db-3", replica.placement.host)) in decisions) == is_caught_up

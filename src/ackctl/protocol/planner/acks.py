@@ -72,7 +72,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
         may_lag = replica.needs_settings_check and record.established_ack_count > 0
         if is_urgent and not ((replica.ack_failure_count or may_lag) and view.has_ack_quorum()):
             yield StartAcking(replica.member)
-        elif _is_late(view, replica):
+        elif is_current and _is_late(view, replica):
             yield Wait(AckerTooSlow(replica.name, replica.placement.host))
         elif is_current:
             yield _delay_ack_retry(view, replica) or StartAcking(replica.member)
