@@ -51,3 +51,4 @@ would save its backlog. On MySQL 8.4 the scenario lost 33 acknowledged writes, a
 24,000 schedules then found a fault in that fix (seed 1400026859). The planner's sets omit no-ops, so a backlog with one exceeded `abandoned_set`, and the agent
 never discarded it. The role's `no_op_set` now counts too. On MySQL a backlog with a gap or from two origins is not reported as damaged, and still needs the manual reset.
 The next 24,000 had one false violation (4230597, with restores): the model still expected the writes that the replica had received behind the damage.
+With that corrected, the same 24,000 (18,000 with relay log faults, 6,000 with purges) had no violation.
