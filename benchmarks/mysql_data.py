@@ -83,7 +83,7 @@ SCHEMAS: dict[SchemaName, Schema] = {
             WHERE n < {BATCH_SIZE // 20}) AS returned USING (id) SET state = 'returned'
         """,
     ),
-    # Stands for encrypted data too.
+    # Its pages still shrink by a fifth, because of their free space.
     "random": Schema(
         "CREATE TABLE blobs (id BIGINT PRIMARY KEY, content BLOB)",
         "INSERT INTO blobs SELECT @first + n, RANDOM_BYTES(570) FROM numbers",

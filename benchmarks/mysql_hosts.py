@@ -18,6 +18,7 @@ from typing import Any
 
 import numpy as np
 import psutil
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.api import types as api
@@ -120,7 +121,7 @@ class Benchmark:
             max_clone_rate=self._clone_rate,
             removal_retention=0,
             max_log_size=options.max_log_size * MIB,
-            mysql=MysqlSettings(SERVER_OPTIONS | dict(options.server_option)),
+            mysql=MysqlSettings(SERVER_OPTIONS | dict(options.server_option), options.encryption or UNSET),
         )
         self._client.call(
             api.APPLY, api.ApplyRequest(hosts=hosts, clusters={CLUSTER: replace(spec, **changes)})
@@ -357,6 +358,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--config", type=Path, required=True, help="client settings")
     parser.add_argument("--preload", type=int, default=1000, help="MiB of rows to insert first")
     parser.add_argument("--schema", choices=SCHEMAS, default="payments", help="of the inserted rows")
+    parser.add_argument("--encryption", action="store_true", help="of the tables, which then do not compress")
     parser.add_argument(
         "--cases",
         nargs="+",
