@@ -16,10 +16,10 @@ These are single runs of 60 clusters on 10 agents, on one 8-core virtual machine
 | Relays from a fork server | 0.90 | 3.18 | 1.50 | 4.8; 8.8 |
 
 The machine was a third slower in the last run, as the agents' unchanged work shows, so only its relays' share is comparable: they used 0.90 cores instead of 1.17.
-The separate gains within the second row were measured but not recorded.
+The changes within a row were not measured separately.
 
-- **Polls.** An agent's polls with one interval now run in one batch, and a busy replica is polled twice a second instead of four times. Batches also lowered the
-  baseline p99 from 9 to 3 ms, which makes every ratio worse although no write is slower.
+- **Polls.** An agent's polls with one interval now run in one batch, and a busy replica is polled twice a second instead of four times. The
+  baseline p99 fell from 9 to 3 ms with this row, which makes every ratio worse although no write is slower.
 - **Passes.** A cluster that waits in the queue, or for its clone, ran a planning pass for each new position. It now counts as steady, like a ready one.
 - **A clone's polls.** The recipient's agent read the engine and its relay 10 times a second, and the donor's agent listed its relays 20 times. They now do so
   when the share changes, near the start and the end of the copy, and otherwise once or twice a second.
