@@ -131,6 +131,10 @@ class IncarnationMonitor:
                         self._error = describe_error(error)
                     is_connected = False
                     timeout = backoff.schedule_retry(time.monotonic())
+                    if self._status is None:
+                        # Doubling delays would notice the end of a short start up to twice as late.
+                        start_duration = time.monotonic() - self._role_changed_at
+                        timeout = min(timeout, get_wait_poll_interval(start_duration))
                 else:
                     backoff.reset()
                     timeout = align_poll_interval(self._get_poll_interval(status))
