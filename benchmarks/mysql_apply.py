@@ -14,6 +14,7 @@ import tempfile
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import NamedTuple
 from unittest import mock
 
 from ackctl.config.spec import MysqlSettings
@@ -86,6 +87,17 @@ VARIANTS = {
 """Release 0.3 chose between the two unordered ones."""
 
 
+class Rates(NamedTuple):
+    """Transactions/s."""
+
+    overall: float
+    sustained: float
+    """After the first quarter of the backlog, so without the start of the applier."""
+
+    def __str__(self) -> str:
+        return f"{self.overall:,.0f} (sustained {self.sustained:,.0f})"
+
+
 def create_member(directory: Path, name: str, pool_size: int) -> Member:
     member = Member(directory, name, "mysql", 0)
     options = {"innodb_buffer_pool_size": str(pool_size), "innodb_flush_method": "O_DIRECT"}
@@ -128,8 +140,7 @@ async def prepare_backlog(primary: Member, base_directory: Path, workload: Workl
     await asyncio.gather(*(execute_as_root(primary, call) for _ in range(WRITER_COUNT)))
 
 
-async def measure_variant(primary: Member, replica: Member, variant: Variant, is_cached: bool) -> float:
-    """Return the transactions applied in a second."""
+async def measure_variant(primary: Member, replica: Member, variant: Variant, is_cached: bool) -> Rates:
     await replica.start_process()
     if is_cached:
         await execute_as_root(replica, "CHECK TABLE app.account, app.entry")
@@ -141,15 +152,18 @@ async def measure_variant(primary: Member, replica: Member, variant: Variant, is
     expected_set = (await primary.engine.read_status()).applied_set
     backlog_count = len(expected_set - (await replica.engine.read_status()).applied_set)
     await replica.engine.set_skips_fsync(skips_fsync=variant.skips_fsync)
-    started_at = time.monotonic()
+    started_at = measured_at = time.monotonic()
+    measured_count = backlog_count
     await replica.engine.set_source(primary.address, acking=False)
-    while not expected_set <= (await replica.engine.read_status()).applied_set:
+    while remaining_count := len(expected_set - (await replica.engine.read_status()).applied_set):
+        if measured_count > 0.75 * backlog_count:
+            measured_at, measured_count = time.monotonic(), remaining_count
         if variant.mode is ApplierMode.BATCHES:
             await replica.engine.set_applier_mode(ApplierMode.BATCHES)
         await asyncio.sleep(POLL_INTERVAL)
-    rate = backlog_count / (time.monotonic() - started_at)
+    now = time.monotonic()
     await replica.engine.set_skips_fsync(skips_fsync=False)
-    return rate
+    return Rates(backlog_count / (now - started_at), measured_count / (now - measured_at))
 
 
 async def measure_workload(directory: Path, name: str, options: argparse.Namespace) -> bool:
@@ -159,7 +173,7 @@ async def measure_workload(directory: Path, name: str, options: argparse.Namespa
     primary = create_member(directory, f"{CLUSTER}-1", 2 * 1024**3)
     replica = create_member(directory, f"{CLUSTER}-2", workload.pool_size)
     query, is_equal = "CHECKSUM TABLE app.account, app.entry", True
-    rates: dict[str, list[float]] = {variant: [] for variant in options.variants}
+    rates: dict[str, list[Rates]] = {variant: [] for variant in options.variants}
     try:
         os.sched_setaffinity(0, cores[options.cores :] or cores)
         await prepare_backlog(primary, base_directory, workload)
@@ -174,7 +188,7 @@ async def measure_workload(directory: Path, name: str, options: argparse.Namespa
             with mock.patch.object(backlog_tuning, "MIN_BACKLOG_COUNT", min_count):
                 rate = await measure_variant(primary, replica, VARIANTS[variant], "cold" not in name)
             rates[variant].append(rate)
-            print(f"  {variant}: {rate:,.0f}", flush=True)
+            print(f"  {variant}: {rate}", flush=True)
             is_equal &= await execute_as_root(replica, query) == expected_checksums
             await replica.engine.stop()
             await replica.delete_data()
@@ -184,7 +198,7 @@ async def measure_workload(directory: Path, name: str, options: argparse.Namespa
             await member.engine.stop()
             member.port_reservation.close()
     for variant, samples in rates.items():
-        print(f"{name}, {variant}: {', '.join(f'{rate:,.0f}' for rate in samples)} transactions/s")
+        print(f"{name}, {variant}: {', '.join(map(str, samples))} transactions/s")
     print(f"{name}: checksums {'equal' if is_equal else 'DIFFER'}", flush=True)
     return is_equal
 

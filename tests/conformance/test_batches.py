@@ -105,8 +105,7 @@ async def test_prefetch_finds_each_key_and_a_damaged_event_reaches_no_batch(mysq
         log_events = list(split_events((primary.context.data_directory / log_name).read_bytes()))
         builder = BatchBuilder(EMPTY_GTID_SET)
         builder.batch_size = 2**30
-        for event in log_events:
-            builder.add_event(event)
+        builder.add_events(log_events)
         builder.end_batch()
         queries = await Prefetcher(session, None).create_queries(builder.batches.pop())
         # An index lookup finds an ENUM by its number, but the row comparison after it needs the conversion.
@@ -126,7 +125,6 @@ async def test_prefetch_finds_each_key_and_a_damaged_event_reaches_no_batch(mysq
     log_events[index] = log_events[index][:-5] + bytes([log_events[index][-5] ^ 1]) + log_events[index][-4:]
     builder = BatchBuilder(EMPTY_GTID_SET)
     with pytest.raises(events.UnbatchableError, match="wrong checksum"):
-        for event in log_events:
-            builder.add_event(event)
+        builder.add_events(log_events)
     builder.end_batch()
     assert sum(len(batch.get_gtid_set()) for batch in builder.batches) == row_count - 1

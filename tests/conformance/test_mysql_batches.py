@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import signal
+import sys
 from dataclasses import replace
 
 import psutil
@@ -12,9 +13,12 @@ import pytest
 from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.engines.mysql.batches import runner
 from ackctl.engines.mysql.batches.builder import MAX_TRANSACTION_SIZE
-from ackctl.engines.mysql.batches.messages import LOCK_NAME
+from ackctl.engines.mysql.batches.commit import LOCK_NAMES
+from ackctl.engines.mysql.batches.partition import read_ordering
+from ackctl.engines.mysql.batches.statements import TableMap
 from ackctl.lab.tools import install_package
 from ackctl.protocol.gtid import EMPTY_GTID_SET
+from tests.support import conflicting_transactions, crashing_batch_worker
 from tests.support.batches import advance_batches, read_contents, start_backlog
 from tests.support.engine_cluster import EngineCluster, wait_until
 from tests.support.mysql_transactions import SCHEMA, create_transactions
@@ -124,6 +128,107 @@ async def test_batches_leave_the_same_data_as_the_native_applier(series_cluster)
     assert await batched.execute_as_root(query) == await native.execute_as_root(query)
 
 
+async def list_prepared_transactions(replica):
+    async with replica.open_root_session() as session:
+        return await session.execute("XA RECOVER CONVERT XID")
+
+
+async def test_concurrent_sessions_keep_the_order_of_dependent_rows(series_cluster):
+    primary, native, batched = await attach_replicas(series_cluster, conflicting_transactions.SCHEMA)
+    async with batched.open_root_session() as session:
+        for expected, names in conflicting_transactions.ORDERINGS.items():
+            for name in names.split():
+                parts = (b"%c%b\0" % (len(part), part) for part in name.encode().split(b"."))
+                assert await read_ordering(session, TableMap(b"".join(parts), b"")) is expected, name
+
+    creators = 3 * [conflicting_transactions.create_change, conflicting_transactions.create_insert]
+    for index, create_statement in enumerate(creators):
+        await start_backlog(primary, batched)
+        scripts = conflicting_transactions.create_transactions(f"{SEED}:{index}", 400, create_statement)
+        await commit_in_batches(primary, batched, scripts)
+        await finish_catch_up(primary, batched)
+        await native.wait_until_applied(primary)
+        for database in ("app", "other"):
+            assert await read_contents(batched, database) == await read_contents(native, database)
+    async with batched.open_root_session() as session:
+        (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_xa_commit'")
+    assert int(counter["Value"]) > 2 * len(creators)
+
+
+SPANNING_SCRIPT = (
+    "BEGIN; INSERT INTO entries (account) VALUES (1); INSERT INTO entries (account) VALUES (2); "
+    "INSERT INTO duplicates VALUES (1); "
+    "INSERT INTO balances VALUES (1, 1, '') ON DUPLICATE KEY UPDATE amount = amount + 1; COMMIT"
+)
+"""It needs the coordinator and three branches."""
+
+
+async def read_transaction_counts(replica):
+    """Return how often each table has received `SPANNING_SCRIPT`."""
+    queries = (
+        "COUNT(*) / 2 FROM app.entries",
+        "COUNT(*) FROM app.duplicates",
+        "SUM(amount) FROM app.balances",
+    )
+    return {await replica.execute_as_root(f"SELECT {query}") or 0 for query in queries}
+
+
+async def test_batch_is_atomic_after_a_crash_in_each_phase_of_its_commit(series_cluster, monkeypatch):
+    primary, replica = await series_cluster.start_members(1, ack_count=None)
+    await primary.execute_as_root(conflicting_transactions.SCHEMA)
+    await replica.attach_to(primary, acking=False)
+    initial_set = (await replica.wait_until_applied(primary)).applied_set
+    crash_points = [("XA END", 1, 1), ("COMMIT", 0, 3), ("XA COMMIT", 0, 3), ("XA COMMIT", 2, 1)]
+
+    async def kill_server_twice(replica):
+        """The first recovery ends before the agent has resolved anything."""
+        with monkeypatch.context() as patch:
+            patch.setattr(runner, "resolve_branches", lambda _: asyncio.sleep(0))
+            await replica.restart_process()
+        await replica.restart_process()
+
+    for recover in (lambda replica: replica.detach(), replace_agent, kill_server, kill_server_twice):
+        for prefix, completed_count, prepared_count in crash_points:
+            command = (sys.executable, crashing_batch_worker.__file__, prefix, str(completed_count))
+            monkeypatch.setattr(runner, "WORKER_COMMAND", command)
+            await start_backlog(primary, replica)
+            batch_set = await commit_scripts(primary, [SPANNING_SCRIPT])
+            await advance_batches(replica, lambda status: not status.is_applier_ordered)
+            await wait_until(lambda: read_worker_report(replica), lambda report: report.end_cause)
+            assert len(await list_prepared_transactions(replica)) == prepared_count
+            await recover(replica)
+            if prefix == "XA COMMIT":
+                assert batch_set <= (await replica.engine.read_status()).purged_set
+            else:
+                assert not batch_set & (await replica.engine.read_status()).purged_set
+            assert not await list_prepared_transactions(replica)
+            await replica.attach_to(primary, acking=False)
+            status = await finish_catch_up(primary, replica)
+            assert await read_transaction_counts(replica) == {len(status.applied_set - initial_set)}
+
+
+@pytest.mark.parametrize("table", ["balances", "duplicates"])
+async def test_blocked_session_rolls_back_the_prepared_branches(mysql_cluster, table):
+    primary, native, replica = await attach_replicas(mysql_cluster, conflicting_transactions.SCHEMA)
+    await start_backlog(primary, replica)
+    await commit_in_batches(primary, replica, [SPANNING_SCRIPT])
+    async with replica.open_root_session() as session:
+        await session.execute(
+            f"SET transaction_isolation = 'REPEATABLE-READ'; BEGIN; SELECT * FROM app.{table} FOR SHARE"
+        )
+        blocked_set = await commit_scripts(primary, [SPANNING_SCRIPT])
+        await wait_until(lambda: read_worker_report(replica), lambda report: report.end_cause)
+        assert len(await list_prepared_transactions(replica)) >= 2
+        await replica.detach()
+        assert not await list_prepared_transactions(replica)
+        assert not blocked_set & (await replica.engine.read_status()).applied_set
+        assert await read_transaction_counts(replica) == {1}
+    await replica.attach_to(primary, acking=False)
+    await finish_catch_up(primary, replica)
+    await native.wait_until_applied(primary)
+    assert await read_contents(replica) == await read_contents(native)
+
+
 async def test_batches_continue_beside_a_prepared_xa_transaction(series_cluster):
     primary, native, batched = await attach_replicas(series_cluster, SCHEMA)
     for index, end in enumerate(("COMMIT", "ROLLBACK")):
@@ -158,6 +263,7 @@ async def test_batches_record_gtids_that_the_log_has_out_of_order(mysql_cluster)
 
 async def test_failed_batch_changes_nothing_and_mysql_reports_the_error(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await primary.execute_as_root(conflicting_transactions.SCHEMA)
     assert await primary.write_row("missing")
     await replica.attach_to(primary, acking=False)
     await replica.wait_until_applied(primary)
@@ -169,12 +275,18 @@ async def test_failed_batch_changes_nothing_and_mysql_reports_the_error(mysql_cl
     first_set = await commit_scripts(primary, ["INSERT INTO items VALUES ('first', '')"])
     failed_set = await commit_scripts(
         primary,
-        ["BEGIN; INSERT INTO items VALUES ('second', ''); DELETE FROM items WHERE name = 'missing'; COMMIT"],
+        [
+            SPANNING_SCRIPT.replace(
+                "COMMIT",
+                "INSERT INTO items VALUES ('second', ''); DELETE FROM items WHERE name = 'missing'; COMMIT",
+            )
+        ],
     )
 
     status = await advance_batches(replica, lambda status: status.replication_error)
     assert first_set <= status.applied_set and not failed_set & status.applied_set
     assert await replica.execute_as_root("SELECT GROUP_CONCAT(name) FROM app.items") == "first"
+    assert await read_transaction_counts(replica) == {0} and not await list_prepared_transactions(replica)
     assert not status.unsafe_settings
 
 
@@ -195,6 +307,10 @@ async def test_relay_log_stays_if_the_source_has_purged_it(mysql_cluster):
     assert (await replica.engine.read_status()).held_set == held_set
 
 
+async def read_worker_report(replica):
+    return replica.engine._connection.batch_runner._worker.report
+
+
 def list_workers():
     workers = []
     for process in psutil.Process().children():
@@ -212,8 +328,18 @@ async def kill_worker(replica):
 
 
 async def kill_statement(replica):
-    if thread_id := await replica.execute_as_root("SELECT IS_USED_LOCK(%s)", LOCK_NAME):
-        await replica.execute_as_root("KILL QUERY %s", thread_id)
+    await kill_statements(replica, LOCK_NAMES[:1])
+
+
+async def kill_branch_statements(replica):
+    await kill_statements(replica, LOCK_NAMES[1:])
+
+
+async def kill_statements(replica, lock_names):
+    async with replica.open_root_session() as session:
+        for lock_name in lock_names:
+            if thread_id := await session.read_value("SELECT IS_USED_LOCK(%s)", lock_name):
+                await session.kill_threads([thread_id], scope="QUERY")
 
 
 async def kill_server(replica):
@@ -252,12 +378,15 @@ async def cancel_transition(replica, statement_count, monkeypatch):
 
 
 async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeypatch):
-    """Each transaction adds one row to a table without a key, so a repeated or lost one changes the count."""
+    """Each transaction changes three tables on different sessions, so a repeated or lost part shows."""
     primary, replica = await series_cluster.start_members(1, ack_count=None)
     await primary.execute_as_root(
-        "CREATE TABLE app.ledger (memo VARBINARY(200)); CREATE PROCEDURE app.insert_rows(row_count INT) "
-        "WHILE row_count > 0 DO INSERT INTO app.ledger VALUES (RANDOM_BYTES(200)); "
-        "SET row_count = row_count - 1; END WHILE; "
+        "CREATE TABLE app.ledger (memo VARBINARY(200)); "
+        "CREATE TABLE app.entries (id INT AUTO_INCREMENT PRIMARY KEY); "
+        "CREATE TABLE app.totals (id INT PRIMARY KEY, total INT); INSERT INTO app.totals VALUES (1, 0); "
+        "CREATE PROCEDURE app.insert_rows(row_count INT) WHILE row_count > 0 DO START TRANSACTION; "
+        "INSERT INTO app.ledger VALUES (RANDOM_BYTES(200)); INSERT INTO app.entries VALUES (); "
+        "UPDATE app.totals SET total = total + 1; COMMIT; SET row_count = row_count - 1; END WHILE; "
         "SET GLOBAL sync_binlog = 0, innodb_flush_log_at_trx_commit = 0"
     )
     await replica.attach_to(primary, acking=False)
@@ -271,13 +400,16 @@ async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeyp
         status = await replica.engine.read_status()
         row_count = await replica.execute_as_root("SELECT COUNT(*) FROM app.ledger")
         assert (row_count, status.unsafe_settings) == (len(status.applied_set - initial_set), ())
+        assert await replica.execute_as_root("SELECT COUNT(*) FROM app.entries") == row_count
+        assert await replica.execute_as_root("SELECT total FROM app.totals") == row_count
+        assert not await list_prepared_transactions(replica)
         assert await replica.execute_as_root("SELECT @@rpl_stop_replica_timeout") > 2
         batched_set = status.purged_set - initial_set
         await primary.engine.set_allowed_replicas(frozenset())
         await start_backlog(primary, replica)
 
     await start_backlog(primary, replica)
-    for kill in 2 * [kill_worker, kill_statement, kill_server, replace_agent]:
+    for kill in 2 * [kill_worker, kill_statement, kill_branch_statements, kill_server, replace_agent]:
         await primary.execute_as_root("CALL app.insert_rows(6000)")
         await advance_batches(replica, lambda status: not status.is_applier_ordered)
         with pytest.raises(EngineError, match="not configured as replica"):
@@ -287,16 +419,13 @@ async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeyp
         await check_copy()
     assert batched_set
 
-    async def is_worker_ready():
-        return replica.engine._connection.batch_runner._worker.report
-
     is_interrupted, statement_count = True, 0
     while is_interrupted:
         statement_count += 1
         await primary.execute_as_root("CALL app.insert_rows(500)")
         await replica.wait_until_held(primary)
         await replica.engine.set_applier_mode(ApplierMode.BATCHES)
-        await wait_until(is_worker_ready)
+        await wait_until(lambda: read_worker_report(replica))
         is_interrupted = await cancel_transition(replica, statement_count, monkeypatch)
         await check_copy()
     assert statement_count > 10

@@ -14,8 +14,9 @@ from ackctl.engines.mysql.batches.builder import (
     MAX_TRANSACTION_SIZE,
     BatchBuilder,
 )
+from ackctl.engines.mysql.batches.commit import open_committer
 from ackctl.engines.mysql.batches.events import FORMAT_DESCRIPTION, TYPE_OFFSET, UnbatchableError
-from ackctl.engines.mysql.batches.messages import DISABLE_QUERY_LOGS, LOCK_NAME, Order, Report
+from ackctl.engines.mysql.batches.messages import DISABLE_QUERY_LOGS, Order, Report
 from ackctl.engines.mysql.batches.pipeline import BatchPipeline
 from ackctl.engines.mysql.batches.prefetch import Prefetcher
 from ackctl.engines.mysql.batches.stream import open_stream
@@ -24,15 +25,6 @@ from ackctl.engines.mysql.connection.sessions import Session, open_connection
 from ackctl.protocol.gtid import GtidSet
 
 REPORT_INTERVAL = 0.1
-
-_SETUP_STATEMENTS = f"""
-    SET SESSION sql_log_bin = OFF, rbr_exec_mode = STRICT, transaction_isolation = 'READ-COMMITTED',
-        transaction_read_only = OFF, completion_type = NO_CHAIN, sql_select_limit = 1, max_execution_time = 0,
-        foreign_key_checks = ON, unique_checks = ON, wait_timeout = 86400, character_set_client = binary;
-    SELECT GET_LOCK('{LOCK_NAME}', 0) AS is_locked, @@server_uuid AS server_uuid,
-        @@max_allowed_packet AS packet_size, @@global.gtid_executed AS gtid_executed
-"""
-"""All queries are ASCII. With a binary character set the server neither decodes nor converts their text."""
 
 
 def send_report(report: Report) -> None:
@@ -51,11 +43,10 @@ async def run_order(order: Order, may_write: asyncio.Event) -> None:
         await (session := Session(connection)).execute(DISABLE_QUERY_LOGS)
         return session
 
-    session = await open_session()
-    prefetcher = Prefetcher(await open_session(), open_session)
-    (row,) = await session.execute(_SETUP_STATEMENTS)
-    if not row["is_locked"] or row["server_uuid"] != order.server_uuid:
-        raise UnbatchableError(f"incarnation {order.server_uuid} has ended, or has another batch worker")
+    committer, catalog_session = await open_committer(open_session, order.server_uuid), await open_session()
+    (row,) = await committer.coordinator.execute(
+        "SELECT @@max_allowed_packet AS packet_size, @@global.gtid_executed AS gtid_executed"
+    )
     # Base64 adds a third, and a batch ends with the transaction that exceeds BATCH_SIZE.
     if (max_size := min(MAX_TRANSACTION_SIZE, row["packet_size"] // 2 - BATCH_SIZE)) <= 0:
         raise UnbatchableError(f"max_allowed_packet={row['packet_size']} is too small for a batch")
@@ -65,8 +56,9 @@ async def run_order(order: Order, may_write: asyncio.Event) -> None:
     send_report(Report())
     await may_write.wait()
     # MySQL's applier has continued until now.
-    executed_set = GtidSet.parse(await session.read_value("SELECT @@global.gtid_executed"))
-    pipeline = BatchPipeline(session, stream, BatchBuilder(executed_set, max_size), prefetcher)
+    executed_set = GtidSet.parse(await committer.coordinator.read_value("SELECT @@global.gtid_executed"))
+    builder, prefetcher = BatchBuilder(executed_set, max_size), Prefetcher(catalog_session, open_session)
+    pipeline = BatchPipeline(committer, catalog_session, stream, builder, prefetcher)
     async with asyncio.TaskGroup() as task_group:
         task_group.create_task(pipeline.receive_batches(events))
         task_group.create_task(pipeline.apply_batches())

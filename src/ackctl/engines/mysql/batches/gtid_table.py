@@ -30,12 +30,23 @@ def format_insert(run_set: GtidSet, batch_set: GtidSet) -> str:
     )
 
 
-async def read_unpublished_set(session: Session) -> GtidSet:
+async def _read_sets(session: Session) -> tuple[GtidSet, GtidSet]:
+    """Return the sets of the table and of the variable."""
     rows, (variables,) = await session.execute_batch(_QUERY)
     stored_set = GtidSet.from_intervals(
         (row["origin"], row["interval_start"], row["interval_end"]) for row in rows
     )
-    return stored_set - GtidSet.parse(variables["gtid_executed"])
+    return stored_set, GtidSet.parse(variables["gtid_executed"])
+
+
+async def read_recorded_set(session: Session) -> GtidSet:
+    stored_set, executed_set = await _read_sets(session)
+    return stored_set | executed_set
+
+
+async def read_unpublished_set(session: Session) -> GtidSet:
+    stored_set, executed_set = await _read_sets(session)
+    return stored_set - executed_set
 
 
 async def publish_gtids(session: Session) -> None:

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 LOCK_NAME = "ackctl_batches"
-"""The session that applies batches holds this user lock, so that there is one, and the driver finds it."""
+"""The coordinator's session holds this user lock, so that there is one, and the driver finds it."""
 DISABLE_QUERY_LOGS = f"SET SESSION sql_log_off = ON, min_examined_row_limit = {2**64 - 1}"
 """The worker's queries contain rows and keys, and the general and slow logs are never encrypted."""
 

@@ -5,10 +5,13 @@ from collections.abc import Awaitable
 from typing import NamedTuple
 
 from ackctl.engines.mysql.batches import gtid_table
-from ackctl.engines.mysql.batches.builder import BATCH_SIZE, Batch, BatchBuilder, format_binlog_statement
+from ackctl.engines.mysql.batches.builder import BATCH_SIZE, Batch, BatchBuilder
+from ackctl.engines.mysql.batches.commit import Committer, Transaction
 from ackctl.engines.mysql.batches.events import UnbatchableError
 from ackctl.engines.mysql.batches.messages import Report
+from ackctl.engines.mysql.batches.partition import Ordering, partition_changes, read_ordering
 from ackctl.engines.mysql.batches.prefetch import COLD_BATCH_SIZE, Prefetcher
+from ackctl.engines.mysql.batches.statements import format_queries
 from ackctl.engines.mysql.batches.stream import EventStream
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.protocol.gtid import EMPTY_GTID_SET
@@ -20,23 +23,30 @@ EVENTS_PER_YIELD = 64
 
 
 class _PreparedBatch(NamedTuple):
-    queries: list[str]
+    transaction: Transaction
     prefetch: Awaitable[object]
     commit_time: float
 
 
 class BatchPipeline:
     def __init__(
-        self, session: Session, stream: EventStream, builder: BatchBuilder, prefetcher: Prefetcher
+        self,
+        committer: Committer,
+        catalog_session: Session,
+        stream: EventStream,
+        builder: BatchBuilder,
+        prefetcher: Prefetcher,
     ) -> None:
-        self._session = session
+        self._committer = committer
+        self._catalog_session = catalog_session
         self._stream = stream
         self._builder = builder
         self._prefetcher = prefetcher
         self._queue: asyncio.Queue[_PreparedBatch | UnbatchableError] = asyncio.Queue(1)
         self._pending_count = 0
         """Batches that are queued or being applied."""
-        self._description = b""
+        self._orderings: dict[bytes, Ordering] = {}
+        """By table name. DDL ends a run."""
         self._run_set = EMPTY_GTID_SET
         self._commit_time: float | None = None
 
@@ -53,8 +63,7 @@ class BatchPipeline:
             while True:
                 builder.batch_size = COLD_BATCH_SIZE if self._prefetcher.is_active else BATCH_SIZE
                 for start in range(0, len(events), EVENTS_PER_YIELD):
-                    for event in events[start : start + EVENTS_PER_YIELD]:
-                        builder.add_event(event)
+                    builder.add_events(events[start : start + EVENTS_PER_YIELD])
                     await asyncio.sleep(0)
                 if not self._pending_count:
                     builder.end_batch()
@@ -69,27 +78,32 @@ class BatchPipeline:
         while self._builder.batches:
             self._pending_count += 1
             batch = self._builder.batches.popleft()
-            queries, prefetch = self._format_transaction(batch), await self._prefetcher.start_prefetch(batch)
-            await self._queue.put(_PreparedBatch(queries, prefetch, batch.commit_time))
+            transaction = await self._create_transaction(batch)
+            prefetch = await self._prefetcher.start_prefetch(batch)
+            await self._queue.put(_PreparedBatch(transaction, prefetch, batch.commit_time))
 
-    def _format_transaction(self, batch: Batch) -> list[str]:
+    async def _create_transaction(self, batch: Batch) -> Transaction:
         if repeated_set := (batch_set := batch.get_gtid_set()) & self._run_set:
             raise ValueError(f"the source sent {repeated_set} twice")
         self._run_set |= batch_set
-        queries = [*batch.format_queries(), f"{gtid_table.format_insert(self._run_set, batch_set)}; COMMIT"]
-        queries[0] = f"BEGIN; {queries[0]}"
-        if batch.description != self._description:
-            self._description = batch.description
-            queries[:0] = [format_binlog_statement(batch.description), "SET gtid_next = AUTOMATIC"]
-        return queries
+        for name, table_map in batch.table_maps.items():
+            if name not in self._orderings:
+                self._orderings[name] = await read_ordering(self._catalog_session, table_map)
+        orderings = {name: self._orderings[name] for name in batch.table_maps}
+        ordered_changes, branches = partition_changes(batch.changes, orderings)
+        origin, number, _ = next(iter(batch_set.iterate_intervals()))
+        return Transaction(
+            batch.description,
+            f"{origin}:{number}",
+            [*format_queries(ordered_changes), gtid_table.format_insert(self._run_set, batch_set)],
+            [format_queries(changes) for changes in branches],
+        )
 
     async def apply_batches(self) -> None:
-        """After any error the end of the session rolls the batch back."""
         while isinstance(batch := await self._queue.get(), _PreparedBatch):
             async with asyncio.timeout(BATCH_TIMEOUT):
                 await batch.prefetch
-                for query in batch.queries:
-                    await self._session.execute(query)
+                await self._committer.commit_transaction(batch.transaction)
             self._commit_time = batch.commit_time
             self._pending_count -= 1
         raise batch

@@ -1,4 +1,4 @@
-"""Reads the index pages of a batch on many sessions, because its one session would wait for each in turn.
+"""Reads the index pages of a batch on many sessions, because a writing session would wait for each in turn.
 
 These sessions are read-only and take no row lock, so they cannot change what a batch does.
 """
@@ -12,9 +12,9 @@ from collections.abc import Awaitable, Callable
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.mysql.batches import rows
-from ackctl.engines.mysql.batches.builder import Batch, TableMap
-from ackctl.engines.mysql.batches.events import FLAGS_OFFSET, HEADER_SIZE
+from ackctl.engines.mysql.batches.builder import Batch
 from ackctl.engines.mysql.batches.keys import Index, read_indexes
+from ackctl.engines.mysql.batches.statements import TableMap, create_event
 from ackctl.engines.mysql.connection.sessions import Session, StatementError
 
 SESSION_COUNT = 32
@@ -53,7 +53,7 @@ class Prefetcher:
 
     async def start_prefetch(self, batch: Batch) -> Awaitable[object]:
         """The result completes when the pages of `batch` are cached."""
-        self._event_count += sum(len(statement.row_events) for statement in batch.statements)
+        self._event_count += len(batch.changes)
         queries: list[str] = []
         with contextlib.suppress(MySQLError, StatementError, LookupError, ValueError):
             if time.monotonic() - self._sampled_at >= SAMPLE_INTERVAL:
@@ -84,18 +84,14 @@ class Prefetcher:
 
     async def create_queries(self, batch: Batch) -> list[str]:
         keys: dict[Index, set[str]] = defaultdict(set)
-        for statement in batch.statements:
-            tables = {
-                table_map.event[HEADER_SIZE:FLAGS_OFFSET]: await self._get_table(table_map)
-                for table_map in statement.table_maps.values()
-            }
-            for event_index, event in enumerate(statement.row_events):
-                layout, indexes = tables[bytes(event[HEADER_SIZE:FLAGS_OFFSET])]
-                for images in rows.iterate_rows(event, layout) if indexes else ():
-                    for index in indexes:
-                        keys[index].update(index.iterate_keys(images))
-                if not event_index % DECODED_EVENTS_PER_YIELD:
-                    await asyncio.sleep(0)
+        tables = {name: await self._get_table(table_map) for name, table_map in batch.table_maps.items()}
+        for change_index, (row_format, data) in enumerate(batch.changes):
+            layout, indexes = tables[row_format.table_map.name]
+            for images in rows.iterate_rows(create_event(row_format.header, data), layout) if indexes else ():
+                for index in indexes:
+                    keys[index].update(index.iterate_keys(images))
+            if not change_index % DECODED_EVENTS_PER_YIELD:
+                await asyncio.sleep(0)
         key_count = sum(map(len, keys.values()))
         chunk_size = min(max(key_count // SESSION_COUNT, MIN_QUERY_KEY_COUNT), MAX_QUERY_KEY_COUNT)
         return [
@@ -108,7 +104,6 @@ class Prefetcher:
         if (name := table_map.name) not in self._tables:
             # A table that cannot be decoded is tried only once.
             self._tables[name] = (), []
-            database, table = name[1 : name[0] + 1], name[name[0] + 3 : -1]
-            indexes = await read_indexes(self._catalog_session, database.decode(), table.decode())
+            indexes = await read_indexes(self._catalog_session, *table_map.decode_name())
             self._tables[name] = rows.parse_layout(table_map.event, len(name)), indexes
         return self._tables[name]

@@ -71,7 +71,7 @@ def iterate_rows(event: bytearray, layout: Layout) -> Iterator[list[Image]]:
     extra_size = int.from_bytes(event[events.TABLE_BODY_OFFSET : events.TABLE_BODY_OFFSET + 2], "little")
     column_count, offset = events.read_packed_integer(event, events.TABLE_BODY_OFFSET + extra_size)
     bitmap_size, column_lists = (column_count + 7) // 8, []
-    for _ in range(1 if event_type in (events.WRITE_ROWS, events.DELETE_ROWS) else 2):
+    for _ in range(events.IMAGE_COUNTS[event_type]):
         column_lists.append(_list_columns(bytes(event[offset : offset + bitmap_size]), column_count))
         offset += bitmap_size
     while offset < len(event):

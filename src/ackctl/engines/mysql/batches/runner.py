@@ -17,7 +17,8 @@ from msgspec.structs import replace
 
 from ackctl.engines.interface import InstanceContext, get_wall_time
 from ackctl.engines.mysql.batches import gtid_table
-from ackctl.engines.mysql.batches.messages import LOCK_NAME, Order, Report
+from ackctl.engines.mysql.batches.commit import resolve_branches
+from ackctl.engines.mysql.batches.messages import Order, Report
 from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS, get_authority_path
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
@@ -94,8 +95,7 @@ def compute_retry_delay(previous_delay: float, run_duration: float | None) -> fl
 
 async def finish_batches(session: Session) -> None:
     """Undo what a run of batches has changed, also one of an earlier agent. Its worker must be gone."""
-    if thread_id := await session.read_value("SELECT IS_USED_LOCK(%s)", LOCK_NAME):
-        await session.end_threads([thread_id])
+    await resolve_branches(session)
     await gtid_table.publish_gtids(session)
     await unsynced.restore_stop_timeout(session)
     if await session.read_value("SELECT @@global.read_only AND NOT @@global.super_read_only"):

@@ -13,7 +13,8 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.timeouts import TIMEOUTS
 
 HEARTBEAT_PERIOD = 0.1
-READ_SIZE = 32 * 1024
+READ_SIZE = 256 * 1024
+"""Each read changes threads twice."""
 
 _COM_QUERY, _COM_BINLOG_DUMP_GTID = b"\x03", b"\x1e"
 _PACKET_HEADER = struct.Struct("<I")
