@@ -9,6 +9,7 @@ from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import ApplierMode
 from ackctl.engines.mysql.batches import events, runner
 from ackctl.engines.mysql.batches.builder import BatchBuilder
+from ackctl.engines.mysql.batches.commit import BRANCH_TABLE
 from ackctl.engines.mysql.batches.prefetch import Prefetcher
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.encryption import cloned_keys
@@ -67,6 +68,9 @@ async def test_batches_of_an_encrypted_log_leave_no_clear_row_on_disk(mysql_clus
     )
 
     expected_set = await apply_in_batches(primary, replica, CARD_NUMBER)
+    assert "ENCRYPTION='Y'" in await replica.execute_as_root(
+        "SELECT create_options FROM information_schema.tables WHERE table_name = %s", BRANCH_TABLE
+    )
     for variable in ("general_log_file", "slow_query_log_file"):
         log = Path(await replica.execute_as_root(f"SELECT @@{variable}")).read_bytes()
         assert b"SOURCE_DELAY" in log and b"BINLOG '" not in log, variable

@@ -1,6 +1,7 @@
 """Batches against MySQL's own applier, on each supported series."""
 
 import asyncio
+import contextlib
 import os
 import random
 import signal
@@ -11,9 +12,9 @@ import psutil
 import pytest
 
 from ackctl.engines.interface import ApplierMode, EngineError
-from ackctl.engines.mysql.batches import runner
+from ackctl.engines.mysql.batches import commit, runner
 from ackctl.engines.mysql.batches.builder import MAX_TRANSACTION_SIZE
-from ackctl.engines.mysql.batches.commit import LOCK_NAMES
+from ackctl.engines.mysql.batches.commit import BRANCH_TABLE, LOCK_NAMES
 from ackctl.engines.mysql.batches.partition import read_ordering
 from ackctl.engines.mysql.batches.statements import TableMap
 from ackctl.lab.tools import install_package
@@ -128,9 +129,12 @@ async def test_batches_leave_the_same_data_as_the_native_applier(series_cluster)
     assert await batched.execute_as_root(query) == await native.execute_as_root(query)
 
 
-async def list_prepared_transactions(replica):
-    async with replica.open_root_session() as session:
-        return await session.execute("XA RECOVER CONVERT XID")
+async def count_stored_branches(replica):
+    return await replica.execute_as_root(f"SELECT COUNT(*) FROM mysql.{BRANCH_TABLE}")
+
+
+async def has_branch_table(replica):
+    return bool(await replica.execute_as_root("SHOW TABLES FROM mysql LIKE %s", BRANCH_TABLE))
 
 
 async def test_concurrent_sessions_keep_the_order_of_dependent_rows(series_cluster):
@@ -150,9 +154,6 @@ async def test_concurrent_sessions_keep_the_order_of_dependent_rows(series_clust
         await native.wait_until_applied(primary)
         for database in ("app", "other"):
             assert await read_contents(batched, database) == await read_contents(native, database)
-    async with batched.open_root_session() as session:
-        (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_xa_commit'")
-    assert int(counter["Value"]) > 2 * len(creators)
 
 
 SPANNING_SCRIPT = (
@@ -178,37 +179,37 @@ async def test_batch_is_atomic_after_a_crash_in_each_phase_of_its_commit(series_
     await primary.execute_as_root(conflicting_transactions.SCHEMA)
     await replica.attach_to(primary, acking=False)
     initial_set = (await replica.wait_until_applied(primary)).applied_set
-    crash_points = [("XA END", 1, 1), ("COMMIT", 0, 3), ("XA COMMIT", 0, 3), ("XA COMMIT", 2, 1)]
+    crash_points = [("BEGIN", 2, 0), ("COMMIT", 0, 0), ("DELETE", 0, 3), ("DELETE", 2, 1)]
 
-    async def kill_server_twice(replica):
-        """The first recovery ends before the agent has resolved anything."""
+    async def interrupt_recovery(replica):
+        """The agent fails after it has repeated the first branch, and before it commits that."""
         with monkeypatch.context() as patch:
-            patch.setattr(runner, "resolve_branches", lambda _: asyncio.sleep(0))
-            await replica.restart_process()
+            patch.setattr(commit, "_format_commit", lambda _: "KILL CONNECTION_ID()")
+            with contextlib.suppress(EngineError):
+                await replica.detach()
         await replica.restart_process()
 
-    for recover in (lambda replica: replica.detach(), replace_agent, kill_server, kill_server_twice):
-        for prefix, completed_count, prepared_count in crash_points:
+    for recover in (lambda replica: replica.detach(), replace_agent, kill_server, interrupt_recovery):
+        for prefix, completed_count, stored_count in crash_points:
             command = (sys.executable, crashing_batch_worker.__file__, prefix, str(completed_count))
             monkeypatch.setattr(runner, "WORKER_COMMAND", command)
             await start_backlog(primary, replica)
             batch_set = await commit_scripts(primary, [SPANNING_SCRIPT])
             await advance_batches(replica, lambda status: not status.is_applier_ordered)
             await wait_until(lambda: read_worker_report(replica), lambda report: report.end_cause)
-            assert len(await list_prepared_transactions(replica)) == prepared_count
+            assert await count_stored_branches(replica) == stored_count
             await recover(replica)
-            if prefix == "XA COMMIT":
-                assert batch_set <= (await replica.engine.read_status()).purged_set
-            else:
-                assert not batch_set & (await replica.engine.read_status()).purged_set
-            assert not await list_prepared_transactions(replica)
+            status = await replica.engine.read_status()
+            assert (batch_set <= status.applied_set) == bool(stored_count)
+            assert await read_transaction_counts(replica) == {len(status.applied_set - initial_set)}
+            assert not (status.unsafe_settings or await has_branch_table(replica))
             await replica.attach_to(primary, acking=False)
             status = await finish_catch_up(primary, replica)
             assert await read_transaction_counts(replica) == {len(status.applied_set - initial_set)}
 
 
 @pytest.mark.parametrize("table", ["balances", "duplicates"])
-async def test_blocked_session_rolls_back_the_prepared_branches(mysql_cluster, table):
+async def test_blocked_session_rolls_back_the_other_sessions(mysql_cluster, table):
     primary, native, replica = await attach_replicas(mysql_cluster, conflicting_transactions.SCHEMA)
     await start_backlog(primary, replica)
     await commit_in_batches(primary, replica, [SPANNING_SCRIPT])
@@ -218,15 +219,27 @@ async def test_blocked_session_rolls_back_the_prepared_branches(mysql_cluster, t
         )
         blocked_set = await commit_scripts(primary, [SPANNING_SCRIPT])
         await wait_until(lambda: read_worker_report(replica), lambda report: report.end_cause)
-        assert len(await list_prepared_transactions(replica)) >= 2
         await replica.detach()
-        assert not await list_prepared_transactions(replica)
         assert not blocked_set & (await replica.engine.read_status()).applied_set
         assert await read_transaction_counts(replica) == {1}
     await replica.attach_to(primary, acking=False)
     await finish_catch_up(primary, replica)
     await native.wait_until_applied(primary)
     assert await read_contents(replica) == await read_contents(native)
+
+
+async def test_batches_end_during_a_backup(mysql_cluster):
+    primary, _, replica = await attach_replicas(mysql_cluster, conflicting_transactions.SCHEMA)
+    await start_backlog(primary, replica)
+    await commit_in_batches(primary, replica, [SPANNING_SCRIPT])
+    async with replica.open_root_session() as session:
+        await session.execute("LOCK INSTANCE FOR BACKUP")
+        await commit_in_batches(primary, replica, [SPANNING_SCRIPT])
+        await finish_catch_up(primary, replica)
+    await start_backlog(primary, replica)
+    await commit_in_batches(primary, replica, [SPANNING_SCRIPT])
+    await finish_catch_up(primary, replica)
+    assert await read_transaction_counts(replica) == {3} and not await has_branch_table(replica)
 
 
 async def test_batches_continue_beside_a_prepared_xa_transaction(series_cluster):
@@ -286,7 +299,7 @@ async def test_failed_batch_changes_nothing_and_mysql_reports_the_error(mysql_cl
     status = await advance_batches(replica, lambda status: status.replication_error)
     assert first_set <= status.applied_set and not failed_set & status.applied_set
     assert await replica.execute_as_root("SELECT GROUP_CONCAT(name) FROM app.items") == "first"
-    assert await read_transaction_counts(replica) == {0} and not await list_prepared_transactions(replica)
+    assert await read_transaction_counts(replica) == {0}
     assert not status.unsafe_settings
 
 
@@ -402,7 +415,7 @@ async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeyp
         assert (row_count, status.unsafe_settings) == (len(status.applied_set - initial_set), ())
         assert await replica.execute_as_root("SELECT COUNT(*) FROM app.entries") == row_count
         assert await replica.execute_as_root("SELECT total FROM app.totals") == row_count
-        assert not await list_prepared_transactions(replica)
+        assert not await has_branch_table(replica)
         assert await replica.execute_as_root("SELECT @@rpl_stop_replica_timeout") > 2
         batched_set = status.purged_set - initial_set
         await primary.engine.set_allowed_replicas(frozenset())

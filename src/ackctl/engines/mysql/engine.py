@@ -174,7 +174,7 @@ class MysqlEngine(Engine):
             )
             await cloned_keys.wait_for_checkpoint(session, self.context)
             if self.context.unsynced_marker_path.exists():
-                await finish_batches(session)
+                await finish_batches(session, self.context)
             await replication.discard_cloned_channel(session, self.context)
             if self._imported_server and self._imported_server.is_managed:
                 self._prepare_external_restart()

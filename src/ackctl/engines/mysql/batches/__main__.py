@@ -55,6 +55,7 @@ async def run_order(order: Order, may_write: asyncio.Event) -> None:
         events += await stream.read_events()
     send_report(Report())
     await may_write.wait()
+    await committer.create_table()
     # MySQL's applier has continued until now.
     executed_set = GtidSet.parse(await committer.coordinator.read_value("SELECT @@global.gtid_executed"))
     builder, prefetcher = BatchBuilder(executed_set, max_size), Prefetcher(catalog_session, open_session)

@@ -1,6 +1,6 @@
-"""Each batch commits its GTIDs with its rows, in the table from which a start reads gtid_executed.
+"""Each batch commits its GTIDs in the table from which a start reads gtid_executed.
 
-So no crash separates the two. Only the variable of the running server is behind, until `publish_gtids`.
+So no crash separates them from its rows. Only the variable is behind, until `publish_gtids`.
 """
 
 from ackctl.engines.mysql.connection.sessions import Session
@@ -30,23 +30,12 @@ def format_insert(run_set: GtidSet, batch_set: GtidSet) -> str:
     )
 
 
-async def _read_sets(session: Session) -> tuple[GtidSet, GtidSet]:
-    """Return the sets of the table and of the variable."""
+async def read_unpublished_set(session: Session) -> GtidSet:
     rows, (variables,) = await session.execute_batch(_QUERY)
     stored_set = GtidSet.from_intervals(
         (row["origin"], row["interval_start"], row["interval_end"]) for row in rows
     )
-    return stored_set, GtidSet.parse(variables["gtid_executed"])
-
-
-async def read_recorded_set(session: Session) -> GtidSet:
-    stored_set, executed_set = await _read_sets(session)
-    return stored_set | executed_set
-
-
-async def read_unpublished_set(session: Session) -> GtidSet:
-    stored_set, executed_set = await _read_sets(session)
-    return stored_set - executed_set
+    return stored_set - GtidSet.parse(variables["gtid_executed"])
 
 
 async def publish_gtids(session: Session) -> None:

@@ -91,10 +91,8 @@ class BatchPipeline:
                 self._orderings[name] = await read_ordering(self._catalog_session, table_map)
         orderings = {name: self._orderings[name] for name in batch.table_maps}
         ordered_changes, branches = partition_changes(batch.changes, orderings)
-        origin, number, _ = next(iter(batch_set.iterate_intervals()))
         return Transaction(
             batch.description,
-            f"{origin}:{number}",
             [*format_queries(ordered_changes), gtid_table.format_insert(self._run_set, batch_set)],
             [format_queries(changes) for changes in branches],
         )

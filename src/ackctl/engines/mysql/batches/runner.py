@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from ackctl.engines.interface import InstanceContext, get_wall_time
 from ackctl.engines.mysql.batches import gtid_table
-from ackctl.engines.mysql.batches.commit import resolve_branches
+from ackctl.engines.mysql.batches.commit import complete_branches
 from ackctl.engines.mysql.batches.messages import Order, Report
 from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS, get_authority_path
 from ackctl.engines.mysql.connection.credentials import (
@@ -93,9 +93,9 @@ def compute_retry_delay(previous_delay: float, run_duration: float | None) -> fl
     return MIN_RETRY_DELAY if run_duration >= MIN_USEFUL_DURATION else 2 * previous_delay
 
 
-async def finish_batches(session: Session) -> None:
+async def finish_batches(session: Session, context: InstanceContext) -> None:
     """Undo what a run of batches has changed, also one of an earlier agent. Its worker must be gone."""
-    await resolve_branches(session)
+    await complete_branches(session, context)
     await gtid_table.publish_gtids(session)
     await unsynced.restore_stop_timeout(session)
     if await session.read_value("SELECT @@global.read_only AND NOT @@global.super_read_only"):
@@ -178,7 +178,7 @@ class BatchRunner:
         self.kill_worker()
         if (run := self._run) is None:
             return None
-        await finish_batches(session)
+        await finish_batches(session, self._context)
         self._run = None
         return run.source_address
 
