@@ -93,6 +93,16 @@ def test_selector_spends_nearly_all_time_with_the_faster_applier(batched_rate, o
     assert applied_count / duration > 0.95 * max(batched_rate, ordered_rate)
 
 
+def test_selector_tries_slower_batches_ever_less_often():
+    selector, applied_count, trial_times = ApplierSelector(0, 0.0), 0, []
+    for now in range(1, 3 * 3600):
+        applied_count += 1000 if (mode := selector.mode) is ApplierMode.BATCHES else 6000
+        selector.add_sample(applied_count, MIN_TRIAL_LAG, now)
+        if mode is ApplierMode.ORDERED and selector.mode is ApplierMode.BATCHES:
+            trial_times.append(now)
+    assert len(trial_times) == 4
+
+
 def test_selector_starts_no_trial_near_the_end_of_a_catch_up():
     selector = ApplierSelector(0, 0.0)
     for now in range(600):

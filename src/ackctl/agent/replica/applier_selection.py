@@ -24,6 +24,8 @@ class ApplierSelector:
         """The current window includes the change of the applier, so it does not show the rate."""
         self._alternative_rate = -math.inf
         self._next_trial_at = now + FIRST_TRIAL_DELAY
+        self._trial_interval = RESULT_LIFETIME
+        """Each trial of batches discards the relay log, so this doubles whenever they lose."""
 
     def add_sample(self, applied_count: int, lag: float, now: float) -> None:
         start_count, started_at = self._window_start
@@ -35,7 +37,10 @@ class ApplierSelector:
             self._is_restarting = False
         elif now >= self._next_trial_at and (lag >= MIN_TRIAL_LAG or self.mode is ApplierMode.ORDERED):
             self.mode, self._alternative_rate, self._is_restarting = _OTHER_MODES[self.mode], rate, True
-            self._next_trial_at = now + RESULT_LIFETIME
-        else:
+            self._next_trial_at = math.inf
+        elif self._next_trial_at == math.inf:
             self.mode = _OTHER_MODES[self.mode] if rate < self._alternative_rate else self.mode
-            self._alternative_rate = -math.inf
+            self._trial_interval = (
+                2 * self._trial_interval if self.mode is ApplierMode.ORDERED else RESULT_LIFETIME
+            )
+            self._next_trial_at = now + self._trial_interval
