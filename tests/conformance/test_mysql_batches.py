@@ -15,7 +15,7 @@ from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.engines.mysql.batches import commit, runner
 from ackctl.engines.mysql.batches.builder import MAX_TRANSACTION_SIZE
 from ackctl.engines.mysql.batches.commit import BRANCH_TABLE, LOCK_NAMES
-from ackctl.engines.mysql.batches.partition import read_ordering
+from ackctl.engines.mysql.batches.partition import is_table_independent
 from ackctl.engines.mysql.batches.statements import TableMap
 from ackctl.lab.tools import install_package
 from ackctl.protocol.gtid import EMPTY_GTID_SET
@@ -140,10 +140,15 @@ async def has_branch_table(replica):
 async def test_concurrent_sessions_keep_the_order_of_dependent_rows(series_cluster):
     primary, native, batched = await attach_replicas(series_cluster, conflicting_transactions.SCHEMA)
     async with batched.open_root_session() as session:
-        for expected, names in conflicting_transactions.ORDERINGS.items():
-            for name in names.split():
-                parts = (b"%c%b\0" % (len(part), part) for part in name.encode().split(b"."))
-                assert await read_ordering(session, TableMap(b"".join(parts), b"")) is expected, name
+        for name in (
+            *conflicting_transactions.INDEPENDENT_TABLES,
+            *conflicting_transactions.DEPENDENT_TABLES,
+        ):
+            table_map = TableMap(
+                b"".join(b"%c%b\0" % (len(part), part) for part in name.encode().split(b".")), b""
+            )
+            expected = name in conflicting_transactions.INDEPENDENT_TABLES
+            assert await is_table_independent(session, table_map) == expected, name
 
     creators = 3 * [conflicting_transactions.create_change, conflicting_transactions.create_insert]
     for index, create_statement in enumerate(creators):
@@ -157,7 +162,7 @@ async def test_concurrent_sessions_keep_the_order_of_dependent_rows(series_clust
 
 
 SPANNING_SCRIPT = (
-    "BEGIN; INSERT INTO entries (account) VALUES (1); INSERT INTO entries (account) VALUES (2); "
+    "BEGIN; INSERT INTO entries (account) VALUES (1); INSERT INTO seats SELECT COUNT(*), NULL FROM seats; "
     "INSERT INTO duplicates VALUES (1); "
     "INSERT INTO balances VALUES (1, 1, '') ON DUPLICATE KEY UPDATE amount = amount + 1; COMMIT"
 )
@@ -167,7 +172,8 @@ SPANNING_SCRIPT = (
 async def read_transaction_counts(replica):
     """Return how often each table has received `SPANNING_SCRIPT`."""
     queries = (
-        "COUNT(*) / 2 FROM app.entries",
+        "COUNT(*) FROM app.entries",
+        "COUNT(*) FROM app.seats",
         "COUNT(*) FROM app.duplicates",
         "SUM(amount) FROM app.balances",
     )

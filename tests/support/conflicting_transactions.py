@@ -2,8 +2,6 @@
 
 import random
 
-from ackctl.engines.mysql.batches.partition import Ordering
-
 SCHEMA = """
     USE app; CREATE DATABASE other;
     CREATE TABLE balances (id INT PRIMARY KEY, amount BIGINT, note VARCHAR(9), KEY (amount));
@@ -23,12 +21,11 @@ SCHEMA = """
     CREATE TABLE duplicates (value INT);
     CREATE TABLE texts (id INT PRIMARY KEY, body TEXT, FULLTEXT (body))
 """
-ORDERINGS = {
-    Ordering.GLOBAL: "app.owners app.cards other.banks app.offices app.nodes app.duplicates app.texts "
-    "app.missing mysql.time_zone",
-    Ordering.TABLE: "app.seats",
-    Ordering.UNLESS_ALL_INSERTS: "app.balances app.names app.prefixes app.entries app.tokens",
-}
+INDEPENDENT_TABLES = ["app.seats", "app.balances", "app.names", "app.prefixes", "app.entries", "app.tokens"]
+DEPENDENT_TABLES = [
+    *("app.owners", "app.cards", "other.banks", "app.offices", "app.nodes"),
+    *("app.duplicates", "app.texts", "app.missing", "mysql.time_zone"),
+]
 EQUAL_NAMES = ("a", "A", "á", "a ", "b", "B ")
 
 

@@ -22,7 +22,7 @@ from ackctl.engines.mysql.batches.events import (
 from ackctl.engines.mysql.batches.statements import Change, RowFormat, TableMap, create_event
 from ackctl.protocol.gtid import GtidSet
 
-BATCH_SIZE = 512 * 1024
+BATCH_SIZE = 1024**2
 MAX_TRANSACTION_SIZE = 4 * 1024**2
 """A larger transaction gains nothing from a batch, and would have to be held in memory."""
 
@@ -76,7 +76,8 @@ class BatchBuilder:
         """By table ID."""
         self._row_formats: dict[bytes, RowFormat] = {}
         """By event header, for the current batch, table maps and assignments."""
-        self._query: events.Query | None = None
+        self._begin_body: bytes | None = None
+        """Of the previous statement event, if that was a BEGIN."""
         self._time_zone_assignment = self._assignments = ""
         self._gtid: tuple[bytes, int, int] | None = None
         """The latest UUID, number and commit time."""
@@ -125,7 +126,12 @@ class BatchBuilder:
             elif event_type == events.XID and self._has_begun:
                 self._commit_transaction()
             elif event_type == events.QUERY and self._is_announced:
-                self._add_query(events.parse_query(event[events.QUERY_BODY_OFFSET : end]))
+                if (
+                    body := event[events.QUERY_BODY_OFFSET : end]
+                ) == self._begin_body and not self._has_begun:
+                    self._has_begun = True
+                else:
+                    self._add_query(body)
             elif event_type == events.TRANSACTION_PAYLOAD and self._is_announced:
                 inner_events = events.iterate_compressed_events(event[:end], self._max_transaction_size)
                 self.add_events(inner_events, is_compressed=True)
@@ -161,14 +167,15 @@ class BatchBuilder:
         )
         self._is_announced, self.is_source_idle, self._transaction_size = not self._is_skipping, False, 0
 
-    def _add_query(self, query: events.Query) -> None:
+    def _add_query(self, body: bytes) -> None:
         """A transaction with rows ends with COMMIT instead of an XID if its table is not transactional."""
-        if query is not self._query:
-            if query.time_zone is not None:
-                self._time_zone_assignment = f", time_zone = _utf8mb4 x'{query.time_zone.hex()}'"
-            if (assignments := query.assignments + self._time_zone_assignment) != self._assignments:
-                self._row_formats.clear()
-            self._query, self._assignments = query, assignments
+        query = events.parse_query(body)
+        self._begin_body = body if query.statement == b"BEGIN" else None
+        if query.time_zone is not None:
+            self._time_zone_assignment = f", time_zone = _utf8mb4 x'{query.time_zone.hex()}'"
+        if (assignments := query.assignments + self._time_zone_assignment) != self._assignments:
+            self._assignments = assignments
+            self._row_formats.clear()
         if query.statement == b"BEGIN" and not self._has_begun:
             self._has_begun = True
         elif query.statement == b"COMMIT" and self._has_begun and not self._changes:

@@ -9,7 +9,7 @@ from ackctl.engines.mysql.batches.builder import BATCH_SIZE, Batch, BatchBuilder
 from ackctl.engines.mysql.batches.commit import Committer, Transaction
 from ackctl.engines.mysql.batches.events import UnbatchableError
 from ackctl.engines.mysql.batches.messages import Report
-from ackctl.engines.mysql.batches.partition import Ordering, partition_changes, read_ordering
+from ackctl.engines.mysql.batches.partition import is_table_independent, partition_changes
 from ackctl.engines.mysql.batches.prefetch import COLD_BATCH_SIZE, Prefetcher
 from ackctl.engines.mysql.batches.statements import format_queries
 from ackctl.engines.mysql.batches.stream import EventStream
@@ -18,7 +18,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET
 
 BATCH_TIMEOUT = 3.0
 """Seconds. MySQL's applier takes over a slow or blocked batch, and the status then names the cause."""
-EVENTS_PER_YIELD = 64
+EVENTS_PER_YIELD = 128
 """The server waits for a reply or for the rest of a query while this many are parsed."""
 
 
@@ -45,7 +45,7 @@ class BatchPipeline:
         self._queue: asyncio.Queue[_PreparedBatch | UnbatchableError] = asyncio.Queue(1)
         self._pending_count = 0
         """Batches that are queued or being applied."""
-        self._orderings: dict[bytes, Ordering] = {}
+        self._independence: dict[bytes, bool] = {}
         """By table name. DDL ends a run."""
         self._run_set = EMPTY_GTID_SET
         self._commit_time: float | None = None
@@ -87,15 +87,11 @@ class BatchPipeline:
             raise ValueError(f"the source sent {repeated_set} twice")
         self._run_set |= batch_set
         for name, table_map in batch.table_maps.items():
-            if name not in self._orderings:
-                self._orderings[name] = await read_ordering(self._catalog_session, table_map)
-        orderings = {name: self._orderings[name] for name in batch.table_maps}
-        ordered_changes, branches = partition_changes(batch.changes, orderings)
-        return Transaction(
-            batch.description,
-            [*format_queries(ordered_changes), gtid_table.format_insert(self._run_set, batch_set)],
-            [format_queries(changes) for changes in branches],
-        )
+            if name not in self._independence:
+                self._independence[name] = await is_table_independent(self._catalog_session, table_map)
+        queries, *branch_queries = map(format_queries, partition_changes(batch.changes, self._independence))
+        queries.append(gtid_table.format_insert(self._run_set, batch_set))
+        return Transaction(batch.description, queries, branch_queries)
 
     async def apply_batches(self) -> None:
         while isinstance(batch := await self._queue.get(), _PreparedBatch):

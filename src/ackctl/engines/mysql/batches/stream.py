@@ -17,7 +17,8 @@ READ_SIZE = 256 * 1024
 """Each read changes threads twice."""
 
 _COM_QUERY, _COM_BINLOG_DUMP_GTID = b"\x03", b"\x1e"
-_PACKET_HEADER = struct.Struct("<I")
+_PACKET_HEADER = struct.Struct("<IB")
+"""With the first byte of the payload, which is 0 before an event."""
 _TAGGED_FORMAT = 1 | 1 << 56
 
 
@@ -49,10 +50,11 @@ class EventStream:
         self.received_size += len(data)
         buffer, offset, events = self._buffer + data, 0, []
         size, unpack_header = len(buffer), _PACKET_HEADER.unpack_from
-        while offset + HEADER_SIZE < size and not buffer[offset + HEADER_SIZE]:
-            if (end := offset + HEADER_SIZE + (unpack_header(buffer, offset)[0] & 0xFFFFFF)) > size:
+        while (start := offset + HEADER_SIZE + 1) <= size:
+            header, status = unpack_header(buffer, offset)
+            if status or (end := start - 1 + (header & 0xFFFFFF)) > size:
                 break
-            events.append(buffer[offset + HEADER_SIZE + 1 : end])
+            events.append(buffer[start:end])
             offset = end
         self._buffer = buffer[offset:]
         if not events and len(self._buffer) > HEADER_SIZE:
