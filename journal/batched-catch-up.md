@@ -16,7 +16,7 @@ The measurements that were taken while the first version was built are lost. Eve
 | Who decodes the rows? | MySQL. The worker regroups events and removes their checksums after verifying them. | Generated SQL would need every type's semantics, and would fire triggers. |
 | How are the GTIDs recorded? | Each batch inserts them into `mysql.gtid_executed` in its own transaction. The end of a run adds them to `gtid_purged`. | Recording them only at the end would cost the copy after any killed process, which at 2 TB is hours. |
 | What keeps both appliers from running? | The run removes the channel, and the worker's session holds a user lock. | With a stopped channel, one `START REPLICA` would apply transactions again. |
-| How is cold data handled? | Read-only sessions look up each batch's keys first. | Several writing sessions would lose the single commit of rows and GTIDs, and need a dependency analysis that sees cascades. |
+| How is cold data handled? | Read-only sessions look up each batch's keys first. | Enough writing sessions to hide the reads would need a dependency analysis of keys. |
 | What if replicas cannot follow afterwards? | An outpaced replica that has caught up once and received the barrier lets K rise. | Waiting for its lag never ends, and an ack needs only the receiver. |
 
 ## What the proof found
@@ -43,7 +43,7 @@ unsynced marker. About 55 s later both virtual machines lost their unsynced writ
 `wiped` and cloned again. The second had already begun to ack, kept its data and caught up. None of 1,242,181 writes failed, and all five
 checksums were equal. This was one run of each case.
 
-## Rates
+## Rates of one session
 
 `python -m benchmarks.mysql_apply` on three 8-core virtual machines, in transactions/s. A semicolon separates the machines. The first series
 preceded the binary character set, and ran the variants from left to right.
@@ -64,8 +64,8 @@ On the production workload the applying thread used 94% of a core, and the worke
 and 27% is B-tree searches alone. The parser took about 7% for decoding and converting the base64 text as UTF-8, and a binary
 `character_set_client` cut that to 3%. That gain is from profiles, and is below the noise of the rates.
 
-**Three times MySQL's applier is missed**, at 2.1 to 2.8. Even without any cost outside the row events, the gain would be a third. More needs several
-writing sessions, which I did not build, for the reason in the table of decisions.
+**Three times MySQL's applier is missed**, at 2.1 to 2.8. Even without any cost outside the row events, the gain would be a third. More needs
+[several sessions](#several-sessions).
 
 ### Cold data: the disk
 
@@ -95,6 +95,82 @@ the choice between 8 and 64 workers are therefore removed. `backlog_tuning` stay
 
 It won five of six pairs, by 14% in the mean, and does nothing for batches.
 
+## Several sessions
+
+### Roofline
+
+With one session, at 20,000 production transactions/s, the server's thread spent about 47 µs on each and the worker 39 µs. So more sessions alone
+could reach only 26,000/s. Both had to shrink, and 40,000/s allows 25 µs for the worker and for the busiest session. A transaction has 7 events and
+890 bytes, so neither the network nor memory is near a limit.
+
+### What may be reordered
+
+| Unit | Result |
+|---|---|
+| A table with a primary key, only B-trees and no foreign key | Chosen. It needs one catalog query for each table and no key, so collations, unique keys and gap locks cannot matter. |
+| Parts of a table into which a batch only inserts | Built in a527c1d, removed in 08c745e. See the next table. |
+| Rows by a hash of the primary key | Not built. The worker would have to decode every row, and it is already the limit. |
+
+### Each change by itself
+
+One run each, on one machine, in thousands of transactions/s, with the start of the worker included. The base is a527c1d, with batches of 512 KiB and inserts in two parts.
+Another machine gave 29.4, 28.9, 23.3, 26.3 and 23.9 for the first five production rows, so differences of a tenth are within the noise.
+
+| Change from the base | Production | Inserts | Pages created, production |
+|---|---|---|---|
+| None | 29.8 | 50.7 | 8,377 |
+| Reads of 32 KiB instead of 256 | 26.1 | 37.3 | |
+| Batches of 1 MiB | 31.5 | 56.5 | |
+| Batches of 2 MiB | 32.0 | 58.7 | |
+| Inserts in one part | 31.6 | 48.7 | 7,307 |
+| Inserts in three parts | 32.3 | 52.1 | 8,693 |
+| No merging of neighboring row events | 27.0 | 49.9 | |
+| One session | 23.0 | | |
+| 256 events between yields instead of 64 | 29.0 | | |
+| The previous code | 20.3 | 43.5 | |
+
+With stored statements instead of XA, two parts gave 46.6 against 42.2 for inserts, and 24.1 against 23.4 for production. That did not pay for
+pages that stay partly empty. Batches of 1 MiB gave 48.5 and 26.2 there. A shortcut for a repeated `BEGIN` showed no gain that I could measure.
+
+### An atomic commit
+
+A killed process should not cost a copy of 2 TB, so the sessions must commit together.
+
+- **XA lost rows** (a527c1d). Each branch prepared, the commit of the GTIDs decided, and recovery used `XA RECOVER`. It passed the differential test and every
+  kill of the worker. I had assumed that a prepared transaction survives a restart. With `sql_log_bin = OFF` it does not, on 8.4 and 9.6: only the binary log's
+  commit path marks it as prepared in the coordinator, and recovery rolls back the others. A test that kills the server in each phase found it at once. The test
+  with random kills failed on only one of the two series. XA would also have raised the counters by which a switchover detects XA clients.
+- **Stored statements** (1f6436c). The coordinator commits the other sessions' statements with the GTIDs, each session deletes its row as it commits, and recovery
+  repeats the rest. Those rows are sent twice, so the coordinator takes the largest table.
+- A file for the statements would have needed its own encryption, and still a marker in each transaction.
+
+The differential test now has a second workload on few keys: hot rows, swaps of unique keys, key updates, equal keys with different bytes, prefix keys, reinserted keys, and
+cascades within and across databases. Other tests end the worker in each phase of a commit and then kill the agent, the server or the recovery, and make one session fail or wait for a lock.
+They fail if the recovery skips the stored statements, or if a parent table counts as independent. I did not repeat the power loss, after which such a copy is still discarded.
+
+### Results
+
+Thousands of transactions/s on three further machines. The previous worker and the new one alternated. The figure in parentheses omits the first quarter of the backlog.
+
+| Production | Second machine | Third |
+|---|---|---|
+| Several sessions | 29.8, 32.1, 34.1 (34.0, 37.0, 40.9) | 29.9, 31.4, 29.6 (34.7, 38.3, 36.1) |
+| One session, as before | 22.0, 26.6, 22.3 (24.8, 29.0, 25.2) | 15.7, 19.4, 17.0 (16.7, 21.1, 19.6) |
+| MySQL's applier | 8.9 (9.3) | 5.7 (5.9) |
+
+## The pause after the batches
+
+A replica applied nothing for about 3 s when it returned to MySQL's applier. Timing each statement against an idle primary explained up to 2.1 s of it:
+
+| Step | Log file of 8 MB | Of 108 MB |
+|---|---|---|
+| `START REPLICA SQL_THREAD` | 0.42 s | 1.34 s, after more writes |
+| The first transaction arrives, because the primary scans its current log file from the start | 0.06 s | 0.24 s |
+| The receiver restarts to ack, and the primary scans again | 0.07 s | 0.48 s |
+
+The first step grows with the workers: 0.42 s for 64, and 0.03 s for 4. A loaded primary presumably scans more slowly. I changed nothing: a serving replica needs its
+workers, the channel must not exist during the batches, and the replica may ack only after its flush.
+
 ## Growths under load
 
 [Performance](../docs/performance.md#mysql-catch-up) has the command and the three main series. K rose in all 16 runs that finished, 7 to 21 s after the
@@ -110,14 +186,15 @@ recipients' start. These were the others:
 - The production load reached 6,433/s for 10 s on 800 connections, but could not sustain 90% of that even before the resize. On 200 connections it could.
 - In the first run at 10,000/s, p99 began to rise when the recipients attached, and stayed above 2 s with four replicas. I read this as the primary's
   capacity with two more dump threads and K=2. `plan` does not predict it.
-- A new replica applies nothing for about 3 s when it returns to MySQL's applier and begins to ack, and is often drained at once. I did not look for the cause.
+- A new replica applies nothing for about 3 s when it returns to MySQL's applier and begins to ack, and is often drained at once. [Its cause](#the-pause-after-the-batches) is above.
 
 ## Constants
 
 | Constant | Value | Why it holds at 2 TB |
 |---|---|---|
-| `BATCH_SIZE`, `MAX_TRANSACTION_SIZE` | 512 KiB, 4 MiB | They bound the worker's memory and a rollback, whatever the size of the data. |
+| `BATCH_SIZE`, `MAX_TRANSACTION_SIZE` | 1 MiB, 4 MiB | They bound the worker's memory and a rollback, whatever the size of the data. |
 | `BATCH_TIMEOUT` | 3 s | A slower batch is rolled back, and MySQL's applier has no timeout. |
+| The interval between trials of the other applier | 5 minutes, doubled whenever batches lose | Each trial of batches discards the relay log. A catch-up of 3 hours now has 4 such trials instead of about 35. |
 | The retry delay | 0.5 s, doubled by each short run | Each run discards the relay log. With the first limit of 300 s, a load with frequent XA would have received its whole backlog again every 5 minutes. |
 
 ## Checked against the source
