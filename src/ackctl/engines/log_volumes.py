@@ -32,8 +32,8 @@ class LogLayout(Struct, frozen=True, kw_only=True):
 
     @property
     def directories(self) -> list[Path]:
-        paths = {Path(self.log_base).parent, Path(self.relay_log_base).parent, Path(self.redo_directory)}
-        return sorted(path for path in paths if path.is_absolute())
+        paths = {os.path.dirname(self.log_base), os.path.dirname(self.relay_log_base), self.redo_directory}
+        return sorted({Path(path) for path in paths if os.path.isabs(path)})
 
     @property
     def owned_directories(self) -> list[Path]:

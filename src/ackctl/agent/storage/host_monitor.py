@@ -31,6 +31,8 @@ class HostDiskMonitor:
         self._monitors: dict[str, InstanceDiskMonitor] = {}
         self._device = _find_device(directory)
         self._reported_at = -math.inf
+        self._devices: dict[Path, int | None] = {}
+        """Of the instances' directories, since the last report."""
 
     async def monitor_instance(self, instance: Instance) -> None:
         monitor = self._monitors[instance.name] = InstanceDiskMonitor(instance, self)
@@ -65,6 +67,7 @@ class HostDiskMonitor:
         if previous and is_recent and _get_urgent_values(previous) == _get_urgent_values(report):
             return
         self.report, self._reported_at = report, time.monotonic()
+        self._devices.clear()
         for listener in self.listeners:
             listener()
         if previous and previous.get_max_pressure() < report.get_max_pressure():
@@ -113,10 +116,14 @@ class HostDiskMonitor:
             size
             for monitor in self._monitors.values()
             for directory, size in monitor.list_sizes()
-            if size and _find_device(directory) == device
+            if size and self._find_cached_device(directory) == device
         )
         # The total would include the blocks that only root may use.
         return FileSystem(used_size + free_size, free_size, managed_size)
+
+    def _find_cached_device(self, directory: Path) -> int | None:
+        device = self._devices[directory] = self._devices.get(directory) or _find_device(directory)
+        return device
 
 
 def _find_device(path: Path) -> int | None:

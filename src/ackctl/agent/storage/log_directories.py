@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME
 from ackctl.agent.shielding import shield_operation
+from ackctl.agent.timing import align_poll_interval
 from ackctl.engines import log_volumes
 
 if TYPE_CHECKING:
@@ -22,7 +23,7 @@ class LogDirectories:
     async def renew_stamps_forever(self) -> None:
         while True:
             await self.renew_stamps()
-            await asyncio.sleep(STAMP_INTERVAL)
+            await asyncio.sleep(align_poll_interval(STAMP_INTERVAL))
 
     async def renew_stamps(self) -> None:
         """Also call after the process has ended, so that no snapshot from its last second matches."""
