@@ -37,6 +37,9 @@ test, a clone that failed after 2 hours did not restart. Such a donor is no long
 A review suspected that the deletion of a basis under a running relay, as at high disk pressure, would fail the clone. It does not: a
 member keeps each verified block in memory from its answer until the frame arrives.
 
+That bound also applied to a donor that was still serving the rest of the chain. In one run a recipient waited 62 s, and started from
+an unrelated donor 5 s before its own was free. A running clone's remainder is known, so the retry now waits to its end or not at all.
+
 A silent donor host used to cost 120 s, two stall timeouts. The planner now needs an idle stream and an unreachable agent
 together, because a relay outlives its agent. With a clone of 10 s on the simulator, the retry was ordered after 6.9 s.
 

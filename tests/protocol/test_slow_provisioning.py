@@ -211,6 +211,25 @@ def test_partial_copy_waits_for_its_donor_unless_another_has_the_same_pages(
     assert cluster.record.instances[RECIPIENT].clone_order.donor.instance == other_donor
 
 
+@pytest.mark.parametrize(("copy_seconds", "waits"), [(2 * HOUR, True), (HOUR, False)])
+def test_partial_copy_waits_for_its_busy_donor_only_if_less_remains_than_it_holds(copy_seconds, waits):
+    """The wait outlasts the time of the partial copy, and ends with the other recipient's clone."""
+    cluster = LargeCluster()
+    fields = create_clone_fields(ActivityState.PROGRESSING, copy_seconds)
+    fields["clone"] = replace(fields["clone"], total_bytes=3 * HOUR * CLONE_RATE)
+    cluster.overrides = {RECIPIENT: fields, "db-5": fields}
+    cluster.declare(replicas=4, max_clone_rate=CLONE_RATE)
+    cluster.list_kinds(10)
+    donor = cluster.record.instances[RECIPIENT].clone_order.donor.instance
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.FAILED, copy_seconds, error="power loss")
+
+    assert ("start_clone" not in cluster.list_kinds(1.1 * copy_seconds if waits else 10)) == waits
+    del cluster.overrides["db-5"]
+    cluster.list_kinds(10)
+    # The other recipient's new copy has the same pages too.
+    assert (cluster.record.instances[RECIPIENT].clone_order.donor.instance in (donor, "db-5")) == waits
+
+
 def test_clone_outlasts_an_unreachable_agent_for_as_long_as_it_has_run():
     cluster, _ = start_clone()
     cluster.unreachable.add(RECIPIENT)

@@ -218,7 +218,7 @@ def _plan_clone_start(
 def _wait_for_related_donor(
     view: ClusterView, recipient: InstanceRecord, free_donors: list[InstanceRecord]
 ) -> Wait | None:
-    """Another donor would send the partial copy again, so a restart of its donor is worth that time."""
+    """Another donor would send the partial copy again, so its own donor is worth a wait of that time."""
     name = get_partial_copy_donor(recipient)
     if name is None or list_recent_failures(recipient) or (donor := view.get_valid_copy(name)) is None:
         return None
@@ -227,11 +227,30 @@ def _wait_for_related_donor(
         return None
     if any(get_lineage(view.record, recipient, other) is not Lineage.UNRELATED for other in free_donors):
         return None
+    if recipient.partial_copy and (remaining_size := _get_remaining_size(view, donor)) is not None:
+        is_sooner = remaining_size < recipient.partial_copy.copied_bytes
+        return Wait(WaitingForDonor(recipient.name)) if is_sooner else None
     timeout, started_at = estimate_partial_copy_seconds(view, recipient), recipient.clone_failed_at
     if name not in view.observations:
         timeout, started_at = timeout * UNREACHABLE_DONOR_WAIT_SHARE, donor.unhealthy_since or started_at
     deadline = started_at + timeout
     return Wait(WaitingForDonor(recipient.name), deadline) if view.now < deadline else None
+
+
+def _get_remaining_size(view: ClusterView, donor: InstanceRecord) -> int | None:
+    """Return the bytes that a running clone from `donor` has yet to copy, or None if that is unknown."""
+    sizes = []
+    for replica in view.replicas:
+        if not (order := replica.clone_order) or order.donor.instance != donor.name:
+            continue
+        progress = observation.clone if (observation := view.observations.get(replica.name)) else None
+        if view.is_in_first_recovery(replica):
+            sizes.append(0)
+        elif progress and progress.total_bytes:
+            sizes.append(progress.total_bytes - progress.copied_bytes)
+        else:
+            return None
+    return max(sizes, default=None)
 
 
 def estimate_partial_copy_seconds(view: ClusterView, recipient: InstanceRecord) -> float:
