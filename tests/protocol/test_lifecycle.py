@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.controller.capacity.resources import RecordingResources
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.lifecycle_commands import cancel_change, request_decommission, request_restart
@@ -127,6 +128,15 @@ def test_data_outlasts_the_retention_and_a_pause():
     assert cluster.record.is_tombstone
     with pytest.raises(commands.CommandError, match="that is final"):
         cancel_change(cluster.record)
+
+
+def test_no_replica_reconnects_for_a_release_before_the_primary_has_confirmed_it():
+    cluster = UpgradedCluster()
+    observations = cluster.get_observations()
+    record = request_decommission(cluster.record, Disposition.RELEASE)
+    for now in (100, 101):
+        record = advance_record(record, observations, now, RecordingResources(cluster.resources, now)).record
+    assert [name for name, item in record.instances.items() if item.configuration.disposition] == ["db-1"]
 
 
 def test_release_waits_for_every_instance_and_its_record_can_be_dropped():

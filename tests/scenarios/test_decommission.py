@@ -78,8 +78,11 @@ def test_released_servers_keep_their_roles_across_a_restart(start_scenario):
         contextlib.ExitStack() as processes,
         start_scenario(replicas=2, ack_count=2, ack_floor=2, host_count=3) as scenario,
     ):
+        log_name = scenario.run_as_root(scenario.primary, "SHOW BINARY LOG STATUS")[0][0]
         release_cluster(scenario)
         primary, (first, second) = scenario.primary, scenario.replicas
+        assert scenario.run_as_root(primary, "SHOW BINARY LOG STATUS")[0][0] > log_name
+        assert "removed" not in scenario.get_events("complete_resize")[-1].message
         assert read_variables(scenario, primary, *names) == (1000, 0, 1, "ON", 1, 2)
         scenario.run_as_root(first, "STOP REPLICA")
         scenario.run_as_root(first, "START REPLICA")
@@ -106,6 +109,14 @@ def delete_cluster(fleet, name):
 
 def list_data_directories(fleet, cluster):
     return {item.data_directory for item in fleet.list_instances(cluster) if item.data_directory.exists()}
+
+
+def test_apply_warns_that_it_ignores_the_changes_of_a_released_cluster(start_fleet, tmp_path):
+    fleet = start_fleet(format_fleet_file(replicas=1), host_count=2)
+    fleet.run_command("release", CLUSTER, "--confirm", CLUSTER, "--wait")
+    (path := tmp_path / "changed.toml").write_text(format_fleet_file(replicas=1, removal_retention="7s"))
+    result = fleet.run_command("apply", str(path))
+    assert "ignored, because an operator has ordered its release" in result.stdout + result.stderr
 
 
 def test_deletion_needs_the_name_and_frees_it(start_fleet, engine):

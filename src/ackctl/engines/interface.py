@@ -234,6 +234,10 @@ class Engine(ABC):
         """Make the next shutdown wait for no source or client, and leave files that a newer release takes."""
         return
 
+    async def prepare_for_reconnections(self) -> None:
+        """On a primary, shorten the time from an acker's next login to its first ack."""
+        return
+
     async def store_source_password(self) -> None:
         """Let the receiver start without the agent. This reconnects it."""
         return

@@ -26,6 +26,9 @@ class ReleasePending(Reason, frozen=True):
     message_template = (
         "the release waits until these instances are healthy, or removed and deleted: {instances}"
     )
+    action_template = (
+        "to delete retained copies earlier, cancel the release, lower removal_retention, and repeat it"
+    )
     instances: tuple[str, ...]
 
 

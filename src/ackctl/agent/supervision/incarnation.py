@@ -300,6 +300,7 @@ class IncarnationMonitor:
         if is_demotion:
             self._gate.cancel_markers()
             self._replica_monitor = ReplicaMonitor(self._instance)
+        previous = self._applied_configuration
         self._withdraw_confirmation()
         if await needs_stop_for_demotion(self._instance, configuration.tail_order):
             await self._instance.engine.stop()
@@ -320,6 +321,9 @@ class IncarnationMonitor:
             status = await self._read_status()
             if differences := find_differences(self._settings, role, status):
                 raise EngineError(f"the engine did not apply the configuration: {', '.join(differences)}")
+        is_writable = status.is_gate_open and not status.is_read_only
+        if is_writable and previous and previous.disposition is not configuration.disposition:
+            await self._instance.engine.prepare_for_reconnections()
         if configuration.disposition is Disposition.RELEASE and status.source_address:
             await self._instance.engine.store_source_password()
             status = await self._read_status()

@@ -8,6 +8,7 @@ from ackctl.controller.monitoring.measurement import ResizeMeasurement, StoredTo
 from ackctl.controller.monitoring.progress import estimate_remaining_seconds
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.commit_statistics import CommitStatistics, CommitTotals
+from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.planner import Progress
 from ackctl.protocol.record import ClusterRecord, ReplacementCause
 from ackctl.protocol.steps import FailClone, ReuseInstance, StartClone, StopInstance
@@ -62,7 +63,11 @@ class ResizeReporter:
         refused_count = totals.refused_write_count if measurement.meter_id else None
         if refused_count is None and not (is_partial or totals.closed_seconds):
             refused_count = 0
-        names = [name for name, instance in record.instances.items() if not instance.is_removed]
+        names = [
+            name
+            for name, instance in record.instances.items()
+            if not instance.is_removed or instance.configuration.lifecycle is Lifecycle.RELEASED
+        ]
         initial_names = measurement.initial_instances or names
         return ResizeReport(
             changed_counts={

@@ -126,3 +126,15 @@ def find_undone_resizes(specs: Mapping[str, ClusterSpec], clusters: Mapping[str,
         f"{summarize_items(names)}: this file undoes a resize: {effect}"
         for effect, names in names_by_effect.items()
     ]
+
+
+def find_ignored_specs(specs: Mapping[str, ClusterSpec], clusters: Mapping[str, StoredCluster]) -> list[str]:
+    """Return a warning for each of `specs` that a deletion or a release keeps from being declared."""
+    return [
+        f"{name}: this file's changes are ignored, because an operator has ordered its {record.disposition}"
+        for name in sorted(specs.keys() & clusters.keys())
+        if (record := clusters[name].record).is_managed
+        and record.decommission
+        and not record.is_tombstone
+        and record.spec != specs[name]
+    ]

@@ -18,7 +18,13 @@ from ackctl.controller.http.queries import QueryService
 from ackctl.controller.rollouts import creation
 from ackctl.controller.rollouts.changes import compare_specs, list_drained_instances
 from ackctl.controller.rollouts.estimator import estimate_durations
-from ackctl.controller.rollouts.overlap import Overlap, defer_to_rollouts, find_overlap, find_undone_resizes
+from ackctl.controller.rollouts.overlap import (
+    Overlap,
+    defer_to_rollouts,
+    find_ignored_specs,
+    find_overlap,
+    find_undone_resizes,
+)
 from ackctl.controller.rollouts.schedule import find_deadline_problem, update_schedule
 from ackctl.controller.rollouts.state import Change, HostDrain, Rollout
 from ackctl.controller.rollouts.status import create_rollout_status, summarize_items
@@ -149,6 +155,7 @@ class RolloutSubmission:
         self._overlap = find_overlap(request, specs, self._other_rollouts, self._deferred_names, clusters)
         if isinstance(self.effective_request, api.ApplyRequest):
             self._overlap.warnings += find_undone_resizes(self.effective_request.clusters, clusters)
+            self._overlap.warnings += find_ignored_specs(self.effective_request.clusters, clusters)
         if options is None or isinstance(request, api.CancelRequest) or not edits:
             return
         changes = self._find_changes(specs)

@@ -256,6 +256,9 @@ class MysqlEngine(Engine):
             await replication.discard_partial_transaction(session)
             await client_sessions.end_sessions_before_shutdown(session)
 
+    async def prepare_for_reconnections(self) -> None:
+        await password_rotation.rotate_log(self._connection.connector)
+
     async def store_source_password(self) -> None:
         async with self._connection.control.acquire() as session:
             await replication.store_password(session, self.context)

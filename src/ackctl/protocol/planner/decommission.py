@@ -95,16 +95,25 @@ def _plan_completion(view: ClusterView, decommission: Decommission, resources: R
 
 
 def plan_release(view: ClusterView) -> Decisions:
-    """A replica reconnects when it stores or erases its password, so only one does at a time."""
+    """A replica reconnects when it stores or erases its password, so only one does at a time.
+
+    The primary goes first, and prepares its log for those reconnections.
+    """
     record = view.record
     disposition = record.decommission.disposition if record.decommission else None
     if disposition and (names := _find_unsettled_names(view)):
         yield from filter(None, (explain_hold(view, replica) for replica in view.replicas))
         yield Wait(ReleasePending(names))
         return
+    primary = view.primary
+    if primary and primary.configuration.disposition is not disposition:
+        yield PrepareRelease(primary.name, disposition)
+        return
     for replica in view.replicas:
         if replica.configuration.disposition is not disposition:
             names = tuple(other.name for other in view.replicas if is_reconnecting(view, other))
+            if primary and not view.get_evidence(primary):
+                names += (primary.name,)
             yield Wait(AwaitingConfirmation(names)) if names else PrepareRelease(replica.name, disposition)
             return
     if disposition:

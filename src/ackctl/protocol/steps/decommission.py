@@ -67,7 +67,7 @@ class PrepareRelease(Step, frozen=True):
         return record_updates.configure_primary(record, now)
 
     def describe(self) -> str:
-        return f"{'store' if self.disposition else 'erase'} the replication password of {self.instance}"
+        return f"prepare {self.instance} for {'the release' if self.disposition else 'further management'}"
 
 
 class ReleaseCluster(Step, frozen=True):

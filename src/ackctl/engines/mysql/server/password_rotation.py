@@ -125,13 +125,15 @@ async def _reconnect_replication(session: Session, connector: Connector, context
         await session.execute("STOP REPLICA IO_THREAD")
         await replication.start_receiver(session, context)
     elif await session.read_value("SELECT NOT (@@global.read_only OR @@global.offline_mode)"):
-        # Each replica is about to reconnect, and cannot ack while its dump thread scans the current file.
-        with contextlib.closing(await connector.open_session(ADMIN_USER)) as rotation_session:
-            await _rotate_log(rotation_session)
+        await rotate_log(connector)
 
 
-async def _rotate_log(session: Session) -> None:
-    """After `LOG_ROTATION_TIMEOUT` the session is closed, and the server finishes the statement alone."""
-    with contextlib.suppress(TimeoutError):
+async def rotate_log(connector: Connector) -> None:
+    """Call before the ackers reconnect. None can ack while its dump thread scans the current file.
+
+    After `LOG_ROTATION_TIMEOUT` the session is closed, and the server finishes the statement alone.
+    """
+    session = await connector.open_session(ADMIN_USER)
+    with contextlib.closing(session), contextlib.suppress(TimeoutError):
         async with asyncio.timeout(LOG_ROTATION_TIMEOUT):
             await session.execute(LOG_ROTATION_STATEMENT)
