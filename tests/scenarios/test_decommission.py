@@ -171,9 +171,7 @@ def test_recovery_neither_revives_nor_deletes_the_wrong_cluster(start_fleet, sto
     fleet.wait_until_ready("stopped")
 
 
-@pytest.mark.mysql
-def test_released_cluster_is_imported_under_another_name(start_fleet):
-    fleet = start_fleet(format_fleet_file(engine="mysql", replicas=1), host_count=3)
+def release_and_import_cluster(fleet):
     fleet.run_command("release", CLUSTER, "--confirm", CLUSTER, "--wait")
     instances = fleet.list_instances()
     processes = {instance.find_process() for instance in instances}
@@ -191,6 +189,27 @@ def test_released_cluster_is_imported_under_another_name(start_fleet):
         )
 
     fleet.run_command("wait", "orders")
+    return instances, processes
+
+
+@pytest.mark.mysql
+def test_encrypted_server_starts_with_its_keyring_after_an_import_and_a_second_release(start_fleet):
+    text = (
+        format_fleet_file(engine="mysql", replicas=1) + f"\n[clusters.{CLUSTER}.mysql]\nencryption = true\n"
+    )
+    fleet = start_fleet(text, host_count=2)
+    _, processes = release_and_import_cluster(fleet)
+    programs = {process.cmdline()[0] for process in processes}
+    fleet.run_command("release", "orders", "--confirm", "orders", "--wait")
+    lines = fleet.run_command("events", "orders").stdout.splitlines()
+    assert {line.partition("run: ")[2].split()[0] for line in lines if "run: " in line} == programs
+    assert all(Path(f"{program}.my").exists() for program in programs)
+
+
+@pytest.mark.mysql
+def test_released_cluster_is_imported_under_another_name(start_fleet):
+    fleet = start_fleet(format_fleet_file(engine="mysql", replicas=1), host_count=3)
+    instances, processes = release_and_import_cluster(fleet)
     fleet.run_command("delete", CLUSTER, "--confirm", CLUSTER, "--wait")
     fleet.run_command("switchover", "orders", "--wait")
     assert all(process.is_running() for process in processes)

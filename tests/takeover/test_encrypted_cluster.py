@@ -27,7 +27,9 @@ def test_adopted_servers_keep_their_keys_and_root_passwords(fleet, start_servers
     replica.follow_source(primary, acking=True)
     primary.execute("ALTER TABLE app.writes ENCRYPTION = 'Y'")
     with run_write_load([primary.address]) as load:
+        log_name = primary.execute("SHOW BINARY LOG STATUS")[0]["File"]
         assert 'binlog_encryption = "ON"' in adopt_servers(fleet, servers)
+        assert primary.execute("SHOW BINARY LOG STATUS")[0]["File"] > log_name
         fleet.run_command("rotate-passwords", "payments", "--wait")
         fleet.run_command("resize", "payments", "--replicas", "2", "--wait")
         assert not load.errors

@@ -128,6 +128,8 @@ class ServerTakeover:
             # A demotion would reuse the channel, with an account that is about to be locked.
             if await replication.read_channel(session):
                 await session.execute("STOP REPLICA; RESET REPLICA ALL")
+            async with self._connect_engine() as engine:
+                await engine.prepare_for_reconnections()
         else:
             await session.execute(
                 "SET GLOBAL rpl_semi_sync_source_enabled = OFF; SET GLOBAL super_read_only = ON"

@@ -23,7 +23,8 @@ class Installation:
 
 
 def inspect_installation(program: str, options: Mapping[str, str]) -> Installation:
-    command = [program, "--no-defaults", "--verbose", "--help"]
+    """A link can have a manifest whose components do not load without the server's plugin_dir."""
+    command = [str(Path(program).resolve()), "--no-defaults", "--verbose", "--help"]
     result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
     values = dict(re.findall(r"(?m)^(basedir|plugin-dir) +(/.*)$", result.stdout))
     if len(values) < 2:

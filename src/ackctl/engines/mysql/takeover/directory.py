@@ -27,6 +27,13 @@ def _store_server(context: InstanceContext, server: ImportedServer) -> None:
     write_private_file(path, msgspec.json.encode(server), is_durable=True)
 
 
+def _find_program(variables: Mapping[str, str]) -> str:
+    """mysqld loads its keyring by the manifest beside argv[0], so a link that has one must stay in use."""
+    process = find_process(variables)
+    path = process.cmdline()[0]
+    return path if os.path.isabs(path) and os.path.exists(f"{path}.my") else process.exe()
+
+
 def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Mapping[str, str]) -> None:
     """No file of the server moves. A repeated call keeps what only the first one could observe."""
     directory, data_directory = context.runtime_directory, Path(plan.local_options["datadir"])
@@ -46,7 +53,7 @@ def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Map
             )
     previous = load_imported_server(directory)
     server = ImportedServer(
-        program=find_process(variables).exe(),
+        program=_find_program(variables),
         options=plan.local_options,
         own_options=plan.own_options,
         option_files=tuple(sorted({*plan.option_files, *(previous.option_files if previous else ())})),
