@@ -194,16 +194,18 @@ def release_and_import_cluster(fleet):
 
 @pytest.mark.mysql
 def test_encrypted_server_starts_with_its_keyring_after_an_import_and_a_second_release(start_fleet):
-    text = (
-        format_fleet_file(engine="mysql", replicas=1) + f"\n[clusters.{CLUSTER}.mysql]\nencryption = true\n"
-    )
-    fleet = start_fleet(text, host_count=2)
-    _, processes = release_and_import_cluster(fleet)
-    programs = {process.cmdline()[0] for process in processes}
+    encryption = f"\n[clusters.{CLUSTER}.mysql]\nencryption = true\n"
+    fleet = start_fleet(format_fleet_file(engine="mysql", replicas=2) + encryption, host_count=3)
+    instances, processes = release_and_import_cluster(fleet)
+    kill_processes([instances[-1].find_process()])
+    wait_until(lambda: "restarted" in fleet.run_command("events", "orders").stdout, "a restart", TIMEOUT)
+    fleet.wait_until_ready("orders")
+    programs = {process.cmdline()[0] for process in processes if process.is_running()}
     fleet.run_command("release", "orders", "--confirm", "orders", "--wait")
     lines = fleet.run_command("events", "orders").stdout.splitlines()
-    assert {line.partition("run: ")[2].split()[0] for line in lines if "run: " in line} == programs
-    assert all(Path(f"{program}.my").exists() for program in programs)
+    reported_programs = {line.partition("run: ")[2].split()[0] for line in lines if "run: " in line}
+    assert len(programs) == 2 and programs < reported_programs
+    assert all(Path(f"{program}.my").exists() for program in reported_programs)
 
 
 @pytest.mark.mysql
