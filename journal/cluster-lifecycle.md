@@ -63,3 +63,14 @@ would then lose an acker with nothing to repair it. The reconnect happens while 
 |---|---|---|---|
 | 7 | A replica was detached in the middle of a transaction, and MySQL's shutdown waits 60 s for the rest. | Roll that part back before each shutdown. | The four restarts that were timed took 3 to 4 s. A test forces the partial transaction. |
 | 8 | A restart that waited for a hold said that it waited for a barrier. | It names the hold. | Only in a test. |
+
+## Faults in the [trial](lab-campaigns.md#operating-an-encrypted-cluster-from-the-manual) of 0.4.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 5 | In a planned restart, the status told the operator to check the network. The last report of the previous process was overdue. | Only a replica that has caught up is called slow. | Five restarts did not show it; before, one of four did. |
+| 6 | **A release closed the gate, and 8 writes got an unknown outcome.** The four ackers reconnected one at a time, but a receiver counts as connected from its login. All had logged in within 130 ms, and none acked during the 1.1 s in which its dump thread skipped 29 MB of small transactions. | The primary rotates its log first, as for a password rotation. | With a log of 54 MB, no write failed and the longest took 95 ms. |
+| 7 | The release waited for retained copies with no advice, and `apply` of a shorter `removal_retention` answered "unchanged". | The status has a next action, and `apply` warns that it ignores the changes. | In a test. |
+| 8 | The release's report listed every server as removed. | Released instances count as members. | Yes. |
+
+The planner still takes a login for the end of a reconnection. That matters only if the log grows large between the rotation and the reconnections.

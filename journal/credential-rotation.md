@@ -64,3 +64,12 @@ One test runs the commands of the guide on a simulated cluster whose machines ha
 clone. Another rotates the passwords and master keys of an encrypted MySQL cluster under load, during a clone whose recipient is
 then killed, and again while a copy is retained. Neither fails a write or repeats a clone. A third kills the primary's host as
 the second or third phase begins. Latency during a rotation was not measured.
+
+## Faults in the [trial](lab-campaigns.md#operating-an-encrypted-cluster-from-the-manual) of 0.4.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 2 | A revoked operator read only that no controller was available, because asyncio closes the connection without a TLS alert. | The error names the certificate as a possible cause. | Yes. |
+| 3 | After any start in a cluster that had ever rotated, the status said "rotating the passwords (phase complete)". | It names what each instance has yet to do. | Yes. |
+
+The guide's test once read the status while the controller replaced its streams from the retired authority, and saw no clone. It now waits for the report.

@@ -124,3 +124,10 @@ plugin, and the clone plugin's throttle and status. They match 8.4 where the dri
 the defect that limits K to 2, a shutdown still releases waiting commits, and the clone's rate is still converted in the
 same expression. The 9.x server core and InnoDB's side of a clone remain unread. The manual's pages on privilege changes
 and clone limitations were seen only as excerpts.
+
+## Faults in the [trial](lab-campaigns.md#operating-an-encrypted-cluster-from-the-manual) of 0.4.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 9 | An adoption with four ackers at K=2 stalled writes for 0.8 s, with a current log of 50 MB. The marker after a move needs only K acks, so it does not wait for the moved replica's scan. | The primary rotates its log in `prepare`. | The longest write took 0.14 s, with a log of 18 MB. |
+| 10 | After an encrypted cluster was released, adopted and released again, the reported command failed with "Check keyring fail". The adoption had stored the resolved program, but the keyring's manifest is beside the link. | It stores `argv[0]` if that has a manifest. With only that change the agent could not restart the server, because `--help` through the link fails to load the component. It now asks the resolved program. | The agent's restart and the reported command both worked. |

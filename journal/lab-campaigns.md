@@ -163,3 +163,47 @@ ran `ackctl lab run` on a copy of `demo.toml`.
 
 Two fleet files were validated in 28 variants each, with other encodings, line endings and typing errors. 37 gave the expected
 result. The other 19 were invalid TOML or invalid values, and were rejected with the key or the position.
+
+## Operating an encrypted cluster from the manual
+
+A second trial by a model, not by a user, with the same bar. It also required that no file of ackctl holds a row in clear text.
+The numbers in parentheses name faults, which the entries of their decisions describe under "Faults in the trial of 0.4.0".
+
+### Setup
+
+- A wheel of cb5c6d9 ran outside the checkout: six agents, two controllers on etcd, and mutual TLS, as root on loopback addresses, without systemd.
+  It was upgraded five times to commits with the fixes. HAProxy 2.6 ran the example with `check-ssl` until the first release.
+- MySQL 8.4.2 had `encryption = true` and 1.1 to 1.2 GB of data. Binary, relay and redo logs and the keys were on a tmpfs, and the data on a disk.
+- Six pooled connections sent 240 transfers a second, and two writers 20 inserts a second on new connections. They repeated only after errors 1290 and 3032.
+- After each step, every copy was compared with all acknowledged writes, and its balances were summed. The machine was shared, so no duration is a performance figure.
+
+### Results
+
+No copy lacked one of the 427,000 acknowledged writes, and no healthy copy was discarded.
+
+| Step | Result |
+|---|---|
+| Grow from 2 to 4 while the passwords, tokens, certificates, authority and master keys rotate, and one operator is withdrawn | **HAProxy's reloads failed 35 writes (1). Two messages misled (2, 3).** |
+| Shrink, update 60,000 rows, purge the log, and regrow during the same rotations | No failed write. The clones were deltas. It took 30 s against an estimate of 126 s, just after the updates. |
+| Kill a clone's recipient, and then its donor | No failed write. Both retries kept their pages. **The status blamed the recipient (4).** |
+| Grow from retained copies during `pt-online-schema-change`, `mysqldump` and a backup lock | No failed write. The locked replica lagged by 39 s, and the status named the lock. |
+| Restart twice, replace the primary, and upgrade twice | No failed write. **One message misled (5).** The longest write took 4.1 s in both upgrades. |
+| Kill the primary, once with commits that no replica had | 8 writes failed or had an unknown outcome each time. The second time, the export held exactly those 8. |
+| Write on a replica | It was rebuilt, and the export decrypts with the documented command. It has 212,000 position comments for one transaction, which the docs now filter out. |
+| Search 17 GB of data, logs, keys, exports and the store for the rows' marker | No match. |
+| Release | **8 writes had an unknown outcome (6), and two answers misled (7, 8).** |
+| Adopt the released servers, crash one, and release them again | No failed write. **One stall (9), and a start command without the keyring (10).** |
+| Dashboard, during a retried clone | It agreed with `status`. |
+
+### What remains
+
+- While an instance is stopped or starting, its log size includes the redo on its log volume.
+- A server that starts in a cluster that has rotated its passwords briefly shows that wait instead of its catch-up.
+- The report of a released server's adoption advises declaring its `plugin_dir`, which new replicas do not need.
+
+### Installs and fleet files
+
+A wheel, a `git+file` URL and `make demo` each ran the demo on both engines, beside the trial. All six passed. The MySQL runs of the wheel and of `make`
+missed the latency bound, with a p99 of 198 and 146 ms against baselines of 97 and 31 ms.
+
+`examples/fleet.toml` and the trial's fleet file were validated in 28 variants each. 36 gave the expected result, and 20 were rejected with the key or the position.

@@ -203,3 +203,9 @@ thread names and stages of running 8.4.2 and 9.6.0 servers were compared instead
 |---|---|---|---|
 | 1 | With `skip_name_resolve=OFF`, which an adoption keeps, the relay's login over loopback matched `ackctl_clone@localhost`. It lacked `BACKUP_ADMIN`. | Grant it, also to the accounts of 0.2.0. | The second adoption and a growth succeeded. |
 | 2 | The status showed only the recipient's error 1158, and not the donor's refusal. | The recipient reports the relay's error. | Only in a simulator test. |
+
+## Faults in the [trial](lab-campaigns.md#operating-an-encrypted-cluster-from-the-manual) of 0.4.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 4 | When the donor was killed, the status said that the recipient could not store the data. Its ACK with the read error 1158 arrived before its reconnection. | A network error in an ACK reports why the stream ended. | The status named the donor's connection. |

@@ -233,3 +233,9 @@ around the passing check, HAProxy 2.6 left one waiting for over 1.5 s in 36 of 9
 **A switchover aborted `pt-online-schema-change`**, whose transactions are short. It now waits while `pt_osc_` triggers exist and
 their definer has a session. The triggers alone would let a crashed run block every later switchover. The tool's comment in its
 statements was not used, because the statement history is short and truncates the text. A test runs the real tool.
+
+## Faults in the [trial](lab-campaigns.md#operating-an-encrypted-cluster-from-the-manual) of 0.4.0
+
+| # | Fault and cause | Fix | Repeated |
+|---|---|---|---|
+| 1 | Each reload with `haproxy -sf` ended every session: five reloads failed 35 writes. The new process cannot bind an abstract socket, so it pauses the old one, and HAProxy 2.6.12 crashes in `pause_listener`. The test had added `-W`, which the example lacked. | The example sets `master-worker`, and the docs name the reload. Sockets in the file system would survive `-sf`, but not the `chroot` of a usual configuration. | Three reloads failed no write. |
