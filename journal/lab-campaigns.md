@@ -179,7 +179,7 @@ The numbers in parentheses name faults, which the entries of their decisions des
 
 ### Results
 
-No copy lacked one of the 427,000 acknowledged writes, and no healthy copy was discarded.
+No copy lacked one of the 427,000 acknowledged writes, and no healthy copy was discarded. Isolating fault 1 and replacing HAProxy failed 14 writes outside these steps.
 
 | Step | Result |
 |---|---|
@@ -190,7 +190,7 @@ No copy lacked one of the 427,000 acknowledged writes, and no healthy copy was d
 | Restart twice, replace the primary, and upgrade twice | No failed write. **One message misled (5).** The longest write took 4.1 s in both upgrades. |
 | Kill the primary, once with commits that no replica had | 8 writes failed or had an unknown outcome each time. The second time, the export held exactly those 8. |
 | Write on a replica | It was rebuilt, and the export decrypts with the documented command. It has 212,000 position comments for one transaction, which the docs now filter out. |
-| Search 17 GB of data, logs, keys, exports and the store for the rows' marker | No match. |
+| Search 17 GB of data, logs, keys, exports and the store for the rows' marker | No match. A second search at the end matched only MySQL's temporary tablespaces, which the docs name. |
 | Release | **8 writes had an unknown outcome (6), and two answers misled (7, 8).** |
 | Adopt the released servers, crash one, and release them again | No failed write. **One stall (9), and a start command without the keyring (10).** |
 | Dashboard, during a retried clone | It agreed with `status`. |
