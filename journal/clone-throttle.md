@@ -1,5 +1,7 @@
 # The clone's control laws
 
+These are the laws of release 0.3.0. [One law](one-pacing-law.md) has replaced them. Commit ce01863 has the benchmark options that are named here.
+
 ## Problem
 
 A donor's acks share a FIFO link with its clone. Below the link's capacity the clone adds almost no delay. Above it the queue fills

@@ -1,0 +1,90 @@
+# One law for the link and for commit latency
+
+## Problem
+
+Release 0.3.0 had [two unrelated laws](clone-throttle.md), with a constant for each past trace: 75 numeric constants in 683 lines, counting the
+sender and the primary's classifier. A busy host still held clones at 3% of their cap. The same files and `rate_law.py` now have 42 in 493 lines.
+The catch-up proxy and the duty cycle of a recipient's start remain, as actuators of the latency controller. `bottleneck.py` decides who
+leaves a chain, and is unchanged.
+
+## Design
+
+`RateLaw` takes one step for each window, with or without congestion. It probes upward, backs off by 20%, and returns to the same rate. If the
+congestion recurs, it cruises at 93% of that rate, for longer after each probe that confirms it.
+
+| Controller | Step | Congestion |
+|---|---|---|
+| Link | 10 ms | The lowest round trip, less the waits for a CPU, exceeds the base by 0.5 ms and a margin for noise, over at least five samples. |
+| Latency | 100 ms | Two slow windows of the primary's ack wait in sequence, or one while a probe expects it |
+
+## What each rule gains
+
+The fluid models of `test_link_control.py` and `test_rate_control.py` ran with one constant changed. A cell has the share of the limit in percent, and
+the p99 of the queue in ms. They do not model the sender, and missed three faults that are [listed below](#what-failed).
+
+| Rule | Case | With it | Without it | 0.3.0 |
+|---|---|---|---|---|
+| The capacity is the highest of three samples | The link drops to a third | 97, 0.9 | 77, 0.5 | 93, 0.3 |
+| | An unrelated spike of the ack wait in every second | 67 | 10 | **3** |
+| Congestion that does not recur is noise | The same | 67 | 3 | 3 |
+| Cruising | A disk at 0.3 of the cap | 94, 0.0 | 89, 3.0 | 88, 2.2 |
+| | A link at 0.2 of the cap | 93, 0.0 | 96, 1.5 | 90, 0.0 |
+| The cruise is short until it is confirmed | A round trip that wanders | 95, 3.3 | 13, 0.0 | 89, 1.3 |
+| The margin for noise | The same | 95, 3.3 | 1, 0.0 | 89, 1.3 |
+| The allowance for a probe's overshoot | The same | 95, 3.3 | 97, 5.4 | 89, 1.3 |
+| A pause after eight back-offs | The ack wait rises 20 times for another reason | 91 | 17 | 95 |
+| A repeated pause is long | Spikes of 0.25 s in every second | 93 | 3 | 2 |
+| One slow window suffices in a probe | The longest queue at a disk's limit, ms | under 5 | 6.5 | under 5 |
+
+The worst of 26 periodic spike patterns now gets 44% of the cap. Eleven of them got at most 5% before.
+
+Under noise the new law uses more of a link and allows a longer queue: with a jitter of 1 ms, 85% and 4.9 ms against 72% and 2.3 ms.
+
+These rules went together, and every bound of the models' tests still holds: the refutation count, the used share, the growing interval between pauses, the delivery rate,
+the standing-queue detector, the drain states, and the two step lengths. The back-off after one very slow window *caused* the 3%: with it the
+new law had 3% too, and without it 87%.
+
+One rule went with a loss. A delay that the kernel's backlog does not explain no longer counts, so a TCP proxy between agents hides the link's queue,
+and only the ack wait limits such a clone. With that rule, a relay that was merely busy held a regrowth's limit at 25 to 64 MB/s of 200.
+
+## The sender alone
+
+`unshare -rn python -m benchmarks.relay.pacer` ran for 15 s on an 8-core virtual machine, three times for each law, at commits c870854 and be2e38a. The series did not alternate.
+
+| Options | Before: share, % | p99 of the queue, ms | Now: share, % | p99 of the queue, ms |
+|---|---|---|---|---|
+| `--link 40` | 89, 90, 89 | 1.8, 1.4, 1.0 | 96, 93, 93 | 1.3, 1.0, 1.1 |
+| `--link 40 --cap 40` | 89, 88, 89 | 1.5, 1.2, 2.3 | 92, 92, 91 | 0.1, 0.3, 0.9 |
+| `--link 6 --cap 6` | 90, 90, 90 | 2.1, 1.7, 1.5 | 93, 93, 93 | 1.5, 2.0, 1.7 |
+| `--busy-processes 16` | 68, 46, 54 | | 65, 61, 56 | |
+| `--busy-processes 32` | 20, **1**, 35 | | 34, 29, 26 | |
+| `--link 40 --busy-processes 16` | 56, 65, 78 | 6.5, 4.2, 6.2 | 77, 83, 79 | 2.0, 4.1, 2.6 |
+| `--busy-processes 8 --background` | | | 14, 15, 13 | |
+| `--busy-processes 16 --background` | | | 7, 8, 8 | |
+
+`--background` is a relay's real priority. Its sender then gets 0.04 to 0.10 cores, so the scheduler is the limit.
+
+## Whole growths
+
+[Performance](../docs/performance.md#scale-up-on-a-full-link) has the runs against 0.3.0. The target of 1.25 is missed.
+
+- **From 3 to 6 replicas on links of 6 MiB/s,** p99 was 1.39, 1.36 and 1.48 times its baseline *after* the growth, when the primary's link feeds six replicas.
+  In `standing-queue --timeline` it was 4 ms in each second of the copy, against 3.4 before, and 10 ms in the last second, when three replicas attach.
+  Compression shortens the growth from 24 to 9 s, which gives that second more weight. Starting the catch-up at half the rate gave 1.56 instead of 1.53.
+- **A cruise of 85%, and steps of 0.25 ms,** gave ratios of 1.1 to 4.2 and 1.4 to 2.1, against 1.3 to 2.2, in four runs each on two noisy 8-core machines.
+  That shows no gain, so neither was kept.
+- **All instances on one disk of 150 MiB/s** (simulator, 200 writes/s, `compression_ratio=3`) had ratios of **4.8 and 6.1**, and 5.6 and 7.7 without the latency controller. p99 rose from
+  9 or 11 ms to about 45, and no write failed. The rate hardly fell, so the controller does not bound this case. My guess is that
+  each of the recipients' syncs delays only one window. With half the data and a baseline of 4.6 ms, a back-off after one very slow window gave 11.6 and 14.8, and the earlier laws 13.5.
+  A second run of those had a baseline of 17 ms and a ratio of 1.9. Smaller syncs in the recipient are the next thing to try.
+
+## What failed
+
+1. **The sender's own sleep looked like a delay.** It reads no acknowledgement for up to 1 ms, and the margin had become 0.5 ms. Every real clone ran at 3.7 MB/s, while all models passed.
+2. **Chunks as large as the burst hid the queue.** The backlog was empty whenever a chunk was acknowledged, so the rate rose to twice the link's. A chunk now lasts 0.5 ms.
+3. **A window of 0.5 ms above the threshold hid it too:** 97% of the link, with a median queue of 0.7 ms. With 1 ms it is 93% and none.
+4. **Relays at nice 10 slowed themselves to 0.2 MB/s** beside 16 busy processes, because one late sample made a window. Five samples gave 10 MB/s.
+5. **Noise from the median round trip** learned a standing queue of 5 ms. Noise from the network's part alone was zero [between virtual machines](growth-time.md#the-link-controller-took-jitter-for-a-queue).
+   Noise from the whole round trip tripled the threshold on a quiet link, until changes below 1 ms were ignored.
+6. **A back-off after one slow window whenever the share had risen** cut the share under noise from 95 to 58%.
+7. **A long pause after every eight back-offs** took rare spikes into the baseline, and allowed a queue of 36 ms.
