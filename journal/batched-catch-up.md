@@ -215,3 +215,23 @@ Suspicions that were wrong:
 - A batch has no GTID event, so the source's version is undefined. The filter for functional indexes takes that for a current version, and the
   differential test has such an index and a generated key.
 - The worker has its replica's `server_id`. A dump thread without a UUID replaces only another one without a UUID.
+
+### The several sessions
+
+Another model that had written none of it read the division by table, the commit and the recovery, with the agent's code that changes a role or stops a host.
+It read no further source of MySQL, and ran its experiments on 8.4.2 and 9.6.0.
+
+**A host's shutdown could lose rows whose GTIDs were committed.** `agent --stop-instances` gives the connection, and so the repetition of the branches, 2 s.
+It then kills the server in any case, syncs, and deletes the unsynced marker. The next connection looked for branches only if the marker existed. With that
+sequence, one of a transaction's four tables had its row on both series, the GTID was executed, and the copy reported itself as synced. The table is now the
+evidence: every connection completes the branches that it holds. That also drops an empty table that a backup had kept, at the next start.
+
+Suspicions that were wrong:
+
+- A parent might count as independent if its name differs from another table's only in case or in an accent, if it was created after its child, or if it was
+  renamed into another database. The catalog query was right for each, with `lower_case_table_names = 0`.
+- A trigger might fire again. 300 updates that move rows between partitions and fire a trigger gave the source's rows.
+- The deleted statements might make the table grow with the backlog. After each of four backlogs of 96 MB it had 5 MiB on one series and 7 MiB on the other.
+  A long snapshot on the replica, which stops the purge, was not tried.
+- A branch that always fails might let the copy go on. The return of the fsyncs, a change of the source and a new connection all fail, so it neither acks nor
+  counts as a copy. A test now covers that.

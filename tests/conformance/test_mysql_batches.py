@@ -195,7 +195,13 @@ async def test_batch_is_atomic_after_a_crash_in_each_phase_of_its_commit(series_
                 await replica.detach()
         await replica.restart_process()
 
-    for recover in (lambda replica: replica.detach(), replace_agent, kill_server, interrupt_recovery):
+    for recover in (
+        lambda replica: replica.detach(),
+        replace_agent,
+        kill_server,
+        interrupt_recovery,
+        shut_down_host,
+    ):
         for prefix, completed_count, stored_count in crash_points:
             command = (sys.executable, crashing_batch_worker.__file__, prefix, str(completed_count))
             monkeypatch.setattr(runner, "WORKER_COMMAND", command)
@@ -232,6 +238,29 @@ async def test_blocked_session_rolls_back_the_other_sessions(mysql_cluster, tabl
     await finish_catch_up(primary, replica)
     await native.wait_until_applied(primary)
     assert await read_contents(replica) == await read_contents(native)
+
+
+async def test_copy_with_a_branch_that_always_fails_stays_unsynced(mysql_cluster, monkeypatch):
+    primary, _, replica = await attach_replicas(mysql_cluster, conflicting_transactions.SCHEMA)
+    command = (sys.executable, crashing_batch_worker.__file__, "DELETE", "0")
+    monkeypatch.setattr(runner, "WORKER_COMMAND", command)
+    await start_backlog(primary, replica)
+    await commit_scripts(primary, [SPANNING_SCRIPT])
+    await advance_batches(replica, lambda status: not status.is_applier_ordered)
+    await wait_until(lambda: read_worker_report(replica), lambda report: report.end_cause)
+    await replica.execute_as_root("SET sql_log_bin = OFF; INSERT INTO app.entries VALUES (1, 1)")
+    for change_role in (
+        lambda: replica.engine.set_skips_fsync(skips_fsync=False),
+        lambda: replica.attach_to(primary, acking=True),
+        replica.detach,
+    ):
+        with pytest.raises(EngineError, match="cannot complete the last batch: MySQL error 1062"):
+            await change_role()
+        status = await replica.engine.read_status()
+        assert status.skips_fsync and not (status.is_applier_ordered or status.is_acking)
+    replica.context.unsynced_marker_path.unlink()
+    with pytest.raises(EngineError, match="cannot complete the last batch"):
+        await replica.engine.connect()
 
 
 async def test_batches_end_during_a_backup(mysql_cluster):
@@ -363,6 +392,13 @@ async def kill_statements(replica, lock_names):
 
 async def kill_server(replica):
     await replica.restart_process()
+
+
+async def shut_down_host(replica):
+    """`agent --stop-instances` kills a server that it cannot connect to in time, and deletes the marker."""
+    await replica.engine.stop()
+    replica.context.unsynced_marker_path.unlink()
+    await replica.start_process()
 
 
 async def replace_agent(replica):

@@ -27,6 +27,7 @@ from ackctl.engines.interface import (
     ServiceState,
 )
 from ackctl.engines.log_volumes import find_volume_error
+from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.runner import BatchRunner, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
@@ -173,7 +174,7 @@ class MysqlEngine(Engine):
                 )
             )
             await cloned_keys.wait_for_checkpoint(session, self.context)
-            if self.context.unsynced_marker_path.exists():
+            if self.context.unsynced_marker_path.exists() or await needs_branch_recovery(session):
                 await finish_batches(session, self.context)
             await replication.discard_cloned_channel(session, self.context)
             if self._imported_server and self._imported_server.is_managed:

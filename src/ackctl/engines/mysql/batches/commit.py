@@ -114,18 +114,35 @@ async def open_committer(open_session: Callable[[], Awaitable[Session]], server_
     return Committer(sessions)
 
 
+async def needs_branch_recovery(session: Session) -> bool:
+    """A host's shutdown deletes the unsynced marker, also while branches are stored.
+
+    An empty table is dropped only while the server has no clients, because that disables super_read_only.
+    """
+    return await _find_table_server(session) is not None and bool(
+        await session.read_value(
+            f"SELECT EXISTS (SELECT 1 FROM mysql.{BRANCH_TABLE}) OR @@read_only AND @@offline_mode"
+        )
+    )
+
+
+async def _find_table_server(session: Session) -> str | None:
+    """Return the server's UUID if it has `BRANCH_TABLE`."""
+    server_uuid: str | None = await session.read_value(
+        "SELECT @@server_uuid FROM information_schema.tables "
+        "WHERE table_schema = 'mysql' AND table_name = %s",
+        BRANCH_TABLE,
+    )
+    return server_uuid
+
+
 async def complete_branches(session: Session, context: InstanceContext) -> None:
     """End the worker's sessions, and complete its last committed batch. This can disable super_read_only."""
     (holders,) = await session.execute(
         f"SELECT {', '.join(len(LOCK_NAMES) * ['IS_USED_LOCK(%s)'])}", *LOCK_NAMES
     )
     await session.end_threads([thread_id for thread_id in holders.values() if thread_id])
-    server_uuid = await session.read_value(
-        "SELECT @@server_uuid FROM information_schema.tables "
-        "WHERE table_schema = 'mysql' AND table_name = %s",
-        BRANCH_TABLE,
-    )
-    if server_uuid is None:
+    if (server_uuid := await _find_table_server(session)) is None:
         return
     await stop_scheduler(session)
     await session.execute("SET GLOBAL super_read_only = OFF")
