@@ -197,6 +197,24 @@ thread names and stages of running 8.4.2 and 9.6.0 servers were compared instead
 - 9.6.0 started with `innodb_log_writer_threads = OFF`, which [stalled commits on 8.4](mysql-scale-up.md#the-stall-of-104-ms). In 30 s with each
   value, one of 24 sessions had two commits above 100 ms. The machine was too busy for a verdict, so the default stays.
 
+## A reading of the encoded stream and the fork server
+
+A model that had written none of it read the source, the member, the encoder, the decoder, the codec, the bases and the fork server. Each fault was shown with
+a relay in the test's process, not on a whole chain.
+
+| Setup | Observed | Fix |
+|---|---|---|
+| A member reaches its upstream, but not the source | Only a route discards its buffer. The source removes it and continues, and the upstream, which does not know that, sends it the rest of the clone. It kept all 28 MiB that it was sent. | It stops reading 160 MiB after its route's retained offset. |
+| A chain's source starts twice, as after a power loss that undoes its PID file | It accepted a member at an offset of the earlier stream, which would have continued in another one. | It removes a member that has received more than it has produced. |
+| A subscriber asks for a discarded offset while the buffer is empty | `IndexError`, and the connection was not aborted. | The same error as for any discarded offset. |
+
+Suspicions that reading refuted:
+
+- A later basis might overwrite a verified page. It reads only the missing spans, and a cancelled lookup writes to a buffer that nothing uses.
+- Forked relays might share secrets or random state. The fork server reads no relay's files. Each child loads its own certificate, and takes its digest key
+  from `os.urandom`.
+- A slow member might make the others' memory grow. The source's read-ahead bounds every buffer in the chain, and its window bounds the lookups.
+
 ## Faults in the [trial](lab-campaigns.md#operating-030-from-its-manual) of 0.3.0
 
 | # | Fault and cause | Fix | Repeated |

@@ -39,6 +39,8 @@ MAX_REPORT_INTERVAL = 0.2
 REPORT_SIZE = 2 * 1024**2
 """A member reports early when it has a request or an answer, or has consumed this many bytes."""
 MAX_QUEUED_BLOCK_COUNT = 4
+MAX_RETAINED_SIZE = 160 * 1024**2
+"""Above the source's largest read-ahead. An upstream also sends to a member that the source has removed."""
 RECONNECT_DELAY = 0.05
 FORWARDING_RATE_FACTOR = 1.25
 """A member that has fallen behind catches up at this multiple of the cap, for at most one buffer."""
@@ -230,6 +232,9 @@ class MemberRelay:
                 self._buffer.append_chunk(chunk)
                 if address == self._settings.source_address:
                     write_bytes(writer, self._buffer.end_offset.to_bytes(OFFSET_SIZE))
+                while self._buffer.end_offset - self._route.retained_offset > MAX_RETAINED_SIZE:
+                    self._needs_report.set()
+                    await self._wait_for_route()
 
     async def _monitor_upstream(self, address: str) -> None:
         """Return when the route changes, or when the connection does not deliver what the upstream has."""

@@ -197,6 +197,9 @@ class SourceRelay:
         chain.add_report(report, now)
         if report.is_leaving:
             chain.remove_member(report.member, "its relay has exited")
+        elif report.received_offset > self._buffer.end_offset:
+            # A power loss can undo the files that keep an agent from starting a chain's source again.
+            chain.remove_member(report.member, "it has received another source's stream")
         retained_offset, self._member_share = chain.get_retained_offset(), chain.get_share(now)
         self._max_end_offset = retained_offset + chain.get_read_ahead_size(self._get_stream_limits(), now)
         self._buffer.discard_before(retained_offset)

@@ -37,7 +37,7 @@ class StreamBuffer:
         await self.wait_for_offset(offset + min_size)
         end = min(offset + max_size, self.end_offset)
         first, last = bisect.bisect_right(self._chunk_ends, offset), bisect.bisect_left(self._chunk_ends, end)
-        if (start := offset - self._chunk_ends[first] + len(self._chunks[first])) < 0:
+        if not self._chunks or (start := offset - self._chunk_ends[first] + len(self._chunks[first])) < 0:
             raise ConnectionAbortedError(f"offset={offset} has been discarded")
         parts: list[bytes | memoryview] = [*self._chunks[first : last + 1]]
         parts[-1] = memoryview(parts[-1])[: len(parts[-1]) - (self._chunk_ends[last] - end)]
