@@ -53,7 +53,7 @@ def test_retry_and_regrowth_send_only_the_pages_that_the_host_lacks(start_scenar
         assert not (scenario.fleet.get_instance(recipient).directory / "bases").exists()
 
         scenario.experiment.resize(CLUSTER, remove=(recipient,))
-        scenario.wait_for_status(lambda status: any(copy.size for copy in status.retained_copies))
+        scenario.wait_for_status(lambda status: any(copy.is_reusable for copy in status.retained_copies))
         scenario.inject(faults.CorruptDisk("retained_instance")).heal()
         scenario.inject(faults.Kill(f"agent:{recipient}")).heal()
         scenario.wait_for_status(lambda status: status.retained_copies[0].reason_code == "copy_unverifiable")
