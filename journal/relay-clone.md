@@ -207,6 +207,7 @@ a relay in the test's process, not on a whole chain.
 | A member reaches its upstream, but not the source | Only a route discards its buffer. The source removes it and continues, and the upstream, which does not know that, sends it the rest of the clone. It kept all 28 MiB that it was sent. | It stops reading 160 MiB after its route's retained offset. |
 | A chain's source starts twice, as after a power loss that undoes its PID file | It accepted a member at an offset of the earlier stream, which would have continued in another one. | It removes a member that has received more than it has produced. |
 | A subscriber asks for a discarded offset while the buffer is empty | `IndexError`, and the connection was not aborted. | The same error as for any discarded offset. |
+| The agent asks a relay that has closed its socket, but not exited | It got no status. That is the likely cause of one test run that reported a closed connection instead of the donor's failure. | The agent reads the result file, which the relay writes first. |
 
 Suspicions that reading refuted:
 

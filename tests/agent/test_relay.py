@@ -6,11 +6,19 @@ import signal
 import socket
 import ssl
 
+import msgspec
 import psutil
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, Subscription, send_message
+from ackctl.agent.transfer.relay.messages import (
+    CREDENTIALS_FILE,
+    RESULT_FILE,
+    RelayStatus,
+    RelayUpdate,
+    Subscription,
+    send_message,
+)
 from ackctl.agent.transfer.relay_process import RelayProcess, list_relays
 from ackctl.protocol.configuration import ChainMember, CloneChain
 from ackctl.protocol.observation import InstanceState
@@ -105,6 +113,15 @@ async def test_relay_that_is_not_forked_yet_counts_as_running_and_obeys_a_stop_r
     async with asyncio.timeout(WAIT_TIMEOUT):
         while relay.is_running():
             await asyncio.sleep(0.05)
+
+
+async def test_relay_that_has_closed_its_socket_reports_its_result_before_it_exits(tmp_path, monkeypatch):
+    relay, result = RelayProcess(tmp_path, "member"), RelayStatus(error="the donor failed")
+    relay.directory.mkdir(parents=True)
+    monkeypatch.setattr(relay, "is_running", lambda: True)
+    assert await relay.exchange_update(RelayUpdate()) is None
+    (relay.directory / RESULT_FILE).write_bytes(msgspec.json.encode(result))
+    assert await relay.exchange_update(RelayUpdate()) == result
 
 
 async def test_chain_starts_without_a_member_that_never_arrives(agent):

@@ -113,7 +113,7 @@ class RelayProcess:
         """The process inherits listening sockets, so its addresses accept connections at once."""
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private_file(self.directory / CREDENTIALS_FILE, credentials)
-        for name in (SOCKET_FILE, STOP_REQUEST_FILE):
+        for name in (SOCKET_FILE, STOP_REQUEST_FILE, RESULT_FILE):
             (self.directory / name).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             listeners = [stack.enter_context(socket.socket(socket.AF_UNIX))]
@@ -168,12 +168,12 @@ class RelayProcess:
                 with contextlib.closing(writer):
                     send_message(writer, update)
                     return await read_message(reader, _STATUS_DECODER)
-        if self.is_running():
-            return None
+        # A relay writes its result, closes its socket, and exits, in that order.
+        is_running = self.is_running()
         try:
             return msgspec.json.decode((self.directory / RESULT_FILE).read_bytes(), type=RelayStatus)
         except (OSError, msgspec.DecodeError):
-            return RelayStatus(error="the relay's process was killed")
+            return None if is_running else RelayStatus(error="the relay's process was killed")
 
     def request_stop(self) -> None:
         """SIGTERM lets a member leave its chain, and a source release its donor."""
