@@ -33,7 +33,7 @@ and overlap in the same way.
 | Case | Measure |
 |---|---|
 | A receiver keeps the password that it started with | The replicas reconnect, one at a time. |
-| A reconnecting replica cannot ack while its dump thread scans the current log | The primary starts a new log first. |
+| A reconnecting replica cannot ack while its dump thread scans the current log | The primary starts a new log first. At peak load that log grows by megabytes each second, so the next replica also waits until this one has received a transaction. |
 | A clone's relays keep their secrets, and the clone copies the donor's accounts | A phase waits for running clones. A rotation during a clone of 3 hours takes as long. |
 | A retained copy or restored files miss a rotation | The agent keeps 8 earlier secrets, tries them to log in, and then updates the accounts. |
 | `ALTER USER` would wait for a backup or a long transaction of the applier | It is deferred. |

@@ -1,4 +1,4 @@
-"""A rotation of the passwords on a primary whose commits wait for acks."""
+"""A rotation of the passwords never costs a primary its ackers."""
 
 import pytest
 
@@ -25,3 +25,19 @@ async def test_rotation_does_not_block_the_admission_of_the_missing_acker(mysql_
     await get_result(replica.attach_to(primary))
     assert await get_result(write)
     await wait_until(lambda: primary.execute_as_root("SHOW BINARY LOG STATUS"), lambda name: name != log_name)
+
+
+async def test_replica_is_pending_until_it_receives_again(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await get_result(primary.engine.write_marker())
+    for instance in (primary, replica):
+        instance.engine.declare_secrets((NEW_SECRET, instance.context.cluster_secret))
+        await get_result(instance.engine.update_passwords())
+
+    await replica.wait_for_status(lambda status: status.is_source_connected)
+    await get_result(replica.engine.update_passwords())
+    assert replica.engine.has_pending_passwords()
+    await get_result(primary.engine.write_marker())
+    await get_result(replica.engine.update_passwords())
+    assert not replica.engine.has_pending_passwords()

@@ -73,6 +73,9 @@ class PasswordUpdater:
         self.warnings: tuple[EngineWarning, ...] = ()
         self._context, self._connector, self._control = context, connector, control
         self._retry_at = 0.0
+        self._updated_secrets: tuple[str, ...] | None = None
+        self._reconnection_set: str | None = None
+        """What the receiver had received when it was last reconnected."""
 
     async def apply_secrets(self) -> None:
         if time.monotonic() < self._retry_at:
@@ -80,11 +83,43 @@ class PasswordUpdater:
         secrets = secret_file.read_secrets(self._context)
         try:
             async with self._control.acquire() as session:
-                if await _update_server(session, self._connector, self._context, secrets):
+                if self._updated_secrets != secrets.accepted:
+                    if not await _update_server(session, self._connector, self._context, secrets):
+                        return
+                    await self._reconnect_replication(session, secrets)
+                    self._updated_secrets = secrets.accepted
+                if await self._has_receiver_resumed(session):
                     self.applied_secrets, self.warnings = secrets.accepted, ()
         except (StatementError, OSError) as error:
             self.warnings = (EngineWarning("passwords", f"cannot update the passwords: {error}"),)
             self._retry_at = time.monotonic() + RETRY_INTERVAL
+
+    async def _reconnect_replication(self, session: Session, secrets: secret_file.SecretFile) -> None:
+        """A receiver reconnects with the password that it was started with."""
+        if secrets.connected_with == secrets.accepted[0]:
+            return
+        channel = await replication.read_channel(session)
+        if channel and channel["Replica_IO_Running"] != "No":
+            _, (stopped_channel,) = await session.execute_batch("STOP REPLICA IO_THREAD; SHOW REPLICA STATUS")
+            self._reconnection_set = stopped_channel["Retrieved_Gtid_Set"]
+            await replication.start_receiver(session, self._context)
+        elif await session.read_value("SELECT NOT (@@global.read_only OR @@global.offline_mode)"):
+            await rotate_log(self._connector)
+        secrets = msgspec.structs.replace(secrets, connected_with=secrets.accepted[0])
+        await asyncio.to_thread(secret_file.write_secrets, self._context, secrets)
+
+    async def _has_receiver_resumed(self, session: Session) -> bool:
+        """It cannot ack until the primary has scanned its log, and the next acker must wait for that."""
+        if self._reconnection_set is not None:
+            channel = await replication.read_channel(session)
+            if (
+                channel
+                and channel["Replica_IO_Running"] != "No"
+                and channel["Retrieved_Gtid_Set"] == self._reconnection_set
+            ):
+                return False
+            self._reconnection_set = None
+        return True
 
 
 async def _update_server(
@@ -103,10 +138,6 @@ async def _update_server(
                 await set_passwords(session, context, account["user"], account["host"])
     await asyncio.to_thread(files.write_credential_files, context)
     await session.execute("ALTER INSTANCE RELOAD TLS")
-    if secrets.connected_with != secrets.accepted[0]:
-        await _reconnect_replication(session, connector, context)
-        secrets = msgspec.structs.replace(secrets, connected_with=secrets.accepted[0])
-        await asyncio.to_thread(secret_file.write_secrets, context, secrets)
     return True
 
 
@@ -116,16 +147,6 @@ async def _list_outdated_accounts(
     """An imported server's root, or one whose password a DBA has changed, is not the agent's."""
     accounts = await session.execute(_OUTDATED_ACCOUNT_QUERY, _get_label(secrets))
     return [row for row in accounts if row["user"] != ROOT_USER or await connector.can_log_in(ROOT_USER)]
-
-
-async def _reconnect_replication(session: Session, connector: Connector, context: InstanceContext) -> None:
-    """A receiver reconnects with the password that it was started with."""
-    channel = await replication.read_channel(session)
-    if channel and channel["Replica_IO_Running"] != "No":
-        await session.execute("STOP REPLICA IO_THREAD")
-        await replication.start_receiver(session, context)
-    elif await session.read_value("SELECT NOT (@@global.read_only OR @@global.offline_mode)"):
-        await rotate_log(connector)
 
 
 async def rotate_log(connector: Connector) -> None:
