@@ -1,4 +1,4 @@
-"""A seeded run of every scenario of `features.py` on one cluster, most of them with random faults.
+"""A seeded run of every scenario on one cluster, most of them with random faults.
 
 python -m tests.independent.campaign ENGINE SEED OUTPUT_DIRECTORY [SCENARIO ...]
 """
@@ -6,11 +6,11 @@ python -m tests.independent.campaign ENGINE SEED OUTPUT_DIRECTORY [SCENARIO ...]
 import argparse
 import json
 import pickle
-from collections import Counter
+from operator import methodcaller
 from pathlib import Path
 
-from tests.independent import features
-from tests.independent.feature_run import FeatureRun, start_feature_run
+from tests.independent import copy_features, failover_features, features, security_features
+from tests.independent.feature_run import start_feature_run
 
 SCENARIOS = {
     "chain": features.grow_through_failing_chain,
@@ -24,29 +24,24 @@ SCENARIOS = {
     "store": features.recover_from_lost_store,
     "restart": features.restart_cluster,
     "deletion": features.cancel_deletion,
+    "basis": copy_features.clone_against_basis,
+    "batches": copy_features.interrupt_batches,
+    "log_volume": copy_features.fail_log_volume,
+    "sigterm": failover_features.terminate_isolated_primary,
+    "no_replicas": failover_features.separate_primary_from_replicas,
+    "falling_count": failover_features.lose_primary_while_ack_count_falls,
+    "successor": failover_features.wipe_successor,
+    "rotation": security_features.rotate_during_growth,
 }
+FILLER_SIZE = 12 * 2**20
 FAULT_FREE_SHARE = 0.2
-
-
-def summarize_run(run: FeatureRun) -> dict[str, int]:
-    history = run.history
-    outcomes = Counter(f"{write.outcome} writes" for write in history.writes)
-    return {
-        **run.counts,
-        **outcomes,
-        "transfers": sum(
-            write.outcome == "acknowledged" for write in history.writes if write.account_versions
-        ),
-        "reads": len(history.reads),
-        "reads from a primary": sum(read.is_from_primary for read in history.reads),
-        "snapshots": len(history.snapshots),
-    }
 
 
 def run_campaign(engine: str, seed: int, output_directory: Path, names: list[str]) -> None:
     """A failed run keeps its fleet's logs and its history in `output_directory`."""
     output_directory.mkdir(parents=True)
     run, ack_count = None, 1 + seed % 2
+    is_mysql = engine == "mysql"
     try:
         with start_feature_run(
             output_directory,
@@ -56,20 +51,32 @@ def run_campaign(engine: str, seed: int, output_directory: Path, names: list[str
             ack_count=ack_count,
             ack_floor=2 if seed % 4 == 3 else 1,
             controller_count=2,
+            is_encrypted=is_mysql and seed % 3 != 0,
+            has_log_volumes=is_mysql and seed % 3 != 1,
         ) as run:
+            if is_mysql:
+                primary, _ = run.experiment.get_members()
+                run.experiment.call_instance(primary, methodcaller("insert_filler", FILLER_SIZE))
             # The chain is first, because a later growth would reuse retained copies.
             for name in names or ["chain", *run.random.sample(list(SCENARIOS)[1:], len(SCENARIOS) - 1)]:
+                if (name == "batches" and not is_mysql) or (name == "log_volume" and not run.log_volumes):
+                    continue
                 run.has_random_faults = run.random.random() >= FAULT_FREE_SHARE
                 run.log(f"scenario {name}, has_random_faults={run.has_random_faults}")
                 SCENARIOS[name](run)
                 run.experiment.record_events()
+                if run.is_encrypted:
+                    assert not (paths := security_features.list_clear_text_files(run)), (
+                        f"clear text in {paths}"
+                    )
+            run.compare_checksums()
     except BaseException:
         if run:
             (output_directory / "history.pickle").write_bytes(pickle.dumps(run.history))
         raise
     finally:
         if run:
-            print("summary", json.dumps(summarize_run(run)))
+            print("summary", json.dumps(run.summarize()))
     print("passed")
 
 

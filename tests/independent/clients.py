@@ -10,6 +10,7 @@ SESSION_ERRORS = (RedisError, asyncmy.errors.MySQLError, OSError, EOFError)
 ER_OPTION_PREVENTS_STATEMENT = 1290
 BATCH_SIZE = 2000
 ACCOUNT_COUNT = 200
+FILLER_ROW_SIZE = 1000
 
 
 class SimSession:
@@ -52,6 +53,10 @@ class SimSession:
     async def read_accounts(self) -> dict[int, tuple[int, int]]:
         """The simulator has no transactions of several rows, and so no accounts."""
         return {}
+
+    async def read_checksums(self) -> tuple:
+        """The simulator has no checksum command."""
+        return ()
 
     async def read_snapshot(self) -> None:
         return None
@@ -108,6 +113,16 @@ class MysqlSession:
     async def read_accounts(self) -> dict[int, tuple[int, int]]:
         rows = await self.query("SELECT id, version, balance FROM accounts")
         return {account: (version, balance) for account, version, balance in rows}
+
+    async def read_checksums(self) -> tuple:
+        tables = [name for (name,) in await self.query("SHOW TABLES")]
+        return await self.query(f"CHECKSUM TABLE {', '.join(tables)}")
+
+    async def insert_filler(self, size: int) -> None:
+        """Add about `size` incompressible bytes to a table that the load does not change."""
+        await self.query("CREATE TABLE IF NOT EXISTS filler (id SERIAL, content BLOB)")
+        for _ in range(size // (ACCOUNT_COUNT * FILLER_ROW_SIZE)):
+            await self.query(f"INSERT INTO filler SELECT NULL, RANDOM_BYTES({FILLER_ROW_SIZE}) FROM accounts")
 
     async def read_snapshot(self) -> tuple[int, bool]:
         ((balance_sum, is_synced),) = await self.query(

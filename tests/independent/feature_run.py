@@ -1,12 +1,16 @@
 """An experiment under the production load, with the steps that the scenarios of `features.py` share."""
 
 import asyncio
+import configparser
 import contextlib
 import random
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from operator import methodcaller
 from pathlib import Path
+
+import asyncmy
 
 from tests.independent.clients import SESSION_ERRORS
 from tests.independent.experiment import Experiment, run_experiment
@@ -17,16 +21,24 @@ from tests.independent.production_load import ProductionLoad
 
 CLONE_SETTINGS = {
     "sim": 'max_clone_rate = "2700KiB/s"\nsim.data_size = "24MiB"\nsim.sync_before_ack = false\n',
-    "mysql": 'max_clone_rate = "3MiB/s"\n',
+    "mysql": 'max_clone_rate = "8MiB/s"\n',
 }
-RECOVERY_TIMEOUT = 300  # A clone can be paced down to 1/64 of its cap.
+ENCRYPTION_SETTING = "mysql.encryption = true\n"
+LOG_OPTIONS = {"log_bin": "binlog", "relay_log": "relay", "innodb_log_group_home_dir": ""}
 PROCESS_FAULTS = ["kill", "pause", "kill_agent", "pause_agent", "pause_host", "power_loss"]
 NETWORK_FAULTS = ["partition", "partition_inbound", "partition_outbound", "reset", "half_open"]
 CONTROLLER_FAULTS = ["kill_controller", "pause_controller"]
 
 
 class FeatureRun:
-    def __init__(self, experiment: Experiment, seed: int) -> None:
+    recovery_timeout = 300  # A clone can be paced down to 1/64 of its cap.
+
+    def __init__(
+        self, experiment: Experiment, seed: int, settings: str = "", log_volumes: Sequence[Path] = ()
+    ) -> None:
+        self.settings = settings
+        self.is_encrypted = ENCRYPTION_SETTING in settings
+        self.log_volumes = log_volumes
         self.experiment = experiment
         self.fleet = experiment.fleet
         self.history = experiment.history
@@ -43,12 +55,44 @@ class FeatureRun:
         self.counts[name] += 1
         self.log(name)
 
+    def summarize(self) -> dict[str, int]:
+        history = self.history
+        outcomes = Counter(f"{write.outcome} writes" for write in history.writes)
+        return {
+            **self.counts,
+            **outcomes,
+            "transfers": sum(
+                write.outcome == "acknowledged" for write in history.writes if write.account_versions
+            ),
+            "reads": len(history.reads),
+            "reads from a primary": sum(read.is_from_primary for read in history.reads),
+            "snapshots": len(history.snapshots),
+        }
+
     def list_instances(self) -> dict[str, dict]:
         return {instance["name"]: instance for instance in self.history.statuses[-1]["instances"]}
 
     def get_instance_directory(self, name: str, host: str | None = None) -> Path:
         host = host or self.list_instances()[name]["host"]
         return self.fleet.directory / "nodes" / host / "state" / "instances" / name
+
+    def read_root_login(self, name: str) -> dict[str, str]:
+        option_file = configparser.ConfigParser(interpolation=None)
+        option_file.read(self.get_instance_directory(name) / "run" / "root.cnf")
+        return {key: value.strip("\"'") for key, value in option_file["client"].items()}
+
+    def query_as_root(self, name: str, statement: str, login: dict[str, str] | None = None) -> tuple:
+        login = login or self.read_root_login(name)
+
+        async def run_query() -> tuple:
+            async with asyncmy.connect(
+                user=login["user"], password=login.get("password", ""), unix_socket=login["socket"]
+            ) as connection:
+                cursor = connection.cursor()
+                await cursor.execute(statement)
+                return await cursor.fetchall()
+
+        return asyncio.run(asyncio.wait_for(run_query(), TIMEOUT))
 
     def list_events(self, kind: str, start: float) -> list[dict]:
         return [
@@ -103,7 +147,9 @@ class FeatureRun:
     def recover(self) -> dict:
         self.heal()
         self.experiment.wait_for_commits()
-        wait_until(lambda: self.history.statuses[-1]["state"] == "ready", "state is ready", RECOVERY_TIMEOUT)
+        wait_until(
+            lambda: self.history.statuses[-1]["state"] == "ready", "state is ready", self.recovery_timeout
+        )
         return self.experiment.wait_until_ready()
 
     @contextlib.contextmanager
@@ -154,16 +200,51 @@ class FeatureRun:
                 self.counts["audited rows"] += len(writes)
                 break
 
+    def compare_checksums(self) -> None:
+        """Pause the load until every table has one checksum on all members."""
+        checksums = {}
+
+        def has_equal_checksums() -> bool:
+            checksums.clear()
+            with contextlib.suppress(*SESSION_ERRORS, StopIteration):
+                for name in self.list_instances():
+                    checksums[name] = self.experiment.call_instance(name, methodcaller("read_checksums"))
+                return len(set(checksums.values())) == 1
+            return False
+
+        self.experiment.load.is_paused = True
+        try:
+            wait_until(has_equal_checksums, "all members have equal checksums", self.recovery_timeout)
+        except AssertionError as error:
+            raise AssertionError(f"{error}: {checksums}") from None
+        finally:
+            self.experiment.load.is_paused = False
+        self.counts["compared copies"] += len(checksums)
+
 
 @contextlib.contextmanager
-def start_feature_run(directory: Path, engine: str, *, seed: int = 0, **options) -> Iterator[FeatureRun]:
+def start_feature_run(
+    directory: Path,
+    engine: str,
+    *,
+    seed: int = 0,
+    is_encrypted: bool = False,
+    has_log_volumes: bool = False,
+    **options,
+) -> Iterator[FeatureRun]:
+    settings = CLONE_SETTINGS[engine] + (ENCRYPTION_SETTING if is_encrypted else "")
+    log_volumes = [directory.absolute() / option for option in LOG_OPTIONS if has_log_volumes]
+    for volume in log_volumes:
+        volume.mkdir()
+        path = volume / LOG_OPTIONS[volume.name]
+        settings += f'mysql.options.{volume.name} = "{path}"\n'
     with run_experiment(
         directory,
         engine,
         seed=seed,
-        settings=CLONE_SETTINGS[engine],
+        settings=settings,
         fleet_type=InstrumentedFleet,
         load_type=ProductionLoad,
         **options,
     ) as experiment:
-        yield FeatureRun(experiment, seed)
+        yield FeatureRun(experiment, seed, settings, log_volumes)

@@ -5,18 +5,16 @@ apply in both cases.
 """
 
 import asyncio
-import configparser
 import contextlib
 import json
 import shutil
 import time
 from functools import partial
 
-import asyncmy
 import psutil
 
 from tests.independent.clients import SESSION_ERRORS
-from tests.independent.feature_run import CLONE_SETTINGS, CONTROLLER_FAULTS, FeatureRun
+from tests.independent.feature_run import CONTROLLER_FAULTS, FeatureRun
 from tests.independent.fleet import CLUSTER, wait_until
 from tests.independent.history import Interval
 from tests.independent.store_commands import (
@@ -149,20 +147,10 @@ def is_omitting_fsyncs(run: FeatureRun, name: str) -> bool:
             if event["kind"] in ("relax_syncs", "mark_durable") and event["message"].startswith(f"{name} ")
         ]
         return kinds[-1:] == ["relax_syncs"]
-    option_file = configparser.ConfigParser(interpolation=None)
-    option_file.read(run.get_instance_directory(name) / "run" / "root.cnf")
-    login = {key: value.strip("\"'") for key, value in option_file["client"].items()}
-
-    async def read_settings() -> tuple[int, int]:
-        async with asyncmy.connect(
-            user=login["user"], password=login.get("password", ""), unix_socket=login["socket"]
-        ) as connection:
-            cursor = connection.cursor()
-            await cursor.execute("SELECT @@sync_binlog, @@rpl_semi_sync_replica_enabled")
-            return await cursor.fetchone()
-
     try:
-        sync_interval, is_acking = asyncio.run(read_settings())
+        ((sync_interval, is_acking),) = run.query_as_root(
+            name, "SELECT @@sync_binlog, @@rpl_semi_sync_replica_enabled"
+        )
     except SESSION_ERRORS:
         return False
     assert sync_interval == 1 or not is_acking, f"{name} acks with sync_binlog={sync_interval}"
@@ -319,11 +307,11 @@ def recover_from_lost_store(run: FeatureRun) -> None:
             shutil.rmtree(run.fleet.directory / "store")
         for name in controllers:
             experiment.start_daemon(name)
-        apply_fleet_file(experiment, hosts, CLONE_SETTINGS[experiment.engine])
+        apply_fleet_file(experiment, hosts, run.settings)
         run.heal()
         wait_until_adopted(experiment)
         experiment.wait_for_status(lambda status: status["state"] != "blocked", "the recovery is complete")
-        apply_fleet_file(experiment, hosts, CLONE_SETTINGS[experiment.engine])
+        apply_fleet_file(experiment, hosts, run.settings)
         experiment.wait_until_ready()
     run.inject_random_faults(*run.list_instances())
     run.recover()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -13,7 +14,7 @@ from pathlib import Path
 import psutil
 
 ACKCTL = str(Path(sys.executable).with_name("ackctl"))
-CLUSTER = "ledger"
+CLUSTER = os.environ.get("INDEPENDENT_CLUSTER", "ledger")
 HOST_COUNT = 8
 TIMEOUT = 120
 

@@ -15,12 +15,12 @@ from collections.abc import Callable
 from tests.independent.clients import SESSION_ERRORS
 from tests.independent.history import History, PrimarySample, Read, Write
 
-WRITERS_PER_INSTANCE = 6
 RETRY_INTERVAL = 0.15
 
 
 class Load:
     write_interval = 0.003
+    writers_per_instance = 6
 
     def __init__(self, history: History, create_session: Callable, seed: int) -> None:
         self.history = history
@@ -30,6 +30,7 @@ class Load:
         self.login_errors: list[tuple[str, str]] = []  # The instance and the message.
         self.addresses: dict[str, str] = {}
         self.requested_writers: list[str] = []  # Instances that get one more writer.
+        self.is_paused = False
         self.is_stopping = False
         self.failure: BaseException | None = None
         self.thread = threading.Thread(target=self.run_thread, daemon=True)
@@ -56,7 +57,7 @@ class Load:
 
     async def run_clients(self) -> None:
         tasks: dict[str, list[asyncio.Task]] = {}
-        operations = [self.write_key] * WRITERS_PER_INSTANCE + [self.read_keys]
+        operations = [self.write_key] * self.writers_per_instance + [self.read_keys]
         while not self.is_stopping:
             self.addresses = {
                 instance["name"]: instance["address"] or self.addresses.get(instance["name"], "")
@@ -83,7 +84,7 @@ class Load:
                         self.login_errors.append((instance, str(error)))
                         raise
                     while not self.is_stopping:
-                        await operation(instance, session)
+                        await (asyncio.sleep(0.05) if self.is_paused else operation(instance, session))
                 except SESSION_ERRORS:
                     pass  # write_key has recorded the error; a failed read makes no claim.
                 finally:

@@ -7,6 +7,7 @@ from tests.independent.clients import ACCOUNT_COUNT, MysqlSession
 from tests.independent.history import PrimarySample, Read, Snapshot, Write
 from tests.independent.load import Load
 
+VALUE_PREFIX = "card-number:"
 MIN_VALUE_SIZE = 100
 MAX_VALUE_SIZE = 4000
 MAX_RECONNECT_DELAY = 1.5  # Logins to the replicas would otherwise take most of the CPU time.
@@ -23,7 +24,7 @@ class ProductionLoad(Load):
 
     def create_write(self, instance: str, session) -> Write:
         size = MIN_VALUE_SIZE * (MAX_VALUE_SIZE / MIN_VALUE_SIZE) ** self.random.random()
-        value = self.random.randbytes(int(size / 2)).hex()
+        value = VALUE_PREFIX + self.random.randbytes(int(size / 2)).hex()
         write = Write(f"key-{len(self.history.writes)}", value, instance, time.time())
         if isinstance(session, MysqlSession) and self.random.random() < TRANSFER_SHARE:
             accounts = self.random.choices(range(ACCOUNT_COUNT), ACCOUNT_WEIGHTS, k=self.random.randint(2, 5))

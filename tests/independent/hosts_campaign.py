@@ -1,0 +1,145 @@
+"""Grow and shrink a MySQL cluster on separate machines under the recorded load, while you cut their power.
+
+python -m tests.independent.hosts_campaign CLIENT_SETTINGS SECONDS HOST:PORT ...
+
+`benchmarks.start_host` starts the machines. Cut the power of one at a time, and start it again within two
+minutes. INDEPENDENT_CLUSTER names the cluster, so several runs can share the machines.
+
+RELOAD would exempt the load from drains. In each `bootstrap.sql`, grant it to an account `purger` instead,
+with the same password, BINLOG_ADMIN, REPLICATION CLIENT, and SELECT on the database.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import pickle
+import tempfile
+import time
+from operator import methodcaller
+from pathlib import Path
+
+from tests.independent.clients import SESSION_ERRORS, MysqlSession
+from tests.independent.experiment import Experiment
+from tests.independent.feature_run import FeatureRun
+from tests.independent.fleet import CLUSTER, Fleet
+from tests.independent.production_load import ProductionLoad
+
+PURGE_ACCOUNT = {"user": "purger"}
+QUERY_TIMEOUT = 20
+FILLER_SIZE = 60 * 2**20
+BACKLOG_COMMIT_COUNT = 4000
+SETTINGS = """
+max_clone_rate = "3MiB/s"
+removal_retention = "1h"
+mysql.options.innodb_buffer_pool_size = "128M"
+mysql.options.innodb_redo_log_capacity = "64M"
+"""
+
+
+class ExpiringSession(MysqlSession):
+    """A machine that loses power closes no connection."""
+
+    async def query(self, statement: str, parameters=None):
+        return await asyncio.wait_for(super().query(statement, parameters), QUERY_TIMEOUT)
+
+
+class HeavyLoad(ProductionLoad):
+    write_interval = 0.005
+    writers_per_instance = 10
+
+
+class HostsExperiment(Experiment):
+    def create_session(self, address: str) -> MysqlSession:
+        return ExpiringSession(address, self.fleet.get_mysql_account())
+
+
+def apply_spec(experiment: Experiment, agents: list[str], settings: str) -> None:
+    hosts = "".join(f'[hosts.db-{index}]\naddress = "{agent}"\n' for index, agent in enumerate(agents, 1))
+    spec = "".join(f"{key} = {value}\n" for key, value in experiment.history.declared_spec.items())
+    experiment.fleet.fleet_file.write_text(
+        f'[limits]\nclones_per_host = 4\n{hosts}[clusters.{CLUSTER}]\nengine = "mysql"\n{spec}{settings}'
+    )
+    experiment.fleet.run_command("apply", str(experiment.fleet.fleet_file), "--wait")
+
+
+def purge_logs(run: FeatureRun) -> None:
+    """Retained copies whose backlog is purged become bases."""
+    account = run.fleet.get_mysql_account() | PURGE_ACCOUNT
+
+    async def purge_log(address: str) -> None:
+        session = ExpiringSession(address, account)
+        try:
+            await session.connect()
+            await session.query("FLUSH LOCAL BINARY LOGS")
+            await asyncio.sleep(2)
+            *_, (last_file, *_) = await session.query("SHOW BINARY LOGS")
+            await session.query("PURGE BINARY LOGS TO %s", [last_file])
+        finally:
+            await session.close()
+
+    for instance in run.list_instances().values():
+        with contextlib.suppress(*SESSION_ERRORS, ValueError):
+            asyncio.run(purge_log(instance["address"]))
+
+
+def run_round(run: FeatureRun, round_index: int) -> None:
+    experiment, start = run.experiment, time.time()
+    experiment.resize(replicas=4, ack_count=2)
+    run.recover()
+    run.count("growth")
+    run.counts["clones"] += len(run.list_events("start_clone", start))
+    run.audit_copies(*run.list_instances())
+    run.compare_checksums()
+    if round_index % 2:
+        run.fleet.run_command("switchover", CLUSTER)  # Later rounds then depend on another copy.
+    experiment.resize(replicas=2, ack_count=run.random.choice([1, 2]))
+    run.recover()
+    if run.random.random() < 0.6:
+        purge_logs(run)
+    else:
+        experiment.wait_for_commits(BACKLOG_COMMIT_COUNT)
+    experiment.record_events()
+
+
+def run_campaign(config_file: Path, duration: float, agents: list[str], seed: int, settings: str) -> None:
+    directory = Path(tempfile.mkdtemp(prefix=f"{CLUSTER}-"))
+    fleet = Fleet(directory)
+    fleet.config_file = config_file
+    experiment = HostsExperiment(fleet, "mysql", seed, HeavyLoad)
+    run, history = FeatureRun(experiment, seed), experiment.history
+    run.recovery_timeout += duration  # The faults continue during each wait.
+    history.declared_spec = {"replicas": 2, "ack_count": 1, "ack_floor": 1}
+    history.floors.append((0, 1))
+    apply_spec(experiment, agents, SETTINGS.replace("3MiB/s", "100MiB/s") + settings)
+    primary, _ = experiment.get_members()
+    experiment.call_instance(primary, methodcaller("create_table"))
+    experiment.call_instance(primary, methodcaller("insert_filler", FILLER_SIZE))
+    apply_spec(experiment, agents, SETTINGS + settings)
+    with experiment.watch_status():
+        experiment.load.start()
+        try:
+            run.log("the load has started")
+            deadline, round_index = time.monotonic() + duration, 0
+            while time.monotonic() < deadline:
+                run_round(run, round_index := round_index + 1)
+            run.compare_checksums()
+            experiment.verify()
+        except BaseException:
+            experiment.print_diagnostics()
+            (directory / "history.pickle").write_bytes(pickle.dumps(history))
+            raise
+        finally:
+            experiment.load.stop()
+            print("summary", json.dumps(run.summarize()))
+    print("passed")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("config_file", type=Path, metavar="CLIENT_SETTINGS")
+    parser.add_argument("duration", type=float, metavar="SECONDS")
+    parser.add_argument("agents", nargs="+", metavar="HOST:PORT")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--settings", default="", help="more lines for the cluster's table")
+    run_campaign(**vars(parser.parse_args()))
