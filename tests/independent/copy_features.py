@@ -21,9 +21,11 @@ PAGE_SIZE = 16 * 1024
 
 
 def corrupt_pages(paths: list[Path]) -> None:
+    """A file with a second link is the new copy's own, and no basis."""
     for path in paths:
         with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("r+b", buffering=0) as file:
-            for offset in range(PAGE_SIZE // 2, path.stat().st_size, 3 * PAGE_SIZE):
+            status = path.stat()
+            for offset in range(PAGE_SIZE // 2, status.st_size * (status.st_nlink == 1), 3 * PAGE_SIZE):
                 os.pwrite(file.fileno(), b"corrupt", offset)
 
 
