@@ -89,6 +89,10 @@ class MysqlSession:
     async def create_table(self) -> None:
         await self.query("CREATE TABLE IF NOT EXISTS writes (id VARCHAR(32) PRIMARY KEY, value TEXT)")
         await self.query("CREATE TABLE accounts (id INT PRIMARY KEY, version INT, balance BIGINT)")
+        # A later update hides a lost one of `accounts`, but nothing hides a lost entry.
+        await self.query(
+            "CREATE TABLE entries (id VARCHAR(32), account INT, amount INT, PRIMARY KEY (id, account))"
+        )
         rows = ", ".join(f"({account}, 0, 0)" for account in range(ACCOUNT_COUNT))
         await self.query(f"INSERT INTO accounts VALUES {rows}")
 
@@ -106,6 +110,8 @@ class MysqlSession:
                 (amount, account),
             )
             write.account_versions[account] = cursor.lastrowid
+        entries = [(write.key, *entry) for entry in get_amounts(write).items()]
+        await self.connection.cursor().executemany("INSERT INTO entries VALUES (%s, %s, %s)", entries)
         await self.insert_row(write)
         write.outcome = "unknown"
         await self.query("COMMIT")

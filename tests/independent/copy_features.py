@@ -14,9 +14,11 @@ from tests.independent.fleet import CLUSTER, wait_until
 from tests.independent.history import Interval
 
 BASIS_KINDS = ["retained", "corrupt", "foreign", "partial", "corrupted_during_clone"]
-BATCH_FAULTS = ["kill_worker", "kill", "kill_agent", "reset", "kill_primary", "power_loss"]
+BATCH_FAULTS = ["kill_worker", "kill", "kill", "kill_agent", "reset", "kill_primary", "power_loss"]
 VOLUME_FAULTS = ["missing", "empty", "old"]
 BACKLOG_COMMIT_COUNT = 6000  # replicas.md starts batches at 2,000.
+COMMIT_SEARCH_DURATION = 4
+BRANCH_QUERY = "SELECT 1 FROM mysql.ackctl_batch_branches"
 PAGE_SIZE = 16 * 1024
 
 
@@ -88,12 +90,25 @@ def is_applying_batches(run: FeatureRun, name: str) -> bool:
     return bool(is_in_batches and is_offline and not is_acking)
 
 
-def kill_batch_workers(run: FeatureRun, host: str) -> None:
-    for process in run.fleet.find_processes(host)[host]["process"].children():
+def suspend_worker_during_commit(run: FeatureRun, name: str, agent: psutil.Process) -> list[psutil.Process]:
+    """Try to catch a batch whose GTIDs have committed, but not all of its rows."""
+    workers = []
+    for process in agent.children():
         with contextlib.suppress(psutil.NoSuchProcess):
-            if any("batches" in argument for argument in process.cmdline()):
-                process.kill()
-                run.count("killed batch worker")
+            workers += [process] * any("batches" in argument for argument in process.cmdline())
+
+    async def suspend_workers(cursor) -> None:
+        deadline = time.monotonic() + COMMIT_SEARCH_DURATION
+        while time.monotonic() < deadline:
+            if await cursor.execute(BRANCH_QUERY):
+                for worker in workers:
+                    worker.suspend()
+                run.count(f"batches: suspended with {await cursor.execute(BRANCH_QUERY)} stored branches")
+                return
+
+    with contextlib.suppress(*SESSION_ERRORS, psutil.NoSuchProcess):
+        run.call_as_root(name, suspend_workers)
+    return workers
 
 
 def interrupt_batches(run: FeatureRun, fault: str | None = None) -> None:
@@ -108,13 +123,16 @@ def interrupt_batches(run: FeatureRun, fault: str | None = None) -> None:
         experiment.call_instance(primary, lambda session: session.query(statement))
         limit = run.fleet.inject("limit_bandwidth", name, peers=primary, bandwidth=1_000_000)
         run.inject("kill", name)
+    agent = run.fleet.find_processes(host)[host]["process"]
     wait_until(lambda: is_applying_batches(run, name), f"{name} applies batches")
-    time.sleep(run.random.uniform(0, 2))
+    time.sleep(run.random.uniform(0, 1))
+    workers = suspend_worker_during_commit(run, name, agent)
     run.count(f"batches: {fault}")
-    if fault == "kill_worker":
-        kill_batch_workers(run, host)
-    else:
+    if fault != "kill_worker":
         run.inject(*(("kill", primary) if fault == "kill_primary" else (fault, name)))
+    for worker in workers:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            worker.resume() if fault in ("reset", "kill_primary") else worker.kill()
     time.sleep(1)
     limit.heal()
     run.inject_random_faults(name, allows_power_loss=False)

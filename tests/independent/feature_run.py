@@ -6,7 +6,7 @@ import contextlib
 import random
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from operator import methodcaller
 from pathlib import Path
 
@@ -81,18 +81,24 @@ class FeatureRun:
         option_file.read(self.get_instance_directory(name) / "run" / "root.cnf")
         return {key: value.strip("\"'") for key, value in option_file["client"].items()}
 
-    def query_as_root(self, name: str, statement: str, login: dict[str, str] | None = None) -> tuple:
+    def call_as_root(self, name: str, operation: Callable, login: dict[str, str] | None = None):
+        """Run the coroutine function `operation` on the cursor of a new session."""
         login = login or self.read_root_login(name)
 
-        async def run_query() -> tuple:
+        async def run_operation():
             async with asyncmy.connect(
-                user=login["user"], password=login.get("password", ""), unix_socket=login["socket"]
+                user=login["user"], password=login["password"], unix_socket=login["socket"], autocommit=True
             ) as connection:
-                cursor = connection.cursor()
-                await cursor.execute(statement)
-                return await cursor.fetchall()
+                return await operation(connection.cursor())
 
-        return asyncio.run(asyncio.wait_for(run_query(), TIMEOUT))
+        return asyncio.run(asyncio.wait_for(run_operation(), TIMEOUT))
+
+    def query_as_root(self, name: str, statement: str, login: dict[str, str] | None = None) -> tuple:
+        async def run_query(cursor) -> tuple:
+            await cursor.execute(statement)
+            return await cursor.fetchall()
+
+        return self.call_as_root(name, run_query, login)
 
     def list_events(self, kind: str, start: float) -> list[dict]:
         return [
