@@ -1,9 +1,12 @@
 """Scenarios for page deltas, batched catch-up and log volumes, under the conventions of `features.py`."""
 
+import asyncio
 import contextlib
 import os
 import shutil
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -17,8 +20,7 @@ BASIS_KINDS = ["retained", "corrupt", "foreign", "partial", "corrupted_during_cl
 BATCH_FAULTS = ["kill_worker", "kill", "kill", "kill_agent", "reset", "kill_primary", "power_loss"]
 VOLUME_FAULTS = ["missing", "empty", "old"]
 BACKLOG_COMMIT_COUNT = 6000  # replicas.md starts batches at 2,000.
-COMMIT_SEARCH_DURATION = 4
-BRANCH_QUERY = "SELECT 1 FROM mysql.ackctl_batch_branches"
+COMMIT_SEARCH_DURATION = 30  # The worker first skips what MySQL's applier has applied since its start.
 PAGE_SIZE = 16 * 1024
 
 
@@ -90,25 +92,32 @@ def is_applying_batches(run: FeatureRun, name: str) -> bool:
     return bool(is_in_batches and is_offline and not is_acking)
 
 
-def suspend_worker_during_commit(run: FeatureRun, name: str, agent: psutil.Process) -> list[psutil.Process]:
-    """Try to catch a batch whose GTIDs have committed, but not all of its rows."""
-    workers = []
+def kill_batch_workers(agent: psutil.Process) -> None:
     for process in agent.children():
         with contextlib.suppress(psutil.NoSuchProcess):
-            workers += [process] * any("batches" in argument for argument in process.cmdline())
+            if any("batches" in argument for argument in process.cmdline()):
+                process.kill()
 
-    async def suspend_workers(cursor) -> None:
+
+def inject_during_commit(run: FeatureRun, name: str, inject_fault: Callable[[], None]) -> None:
+    """A lock on a batch's stored statements holds it after the commit of its GTIDs, with rows missing."""
+
+    async def lock_branches(cursor) -> bool:
+        await cursor.execute("SET transaction_isolation = 'READ-COMMITTED', autocommit = OFF")
         deadline = time.monotonic() + COMMIT_SEARCH_DURATION
         while time.monotonic() < deadline:
-            if await cursor.execute(BRANCH_QUERY):
-                for worker in workers:
-                    worker.suspend()
-                run.count(f"batches: suspended with {await cursor.execute(BRANCH_QUERY)} stored branches")
-                return
+            if await cursor.execute("SELECT id FROM mysql.ackctl_batch_branches FOR SHARE"):
+                run.count("batches: between two commits")
+                await asyncio.to_thread(inject_fault)
+                await asyncio.sleep(1)
+                return True
+            await cursor.execute("COMMIT")
+        return False
 
-    with contextlib.suppress(*SESSION_ERRORS, psutil.NoSuchProcess):
-        run.call_as_root(name, suspend_workers)
-    return workers
+    with contextlib.suppress(*SESSION_ERRORS):
+        if run.call_as_root(name, lock_branches):
+            return
+    inject_fault()
 
 
 def interrupt_batches(run: FeatureRun, fault: str | None = None) -> None:
@@ -126,14 +135,12 @@ def interrupt_batches(run: FeatureRun, fault: str | None = None) -> None:
     agent = run.fleet.find_processes(host)[host]["process"]
     wait_until(lambda: is_applying_batches(run, name), f"{name} applies batches")
     time.sleep(run.random.uniform(0, 1))
-    workers = suspend_worker_during_commit(run, name, agent)
     run.count(f"batches: {fault}")
-    if fault != "kill_worker":
-        run.inject(*(("kill", primary) if fault == "kill_primary" else (fault, name)))
-    for worker in workers:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            worker.resume() if fault in ("reset", "kill_primary") else worker.kill()
-    time.sleep(1)
+    inject_fault = {
+        "kill_worker": partial(kill_batch_workers, agent),
+        "kill_primary": partial(run.inject, "kill", primary),
+    }.get(fault, partial(run.inject, fault, name))
+    inject_during_commit(run, name, inject_fault)
     limit.heal()
     run.inject_random_faults(name, allows_power_loss=False)
     run.recover()
