@@ -10,6 +10,7 @@ from msgspec import Struct
 from ackctl.config.spec import EngineName
 from ackctl.lab.checker import Report
 from ackctl.lab.load import Burst, History, LoadGenerator, Workload
+from benchmarks.mysql_data import SchemaName
 
 CLUSTER = "payments"
 MIB = 1024**2
@@ -31,6 +32,8 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """T, the duration of one clone at `clone_rate`."""
     compression_ratio: float = 1.0
     """Of the simulator's data. At 1, a copy fills the link for all of T."""
+    mysql_schema: SchemaName = "random"
+    """`payments` compresses three times, but its random index keys make the preload take minutes."""
     clone_rate: int = 20 * MIB
     link_bandwidth: int = 40 * MIB
     baseline_duration: float = 10.0

@@ -50,7 +50,7 @@ class Product(Deployment):
             account = ensure_application_account(self.fleet.directory)
             with contextlib.closing(await connect_mysql(primary.location.address, account)) as connection:
                 while self.get_data_size() < self.parameters.data_size:
-                    await insert_data(connection, "payments", MIB)
+                    await insert_data(connection, self.parameters.mysql_schema, MIB)
 
         asyncio.run(insert_rows())
 
