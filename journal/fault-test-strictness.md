@@ -63,3 +63,22 @@ kind of step, not between two sends of one stored record. Scenario 1 reaches K=2
 | The disk pressure test | It writes in smaller steps, and the bound after each step fell from 96% to 95.1%. | None |
 | The chain's removals | A slow sender now keeps its copy by design. The bounds on the duration are the same or tighter. | None |
 | The controller's memory test | Its limit is a third as high, and one retained event for each resize exceeds it 13 times. It also counted other tests' records, and so timed out in the whole suite. | It ignores the records that precede it. |
+
+## The last changes before 0.4.0
+
+Another model read every removed or changed line of the tests, the model and the checker after commit 0d65abc. Only the first row was tested with mutants.
+
+| Test | Finding | Change |
+|---|---|---|
+| The model's purge check excuses a lost replica with a stalled applier that does not ack | `docs/disk-space.md` ends that hold. The excuse relies on the planner's `LOST`, but a mutant that ends the hold as soon as the applier fails is still caught, by the 37th schedule. A mutant that also ends an acker's hold survived 913 schedules; `test_log_retention.py` kills it. | The first mutant is now a test. |
+| The model drops the abandoned backlog from the acknowledged writes | Only after accepted data loss, where the check of promise 1 already excused every write. The liveness check no longer resets the damaged replica for the product, which is stricter. | None |
+| The model's checks of reuse, elections and failed replicas; the checker's discarded relay logs; the mutants of the tail cut | Each excuses less than before. | None |
+| First seeds of four mutants, and one of a recovery mutant | They only start a search, which must still find a violation. | None |
+| `test_acks_that_a_kill_has_blocked_are_reported` | The test's own new session could inherit the killed descriptor. Waiting until the receiver reads makes the fault more likely, and the assertions are the same. The stall on a reused descriptor needs a preloaded library, so [it was measured](mysql-ack-receiver.md#two-hangs-of-the-detectors-test) and has no test. | None |
+| `test_backlog_tuning_keeps_syncs_and_commit_order_and_ends` | The suite runs it on 8.4, where it asserts the same. On a 9.x server whose default is OFF, it checks only the scheduling policy. | None |
+| The only acker with an unmounted volume | The volume returns after the assertions, because a primary resumes only once every instance is reachable (`docs/safety.md`). The variant `empty` still ends without that acker. | None |
+| The primary that loses its log volume | `replace_after` is 10 s, because a missing volume now counts as a lost host (`docs/mysql.md`). A new scenario covers the late mount. | None |
+| Slow clones in the agent tests | The donor's directory is hidden from all of them, so they transfer more. None of them asserted anything about a basis; the scenarios do. | None |
+| The rotation guide | It waits for the state `cloning` instead of reading it once. It still requires exactly one clone, no failover and no failed write. | None |
+| The SIGTERM scenario; the kills and the failed batch of `test_mysql_batches.py` | They gained a variant, a kind of kill and tables. The retry delay is still zero. | None |
+| Rate control, catch-up pacing, log retention and disk tests | Only names changed. | None |

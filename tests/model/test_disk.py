@@ -14,6 +14,7 @@ from ackctl.protocol.disk import DiskPressure
 from ackctl.protocol.log import eviction, purge, retention
 
 DECIDE_PURGE = purge.decide_purge
+NEEDS_LOG = retention._needs_log
 
 
 def run_without_timers(world):
@@ -116,6 +117,12 @@ def ignore_errant_set(file_set, log, configuration):
     return DECIDE_PURGE(file_set, log, replace(configuration, errant_set=file_set - file_set))
 
 
+def end_hold_before_replace_after(view, instance):
+    observation = view.get_live_observation(instance)
+    is_applier_failed = observation is not None and observation.is_applier_failed
+    return NEEDS_LOG(view, instance) and (view.is_acker(instance) or not is_applier_failed)
+
+
 def test_mutant_that_purges_errant_transactions_is_caught():
     world = create_purging_world()
     commands.set_paused(world, True)
@@ -136,9 +143,10 @@ def test_mutant_that_purges_errant_transactions_is_caught():
     [
         (purge, "decide_purge", ignore_hold, "purge"),
         (retention, "_needs_log", lambda view, instance: instance is view.primary, "purge"),
+        (retention, "_needs_log", end_hold_before_replace_after, "purge"),
         (eviction, "should_evict", lambda *_: True, "eviction"),
     ],
-    ids=["purge", "retention", "eviction"],
+    ids=["purge", "retention", "failed_applier", "eviction"],
 )
 def test_random_schedules_catch_the_mutant(owner, name, mutant, property_name):
     with mock.patch.object(owner, name, mutant), pytest.raises(ViolationError, match=f"^{property_name}: "):
