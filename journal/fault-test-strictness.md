@@ -82,3 +82,9 @@ Another model read every removed or changed line of the tests, the model and the
 | The rotation guide | It waits for the state `cloning` instead of reading it once. It still requires exactly one clone, no failover and no failed write. | None |
 | The SIGTERM scenario; the kills and the failed batch of `test_mysql_batches.py` | They gained a variant, a kind of kill and tables. The retry delay is still zero. | None |
 | Rate control, catch-up pacing, log retention and disk tests | Only names changed. | None |
+| The corrupted retained copy in `test_bases.py` | It waits until the copy is reusable instead of until it has a size, so the corruption follows the clean stop. The assertions are the same. | None |
+
+**A fault that did not happen.** A scenario of the damaged relay log timed out once in the whole suite, waiting for the applier to fail. The power loss halves
+the last relay log, and no transaction remained in it. MySQL's error log shows that its sanitization then removed that file, went on to the
+damaged one, and truncated it at the damage. The test had waited for 20 successes of the load, which can have committed before the rotation. It now also
+commits a write of its own, and waits until the file has doubled. The faults and assertions are the same. No scenario causes that truncation on purpose.

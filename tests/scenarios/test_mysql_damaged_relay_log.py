@@ -6,7 +6,7 @@ from asyncmy.errors import MySQLError
 from ackctl.engines.mysql.replica.damaged_relay_log import COPY_DIRECTORY_NAME
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
-from tests.support.scenario import CLUSTER, assert_throughout
+from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
@@ -29,8 +29,15 @@ def damage_backlog(scenario, name):
         scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
         for _ in range(2):
             scenario.run_as_root(name, "FLUSH LOCAL RELAY LOGS")
+            # The next successes that the load counts may all have committed before the FLUSH.
+            assert scenario.write(scenario.primary) == SUCCESS
             scenario.wait_for_writes()
-        damaged_path = sorted(scenario.fleet.get_instance(name).data_directory.glob("relay.0*"))[-2]
+        *_, damaged_path, last_path = sorted(
+            scenario.fleet.get_instance(name).data_directory.glob("relay.0*")
+        )
+        # The power loss halves the last file. If no transaction remains in it, MySQL cuts the damage off.
+        min_size = 2 * last_path.stat().st_size
+        wait_until(lambda: last_path.stat().st_size >= min_size, f"{min_size} bytes in {last_path.name}")
         with damaged_path.open("r+b") as relay_log:
             relay_log.seek(damaged_path.stat().st_size // 2)
             relay_log.write(bytes(512))
