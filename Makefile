@@ -6,8 +6,8 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 unexport PYTHONDONTWRITEBYTECODE
 export OPENBLAS_NUM_THREADS := 1
 
-# An integration test runs about ten processes, so a worker gets two cores.
-WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 2))')
+# A test uses about one core on average. A quarter of the cores stays free for peaks (journal/test-suite-duration.md).
+WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) * 3 // 4))')
 
 # The servers of all workers would saturate one disk with fsyncs, so tests use memory if 16 GiB of it are free.
 TEST_DIRECTORY ?= $(shell df --output=avail /dev/shm | awk 'END { print ($$1 > 2^24 ? "/dev/shm" : "/tmp") }')
@@ -21,7 +21,7 @@ demo: .venv/installed
 	$(BIN)/ackctl lab run examples/demo.toml --engine $(ENGINE)
 
 test: lint tools
-	TMPDIR=$(TEST_DIRECTORY) $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
+	TMPDIR=$(TEST_DIRECTORY) $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist load --maxschedchunk 1 $(PYTEST_ARGUMENTS)
 
 bench: .venv/installed
 	$(BIN)/python -m benchmarks $(BENCHMARKS)

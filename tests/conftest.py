@@ -1,4 +1,4 @@
-"""Fixtures that several test directories use. Their imports are local, to keep collection fast."""
+"""The order of the tests, and shared fixtures. Their imports are local, to keep collection fast."""
 
 import contextlib
 import tempfile
@@ -10,6 +10,13 @@ import pytest
 
 if TYPE_CHECKING:
     from ackctl.lab.fleet import LocalFleet
+
+QUICK_DIRECTORIES = {"agent", "checker", "config", "protocol", "sim", "store", "transport"}
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Run the quick tests last, so that all workers finish at about the same time."""
+    items.sort(key=lambda item: item.path.parent.name in QUICK_DIRECTORIES)
 
 
 @pytest.fixture(scope="session")
