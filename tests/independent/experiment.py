@@ -35,7 +35,9 @@ class Experiment:
     def call_instance(self, name: str, operation: Callable):
         """Run the coroutine function `operation` on a new session."""
         instances = self.history.statuses[-1]["instances"]
-        address = next(instance["address"] for instance in instances if instance["name"] == name)
+        address = next((instance["address"] for instance in instances if instance["name"] == name), "")
+        if not address:
+            raise ConnectionError(f"the status has no address for {name}")
 
         async def run_operation():
             session = self.create_session(address)

@@ -212,7 +212,7 @@ class FeatureRun:
 
         def has_equal_checksums() -> bool:
             checksums.clear()
-            with contextlib.suppress(*SESSION_ERRORS, StopIteration):
+            with contextlib.suppress(*SESSION_ERRORS):
                 for name in self.list_instances():
                     checksums[name] = self.experiment.call_instance(name, methodcaller("read_checksums"))
                 return len(set(checksums.values())) == 1

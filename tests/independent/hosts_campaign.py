@@ -124,6 +124,9 @@ def run_campaign(config_file: Path, duration: float, agents: list[str], seed: in
             while time.monotonic() < deadline:
                 run_round(run, round_index := round_index + 1)
             run.compare_checksums()
+            history.crashes += [
+                (event["time"], event["message"].partition(":")[0]) for event in run.list_events("restart", 0)
+            ]
             experiment.verify()
         except BaseException:
             experiment.print_diagnostics()
