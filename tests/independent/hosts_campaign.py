@@ -12,6 +12,7 @@ with the same password, BINLOG_ADMIN, REPLICATION CLIENT, and SELECT on the data
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import pickle
 import tempfile
@@ -30,7 +31,7 @@ QUERY_TIMEOUT = 20
 FILLER_SIZE = 60 * 2**20
 BACKLOG_COMMIT_COUNT = 4000
 SETTINGS = """
-max_clone_rate = "3MiB/s"
+max_clone_rate = "2MiB/s"
 removal_retention = "1h"
 mysql.options.innodb_buffer_pool_size = "128M"
 mysql.options.innodb_redo_log_capacity = "64M"
@@ -85,21 +86,42 @@ def purge_logs(run: FeatureRun) -> None:
 
 def run_round(run: FeatureRun, round_index: int) -> None:
     experiment, start = run.experiment, time.time()
+    if round_index % 3 == 0:
+        run.fleet.run_command("switchover", CLUSTER)  # Later rounds then depend on another copy.
+    experiment.resize(replicas=2, ack_count=run.random.choice([1, 2]))
+    run.recover()
+    if run.random.random() < 0.7:
+        purge_logs(run)
+    else:
+        experiment.wait_for_commits(BACKLOG_COMMIT_COUNT)
     experiment.resize(replicas=4, ack_count=2)
     run.recover()
     run.count("growth")
     run.counts["clones"] += len(run.list_events("start_clone", start))
     run.audit_copies(*run.list_instances())
     run.compare_checksums()
-    if round_index % 2:
-        run.fleet.run_command("switchover", CLUSTER)  # Later rounds then depend on another copy.
-    experiment.resize(replicas=2, ack_count=run.random.choice([1, 2]))
-    run.recover()
-    if run.random.random() < 0.6:
-        purge_logs(run)
-    else:
-        experiment.wait_for_commits(BACKLOG_COMMIT_COUNT)
     experiment.record_events()
+
+
+def describe_role(instance: dict, instances: list[dict]) -> str:
+    for clone in (other["clone"] for other in instances if other["clone"] and other["clone"]["copied_bytes"]):
+        kind = "delta" if clone["has_basis"] else "clone"
+        if instance["name"] == clone["donor"]:
+            return f"{kind} donor"
+        if instance["name"] in clone["chain"]:
+            return f"{kind} {'recipient' if instance['name'] == clone['chain'][-1] else 'relay'}"
+        if instance["role"] == "primary":
+            return f"{kind} primary"
+    return f"{instance['state']} {instance['role']}"
+
+
+def count_lost_roles(run: FeatureRun) -> None:
+    """Count what each instance did when its machine became unreachable."""
+    for previous, current in itertools.pairwise(run.history.statuses):
+        lost_names = {instance["name"] for instance in current["instances"] if not instance["address"]}
+        for instance in previous["instances"]:
+            if instance["address"] and instance["name"] in lost_names:
+                run.counts[f"lost {describe_role(instance, previous['instances'])}"] += 1
 
 
 def run_campaign(config_file: Path, duration: float, agents: list[str], seed: int, settings: str) -> None:
@@ -109,9 +131,9 @@ def run_campaign(config_file: Path, duration: float, agents: list[str], seed: in
     experiment = HostsExperiment(fleet, "mysql", seed, HeavyLoad)
     run, history = FeatureRun(experiment, seed), experiment.history
     run.recovery_timeout += duration  # The faults continue during each wait.
-    history.declared_spec = {"replicas": 2, "ack_count": 1, "ack_floor": 1}
+    history.declared_spec = {"replicas": 4, "ack_count": 2, "ack_floor": 1}
     history.floors.append((0, 1))
-    apply_spec(experiment, agents, SETTINGS.replace("3MiB/s", "100MiB/s") + settings)
+    apply_spec(experiment, agents, SETTINGS.replace("2MiB/s", "100MiB/s") + settings)
     primary, _ = experiment.get_members()
     experiment.call_instance(primary, methodcaller("create_table"))
     experiment.call_instance(primary, methodcaller("insert_filler", FILLER_SIZE))
@@ -134,6 +156,7 @@ def run_campaign(config_file: Path, duration: float, agents: list[str], seed: in
             raise
         finally:
             experiment.load.stop()
+            count_lost_roles(run)
             print("summary", json.dumps(run.summarize()))
     print("passed")
 
