@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
-from tests.independent.history import History, Read, Write, get_amounts, is_subset
+from tests.independent.history import History, Read, Write, get_amounts, is_subset, merge_gtid_sets
 
 
 def get_lowest_floor(history: History, start: float, end: float) -> int:
@@ -183,9 +183,14 @@ def check_known_outcomes(history: History) -> Iterator[str]:
 
 
 def check_removal_proofs(history: History) -> Iterator[str]:
-    """A stop follows a barrier that covers all earlier commits and is on the primary and K others."""
-    removal_times = {}
+    """A stop follows a barrier that covers all earlier commits and is on the primary and K others.
+
+    A barrier omits the announced no-ops. `check_convergence` would report one that has changed a row.
+    """
+    removal_times, no_op_sets = {}, []
     for event in history.events:
+        if event["kind"] == "accept_no_ops":
+            no_op_sets.append(dict(event["details"]["gtid_set"][0]))
         if event["kind"] == "begin_removal":
             removal_times[event["details"]["instance"]] = event["time"]
         if event["kind"] != "stop_instance":
@@ -197,7 +202,7 @@ def check_removal_proofs(history: History) -> Iterator[str]:
         floor = get_lowest_floor(history, removal_times[instance], event["time"])
         if len(set(proof["holders"]) - {instance}) <= floor:
             yield f"the proof for {instance} has holders={proof['holders']} at ack_floor={floor}"
-        barrier = dict(proof["barrier"][0])
+        barrier = merge_gtid_sets(dict(proof["barrier"][0]), *no_op_sets)
         for sample in history.primary_samples:
             if sample.end < removal_times[instance] and not is_subset(sample.committed_set, barrier):
                 yield f"the barrier {barrier} for {instance} does not cover {sample}"

@@ -115,6 +115,19 @@ def parse_gtid_set(text: str) -> GtidSet:
     return gtid_set
 
 
+def merge_gtid_sets(*gtid_sets: GtidSet) -> GtidSet:
+    """Return the union, with maximal ranges."""
+    union: GtidSet = {}
+    for server_uuid in {server_uuid for gtid_set in gtid_sets for server_uuid in gtid_set}:
+        ranges = union[server_uuid] = []
+        for first, last in sorted(tuple(item) for part in gtid_sets for item in part.get(server_uuid, [])):
+            if ranges and first <= ranges[-1][1] + 1:
+                ranges[-1] = (ranges[-1][0], max(last, ranges[-1][1]))
+            else:
+                ranges.append((first, last))
+    return union
+
+
 def is_subset(subset: GtidSet, superset: GtidSet) -> bool:
     """The ranges of `superset` must be maximal, as both engines print them."""
     return all(

@@ -119,5 +119,14 @@ def test_defect_is_reported(check_name, add_defect):
     assert check_name in find_violations(history)
 
 
+@pytest.mark.parametrize(("first_no_op", "is_covered"), [(5, True), (6, False)])
+def test_barrier_may_omit_only_announced_no_ops(first_no_op, is_covered):
+    history = build_history()
+    get_proof(history).update(barrier=[[["uuid", [[1, 4]]]]])
+    details = {"instance": "a", "gtid_set": [[["uuid", [[first_no_op, 9]]]]]}
+    history.events.insert(0, {"time": 0, "kind": "accept_no_ops", "details": details})
+    assert ("check_removal_proofs" not in find_violations(history)) == is_covered
+
+
 def test_every_check_has_a_defect():
     assert {name for name, _ in DEFECTS} == {check.__name__ for check in CHECKS}
