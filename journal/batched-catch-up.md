@@ -150,13 +150,25 @@ They fail if the recovery skips the stored statements, or if a parent table coun
 
 ### Results
 
-Thousands of transactions/s on three further machines. The previous worker and the new one alternated. The figure in parentheses omits the first quarter of the backlog.
+Thousands of transactions/s on three further machines. On the production workload, the previous worker and the new one alternated. The figure in parentheses omits the first quarter of the backlog.
 
-| Production | Second machine | Third |
-|---|---|---|
-| Several sessions | 29.8, 32.1, 34.1 (34.0, 37.0, 40.9) | 29.9, 31.4, 29.6 (34.7, 38.3, 36.1) |
-| One session, as before | 22.0, 26.6, 22.3 (24.8, 29.0, 25.2) | 15.7, 19.4, 17.0 (16.7, 21.1, 19.6) |
-| MySQL's applier | 8.9 (9.3) | 5.7 (5.9) |
+| | First machine | Second | Third |
+|---|---|---|---|
+| Production | 22.7, 18.9, 19.4 (25.6, 21.7, 22.7) | 29.8, 32.1, 34.1 (34.0, 37.0, 40.9) | 29.9, 31.4, 29.6 (34.7, 38.3, 36.1) |
+| The previous worker | 14.2, 11.4, 13.8 (15.0, 12.6, 14.6) | 22.0, 26.6, 22.3 (24.8, 29.0, 25.2) | 15.7, 19.4, 17.0 (16.7, 21.1, 19.6) |
+| MySQL's applier, in that series; before it | 2.2; 4.2 | 8.9; 6.6 | 5.7; 5.0 |
+| Inserts | 35.5, 36.4, 40.3 (39.7, 39.3, 44.8) | 46.9, 48.8, 57.7 (51.8, 54.3, 64.1) | 42.8, 57.2, 40.1 (44.4, 64.3, 45.6) |
+| The previous worker, earlier; MySQL's applier | 36.1; 4.3 | 43.5; 8.9 | 34.8; 6.3 |
+| Cold production | 2.41, 2.46, 3.11 | 4.19, 4.10, 4.73 | 3.06, 3.39, 3.83 |
+| MySQL's applier, alternating | 2.19, 2.07, 2.13 | 3.72, 3.80, 3.64 | 2.57, 3.09, 2.95 |
+
+The worker now uses 82 to 92% of a core, and each of the two sessions 70 to 79%, so 40,000 production transactions/s would need both a native parser and a division by key.
+About half of the worker's time is the loops that split and parse events. Inserts into one table still use one session, and gained nothing on the first machine.
+
+On cold data I changed nothing but the sessions. Single runs on the first machine, where batches reached 1,384/s and MySQL's applier 1,252/s: cold batches of 512 KiB gave 1,700, and
+`innodb_doublewrite = DETECT_ONLY` gave 2,155 and 1,557. I did not adopt the latter, because I could not show that every page written without it is on disk before the copy counts.
+
+A review of this design found a loss: a host's shutdown deletes the unsynced marker also when the server is dead, and only that marker triggered the recovery. The table now triggers it too (b4e91f4).
 
 ## The pause after the batches
 
