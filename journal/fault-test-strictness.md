@@ -83,6 +83,8 @@ Another model read every removed or changed line of the tests, the model and the
 | The SIGTERM scenario; the kills and the failed batch of `test_mysql_batches.py` | They gained a variant, a kind of kill and tables. The retry delay is still zero. | None |
 | Rate control, catch-up pacing, log retention and disk tests | Only names changed. | None |
 | The corrupted retained copy in `test_bases.py` | It waits until the copy is reusable instead of until it has a size, so the corruption follows the clean stop. The assertions are the same. | None |
+| The promise check's barrier may omit announced no-ops | The product subtracts them from a barrier too. The check trusts the event `accept_no_ops`, but durability and convergence are checked from the clients' own history, and a new test rejects any other gap. | None |
+| The promise check's clone rate on MySQL rose from 3 to 8 MiB/s | The campaign now loads 12 MiB more, and the chain's fault still waits for a running clone. | None |
 
 **A fault that did not happen.** A scenario of the damaged relay log timed out once in the whole suite, waiting for the applier to fail. The power loss halves
 the last relay log, and no transaction remained in it. MySQL's error log shows that its sanitization then removed that file, went on to the
