@@ -247,3 +247,6 @@ Suspicions that were wrong:
   A long snapshot on the replica, which stops the purge, was not tried.
 - A branch that always fails might let the copy go on. The return of the fsyncs, a change of the source and a new connection all fail, so it neither acks nor
   counts as a copy. A test now covers that.
+
+In one run on a busy machine, a kill of the server right after a status undid a GTID that the status had shown. The likely cause is that InnoDB makes a commit visible
+before it writes the redo log. The rows are in the same transaction, and such a copy counts in no proof. The test now waits for the worker's reply to `COMMIT`.

@@ -32,7 +32,10 @@ async def apply_in_batches(primary, replica, value):
         await replica.engine.set_applier_mode(ApplierMode.BATCHES)
     assert await primary.write_row("key", value)
     expected_set = (await primary.engine.read_status()).applied_set
-    await advance_batches(replica, lambda status: expected_set <= status.applied_set)
+    # InnoDB shows a commit before it writes its redo log. The lag ends only after the reply to COMMIT.
+    await advance_batches(
+        replica, lambda status: expected_set <= status.applied_set and not status.lag_seconds
+    )
     return expected_set
 
 
