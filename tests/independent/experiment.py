@@ -17,6 +17,8 @@ from tests.independent.fleet import ACKCTL, CLUSTER, TIMEOUT, Fleet, wait_until
 from tests.independent.history import History, Interval, Write
 from tests.independent.load import Load
 
+COMMIT_STEP = 1000
+
 
 class Experiment:
     def __init__(self, fleet: Fleet, engine: str, seed: int, load_type: type[Load]) -> None:
@@ -81,19 +83,27 @@ class Experiment:
         self.history.statuses.append(status)
         return status
 
-    def wait_for_status(self, predicate: Callable[[dict], object], description: str) -> dict:
-        return wait_until(lambda: status if predicate(status := self.get_status()) else None, description)
+    def wait_for_status(
+        self, predicate: Callable[[dict], object], description: str, timeout: float = TIMEOUT
+    ) -> dict:
+        return wait_until(
+            lambda: status if predicate(status := self.get_status()) else None, description, timeout
+        )
 
-    def wait_until_ready(self) -> dict:
+    def wait_until_ready(self, timeout: float = TIMEOUT) -> dict:
         """Wait for commits first, so that a status from before the last fault does not count."""
         self.wait_for_commits()
-        status = self.wait_for_status(lambda status: status["state"] == "ready", "state is ready")
+        status = self.wait_for_status(lambda status: status["state"] == "ready", "state is ready", timeout)
         self.history.floors.append((time.time(), self.history.declared_spec["ack_floor"]))
         return status
 
     def wait_for_commits(self, commit_count: int = 100) -> None:
-        expected_count = len(self.load.acknowledged_writes) + commit_count
-        wait_until(lambda: len(self.load.acknowledged_writes) >= expected_count, f"{commit_count} commits")
+        """The timeout applies to each `COMMIT_STEP`, so it does not depend on `commit_count`."""
+        commits = self.load.acknowledged_writes
+        expected_count = len(commits) + commit_count
+        while len(commits) < expected_count:
+            count = min(expected_count, len(commits) + COMMIT_STEP)
+            wait_until(lambda count=count: len(commits) >= count, f"{commit_count} commits")
 
     def get_members(self) -> tuple[str, list[str]]:
         """Return the primary and the replicas."""

@@ -153,10 +153,12 @@ class FeatureRun:
     def recover(self) -> dict:
         self.heal()
         self.experiment.wait_for_commits()
+        # The watched status costs no process, but can be older than the last command.
+        deadline = time.monotonic() + self.recovery_timeout
         wait_until(
             lambda: self.history.statuses[-1]["state"] == "ready", "state is ready", self.recovery_timeout
         )
-        return self.experiment.wait_until_ready()
+        return self.experiment.wait_until_ready(max(TIMEOUT, deadline - time.monotonic()))
 
     @contextlib.contextmanager
     def expect_known_outcomes(self) -> Iterator[None]:
