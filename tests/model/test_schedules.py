@@ -55,6 +55,11 @@ def test_random_schedules_with_restores(monkeypatch):
     assert set(+outcomes) == {"refused for a missing host", "without a primary", "with a primary"}
 
 
+def test_failover_may_block_if_a_resumed_primary_loses_writes_that_had_no_acks():
+    result = campaign.run_random_campaign(range(420029097, 420029098), job_count=1)
+    assert not result.failures
+
+
 def test_seed_replays_identically_in_other_processes():
     for hash_seed in (1, 2):
         process = subprocess.run(

@@ -145,7 +145,14 @@ def _has_lost_too_many_copies(world: World) -> bool:
     and until the first barrier of a new cluster passes.
     """
     record = world.record
-    is_protected = record.established_ack_count > 0 and not record.durability.is_exposed
+    # A resumed primary ends the exposure, but its writes without acks have no other copy until a barrier.
+    has_lost_exposed_write = any(
+        ack_count == 0
+        and not any(node.held & transaction for node in world.nodes.values() if node.incarnation)
+        for transaction, ack_count in world.acknowledged_writes
+    )
+    is_exposed = record.durability.is_exposed or has_lost_exposed_write
+    is_protected = record.established_ack_count > 0 and not is_exposed
     is_damaged = (
         world.has_errant_write
         or any(node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values())
