@@ -58,6 +58,10 @@ DEFECTS = frozenset(
 """An instance with one of these causes is never again an acker, a donor or a candidate."""
 
 
+CRASH_LOOP_RESTART_COUNT = 5
+"""The most entries of `restart_times`. Fewer restarts without a catch-up are no crash loop."""
+
+
 class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
     to_host: str | None = None
     has_host_failed: bool = False
@@ -116,6 +120,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     required_barrier: Version | None = None
     """The lowest barrier version that counts as evidence for this instance's next step."""
     unhealthy_since: float | None = None
+    restart_times: tuple[float, ...] = ()
+    """Its first restarts and its latest one, since it was last caught up or promoted."""
     ack_failure_count: int = 0
     """How often the configured incarnation has failed as an acker since it last confirmed that it acks."""
     ack_failed_at: float | None = None

@@ -21,7 +21,12 @@ from ackctl.protocol.reasons import (
     RequestedHostFailed,
     Wait,
 )
-from ackctl.protocol.record import InstanceRecord, ReplacementCause, RequestedReplacement
+from ackctl.protocol.record import (
+    CRASH_LOOP_RESTART_COUNT,
+    InstanceRecord,
+    ReplacementCause,
+    RequestedReplacement,
+)
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import (
     AddInstance,
@@ -72,6 +77,11 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
 
 
 def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources) -> Decisions:
+    # Each start is healthy and ends `unhealthy_since`, so that timer never expires in a crash loop.
+    if len(times := instance.restart_times) == CRASH_LOOP_RESTART_COUNT and (
+        times[-1] - times[0] >= view.record.spec.replace_after and not instance.is_caught_up
+    ):
+        yield ScheduleReplacement(instance.name, ReplacementCause.LOST, "it restarts without catching up")
     if view.is_starting(instance):
         return
     record, host = view.record, instance.placement.host

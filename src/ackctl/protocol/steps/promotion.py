@@ -171,6 +171,7 @@ class Promote(Step, frozen=True):
             self.member.instance,
             is_leaving=False,
             unhealthy_since=None,
+            restart_times=(),
             needs_settings_check=False,
             pending_fence=None,
         )

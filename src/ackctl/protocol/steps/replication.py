@@ -9,7 +9,7 @@ from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import FindMarkers
 from ackctl.protocol.observation import Notice
-from ackctl.protocol.record import ClusterRecord, ReplacementCause
+from ackctl.protocol.record import CRASH_LOOP_RESTART_COUNT, ClusterRecord, ReplacementCause
 from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps.base import Step
 
@@ -39,7 +39,10 @@ class RegisterIncarnation(Step, frozen=True):
         name = self.member.instance
         record = record_updates.clear_ack_failures(record_updates.detach_instance(record, name, now), name)
         record = record_updates.update_instance(record, name, has_data=True, peer_address=self.peer_address)
-        record = record_updates.update_instance(record, name, needs_settings_check=True)
+        restart_times = (*record.instances[name].restart_times[: CRASH_LOOP_RESTART_COUNT - 1], now)
+        record = record_updates.update_instance(
+            record, name, needs_settings_check=True, restart_times=restart_times
+        )
         return record_updates.configure_instance(
             record, name, incarnation=self.member.incarnation, provisioning=None
         )
@@ -215,6 +218,7 @@ class MarkCaughtUp(Step, frozen=True):
             self.instance,
             is_caught_up=True,
             has_caught_up_unsynced=False,
+            restart_times=(),
             required_barrier=None,
             retained_set=None,
             reuse=None,

@@ -26,6 +26,7 @@ class ReuseInstance(Step, frozen=True):
             stopped_at=None,
             required_barrier=None,
             unhealthy_since=None,
+            restart_times=(),
         )
         return record_updates.configure_instance(
             record, self.instance, lifecycle=Lifecycle.RUNNING, is_reusable=False

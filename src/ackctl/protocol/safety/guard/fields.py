@@ -100,6 +100,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "is_unsynced": STEP,  # Rule 14
         "required_barrier": STEP,  # Rule 2
         "unhealthy_since": STEP,  # Policy
+        "restart_times": STEP,  # Policy
         "ack_failure_count": STEP,  # Policy
         "ack_failed_at": STEP,  # Policy
         "isolation_count": STEP,  # Policy
