@@ -1,6 +1,7 @@
 """Both ends of a TLS connection on loopback."""
 
 import asyncio
+import itertools
 import random
 import socket
 import ssl
@@ -24,21 +25,43 @@ def sockets(tmp_path, monkeypatch):
     server.close()
 
 
-@pytest.mark.parametrize("seed", range(5))
-async def test_writes_and_reads_of_any_size_keep_the_stream_to_its_end(sockets, seed):
-    (client, server), generator = sockets, random.Random(seed)
+async def start_tls(client, server):
     await asyncio.gather(
         client.start_tls(create_tls_context(ssl.PROTOCOL_TLS_CLIENT), is_server=False),
         server.start_tls(create_tls_context(ssl.PROTOCOL_TLS_SERVER), is_server=True),
     )
+
+
+@pytest.mark.parametrize("reads_ahead", [False, True])
+@pytest.mark.parametrize("seed", range(5))
+async def test_writes_and_reads_of_any_size_keep_the_stream_to_its_end(sockets, seed, reads_ahead):
+    (client, server), generator = sockets, random.Random(seed)
+    await start_tls(client, server)
     chunks, received = [generator.randbytes(int(2 ** generator.uniform(0, 21))) for _ in range(40)], b""
     for chunk in chunks:
         server.queue_bytes(chunk)
     server.close()
-    while block := await client.read_block(max_size := int(2 ** generator.uniform(0, 21))):
+    while block := await client.read_block(
+        max_size := int(2 ** generator.uniform(0, 21)), reads_ahead=reads_ahead
+    ):
         assert len(block) <= max_size
         received += block
     assert received == b"".join(chunks)
+
+
+async def test_blocks_end_at_record_boundaries(sockets):
+    """The rest of a split record would become a block of a few bytes, with the overhead of a full one."""
+    (client, server), header_size, record_size = sockets, 50, 16 * 1024
+    await start_tls(client, server)
+    record_sizes = [header_size, *[record_size] * 15] * 40
+    for size in record_sizes:
+        server.queue_bytes(bytes(size))
+    server.close()
+    offset, boundaries = 0, set(itertools.accumulate(record_sizes))
+    while block := await client.read_block(16 * record_size, reads_ahead=True):
+        offset += len(block)
+        assert offset in boundaries
+    assert offset == sum(record_sizes)
 
 
 async def test_handshake_fails_with_an_untrusted_certificate(sockets):

@@ -17,7 +17,8 @@ from ackctl.transport.addresses import parse_address
 
 FILL_TIMEOUT = 0.005
 """Seconds that a read waits for more bytes once it has some."""
-MIN_TLS_READ_SIZE = 32 * 1024
+MAX_RECORD_SIZE = 16 * 1024
+MIN_TLS_READ_SIZE = 2 * MAX_RECORD_SIZE
 
 Buffer = bytes | bytearray | memoryview
 
@@ -32,6 +33,7 @@ class ThreadedSocket:
         self._is_closed = False
         self._tls: ssl.SSLObject | None = None
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._read_ahead: Future[bytearray] | None = None
 
     @classmethod
     async def connect_to(cls, address: str) -> Self:
@@ -49,13 +51,19 @@ class ThreadedSocket:
             if not await self._receive_records(1):
                 raise ConnectionResetError("the peer closed the connection in the TLS handshake")
 
-    async def read_block(self, max_size: int) -> bytearray:
-        """Return at least one byte, or none at the end of the stream."""
+    async def read_block(self, max_size: int, *, reads_ahead: bool = False) -> bytearray:
+        """Return at least one byte, or none at the end of the stream.
+
+        With `reads_ahead`, the thread receives the next TLS records while the event loop decrypts these.
+        That can delay a write by twice `FILL_TIMEOUT`.
+        """
         if self._tls is None:
             return await self._receive_when_readable(max_size, max_size)
+        # The records must fit one block together with the partial record of the last read.
+        fill_size = max_size - MAX_RECORD_SIZE if max_size > MIN_TLS_READ_SIZE else max_size
         has_records = self._incoming.pending or self._tls.pending()
         while not has_records or (block := _decrypt_records(self._tls, max_size)) is None:
-            if not (has_records := await self._receive_records(max_size)):
+            if not (has_records := await self._receive_records(fill_size, reads_ahead)):
                 return bytearray()
         return block
 
@@ -92,9 +100,12 @@ class ThreadedSocket:
         if self._is_closed:
             raise ConnectionResetError("the connection is closed")
 
-    async def _receive_records(self, fill_size: int) -> bool:
+    async def _receive_records(self, fill_size: int, reads_ahead: bool = False) -> bool:
         """Return False at the end of the stream."""
-        records = await self._receive_when_readable(fill_size, max(fill_size, MIN_TLS_READ_SIZE))
+        max_size = max(fill_size, MIN_TLS_READ_SIZE)
+        records = await self._receive_when_readable(fill_size, max_size)
+        if reads_ahead and len(records) >= fill_size and not self._is_closed:
+            self._read_ahead = self._executor.submit(self._receive_block, fill_size, max_size)
         return self._incoming.write(records) > 0
 
     async def _receive_when_readable(self, fill_size: int, max_size: int) -> bytearray:
@@ -102,8 +113,10 @@ class ThreadedSocket:
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
         while True:
             self._raise_if_closed()
+            read = self._read_ahead or self._executor.submit(self._receive_block, fill_size, max_size)
+            self._read_ahead = None
             try:
-                return await loop.run_in_executor(self._executor, self._receive_block, fill_size, max_size)
+                return await asyncio.wrap_future(read)
             except TimeoutError as error:
                 if error.errno is not None:
                     raise

@@ -93,13 +93,15 @@ class StreamEncoder:
             max_rate = self._sink.get_max_rate()
             block_size = max(PAGE_SIZE, min(int(max_rate * BLOCK_DURATION), MAX_BLOCK_SIZE))
             window = DELTA_WINDOW if self._offers.is_delta_possible else COMPRESSION_WINDOW
+            # In a delta, reading ahead lowered the rate (journal/copy-rate.md).
+            reads_ahead = not self._offers.is_delta_possible
             data_rate = MAX_DATA_RATE_FACTOR * max_rate
             if offset - self.data_offset >= window * block_size:
                 self._has_appended.clear()
                 await self._has_appended.wait()
             elif bucket.refill_tokens(data_rate, data_rate * READ_BURST_DURATION, monotonic()) < 0:
                 await asyncio.sleep(READ_BURST_DURATION / 10)
-            elif block := await donor.read_block(block_size):
+            elif block := await donor.read_block(block_size, reads_ahead=reads_ahead):
                 submit_block(block, offset)
                 offset += len(block)
                 bucket.token_count -= len(block)
