@@ -81,7 +81,13 @@ class CatchUpPacer:
         throttle = CatchUpThrottle(self._instance)
         upstream_address = self._instance.host.settings.translate_address(source.address)
         proxy = WindowProxy(upstream_address, throttle.get_share, lambda: throttle.is_paused)
+
+        async def run_throttle() -> None:
+            """An engine takes seconds to start its receiver. An idle window would grow to its maximum."""
+            await proxy.has_stream.wait()
+            await throttle.run()
+
         address = await proxy.start_listening()
         self._exit_stack.callback(proxy.close)
-        self._exit_stack.callback(asyncio.create_task(throttle.run()).cancel)
+        self._exit_stack.callback(asyncio.create_task(run_throttle()).cancel)
         return LocalPeer(source.instance, address, source.agent_address)

@@ -21,6 +21,8 @@ MIN_ROUND_TRIP_TIME = 0.002
 """One window is read in this time at most. On a shorter path even the smallest would limit no CPU or disk."""
 MAX_BURST_DURATION = 0.01
 PAUSE_POLL_INTERVAL = 0.02
+MIN_STREAM_SIZE = 32 * 1024
+"""More than the replies to a TLS handshake and a login."""
 
 
 class WindowProxy:
@@ -33,6 +35,8 @@ class WindowProxy:
         is_paused: Callable[[], bool] = lambda: False,
     ) -> None:
         """`get_share` returns the current window as a part of `MAX_WINDOW_SIZE`."""
+        self.has_stream = asyncio.Event()
+        """Set once a connection has carried `MIN_STREAM_SIZE` bytes."""
         self._upstream_address = upstream_address
         self._get_share = get_share
         self._is_paused = is_paused
@@ -66,12 +70,14 @@ class WindowProxy:
             raise EOFError
 
         async def forward_replies(upstream: socket.socket) -> None:
-            read_at = loop.time()
+            read_at, total_size = loop.time(), 0
             while data := await loop.sock_recv(
                 upstream, MAX_SEGMENT_SIZE if self._is_paused() else self._get_window_size()
             ):
                 # The kernel resets the limit whenever it revises its estimate of the buffer's overhead.
                 self._limit_window(upstream)
+                if (total_size := total_size + len(data)) >= MIN_STREAM_SIZE:
+                    self.has_stream.set()
                 write_bytes(writer, data)
                 await writer.drain()
                 duration = MIN_ROUND_TRIP_TIME * len(data) / self._get_window_size()
