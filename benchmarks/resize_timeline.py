@@ -29,7 +29,8 @@ class Resize:
     def add_status(self, status: api.ClusterStatus, elapsed: float) -> None:
         for instance in status.instances:
             self.state_ends[instance.state] = elapsed
-            if (clone := instance.clone) and instance.state == "cloning":
+            # A failed attempt reports the data that it keeps, and no link bytes.
+            if (clone := instance.clone) and instance.state == "cloning" and not instance.error:
                 self.clone_size = max(self.clone_size, clone.total_bytes)
                 self.copied_after = elapsed
                 if clone.copied_bytes:

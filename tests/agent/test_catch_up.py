@@ -16,9 +16,10 @@ from ackctl.agent.transfer.window_proxy import (
     MAX_BURST_DURATION,
     MAX_WINDOW_SIZE,
     MIN_ROUND_TRIP_TIME,
+    MIN_STREAM_SIZE,
     WindowProxy,
 )
-from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
+from ackctl.protocol.configuration import FENCED_ROLE, Peer, ReplicaRole
 from ackctl.sim.peer import SEND_WINDOW_FIELD
 from ackctl.transport.addresses import format_address, parse_address
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT, AgentHarness
@@ -138,6 +139,35 @@ async def test_at_most_one_window_passes_in_each_round_trip():
         async with connect_through_proxy(address, lambda: share) as (reader, _):
             await reader.readexactly(size)
     assert time.monotonic() - started_at >= (window_count - 2) * MIN_ROUND_TRIP_TIME - MAX_BURST_DURATION
+
+
+async def test_throttle_starts_only_after_more_bytes_than_a_login(monkeypatch):
+    async def serve_content(reader, writer):
+        with contextlib.closing(writer):
+            while await reader.read(1):
+                writer.write(bytes(MIN_STREAM_SIZE // 2))
+
+    has_started = asyncio.Event()
+
+    async def run_throttle(self):
+        has_started.set()
+
+    monkeypatch.setattr(catch_up.CatchUpThrottle, "run", run_throttle)
+    settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
+    pacer = catch_up.CatchUpPacer(SimpleNamespace(host=SimpleNamespace(settings=settings)))
+    async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
+        source = Peer(PRIMARY, format_address(*server.sockets[0].getsockname()), "unused:1")
+        role = await pacer.route_role(ReplicaRole(source))
+        reader, writer = await asyncio.open_connection(*parse_address(role.source.address))
+        with contextlib.ExitStack() as exit_stack:
+            exit_stack.callback(pacer.close_proxy)
+            exit_stack.callback(writer.close)
+            async with asyncio.timeout(WAIT_TIMEOUT):
+                writer.write(b"?")
+                await reader.readexactly(MIN_STREAM_SIZE // 2)
+                assert not has_started.is_set()
+                writer.write(b"?")
+                await has_started.wait()
 
 
 @pytest.mark.parametrize(("receive_rate", "is_raised"), [(5000, False), (1100, True)])
