@@ -161,3 +161,61 @@ Every run passed. Four simulator runs or three MySQL runs shared an 8-core machi
 MySQL's samples are 50 ms apart, so an acker can receive, acknowledge and discard a write that no sample shows. The checker counts it as a holder of the writes that were
 in flight between the two samples around a discard, as it does around the end of a process. It still requires those writes on the final primary. The first version excused any instance whose set shrank, and had no
 test. A copy that applies batches discards its relay log without having acked, and so was counted too. The excuse now needs `rpl_semi_sync_replica_enabled` in one of the two samples.
+
+## The promises of 0.4.0
+
+A model that had written none of the code added eight scenarios to the second checker, from the docs: bases, batches, log volumes, SIGTERM in a partition,
+rotation, and three failovers. On MySQL the seed now also selects encryption and log volumes. `hosts_campaign.py` runs the same clients and checks against
+six machines whose power is really cut, so that unsynced writes are dropped. Each start then gets a new boot ID and an empty runtime directory. Three clusters
+(plain, encrypted, with log volumes) share those machines, and each alternates between two and four replicas.
+
+### While faults could still be fixed
+
+These runs used several commits from 4305723 to 86278be, three MySQL runs or up to six simulator runs on each 8-core machine.
+
+| Campaign | First seeds | Size | Failed |
+|---|---|---|---|
+| Independent, simulator | 8100000, 8100100, 8110000 | 46 runs. The 43 that passed had 3.56 million acknowledged writes and 1,131 faults. | 3, by errors 1 and 2 below |
+| Independent, MySQL 8.4 | 8101000, 8110100 to 8110500, 8130200, 8130400, 8141010, 8141030 | 59 runs, and 9 stopped to free the machines. The 58 had 2.43 million writes and 787 faults. | 1, by error 3 |
+| Separate machines | 8105000, 8105010, 8105020 | 41 power losses, 9 cluster runs | **1 crash loop.** 5 ended by errors 3 and 4, and 2 were stopped. |
+| `ackctl lab campaign` | 8102000, 8150000; MySQL 8103000 | 108 runs with 929 faults; 36 with 302 | 0 |
+| Recovery | 8102500, 8104500; MySQL 8104000 | 40; 9 | 0 |
+| Model | 420000000, 430000000; restores 421000000, 431000000; 2 TB 1420000000, 1430000000 | 190,000 | 1, by error 5 |
+
+No run lost a write or gave a wrong answer.
+
+**A replica in a crash loop was never replaced.** Its machine lost power three times within a minute. One relay log file was left at 4,096 bytes, with later files
+behind it, and `mysqld` 8.4.2 then got SIGSEGV 3 to 12 s after each start. I did not find the cause of that crash. Each start counted as healthy and reset
+`unhealthy_since`, so `replace_after` never expired, and the removal of another replica waited too. No lab fault or model action makes a server crash after a successful start.
+
+| Option | Result |
+|---|---|
+| Count exits in the agent | Not built. A reboot loses the count, and reboots can be the loop. |
+| Keep `unhealthy_since` until the replica has caught up | Not built. One restart and a catch-up of hours would cost a copy. |
+| Record the first four restarts and the latest one since the last catch-up, and replace when they span `replace_after` | **Chosen.** A controller with this change replaced the live replica 70 s after `replace_after = "60s"` was applied, and the run passed. |
+
+**A relay that lost power paid twice.** It was back after 2 s with 62% of an encrypted copy, waited 62 s while its donor served the other recipient, and then
+cloned from an unrelated donor: 302 MB of 370 crossed the link.
+
+### Errors of the checks
+
+1. The scenario that corrupts a basis during the clone also wrote to `bases/attempt-N`, whose files are hard links to the new copy. That copy failed its checksum
+   at the start and never joined. Only files with one link are corrupted now.
+2. A deposed primary's six heartbeats reached one replica, and the successor committed them as no-ops. Barriers omit no-ops, so `check_removal_proofs` reported
+   them. Six was also the number of blocked writers, so I first suspected lost rows, but the export had only markers. The check now accepts announced no-ops.
+3. Timeouts that ignored progress: 120 s for 6,000 commits at 47 commits/s, 300 s for two clones at 2 MiB/s, and a watched `ready` from before the resize.
+4. An audit crashed on the empty address of an unreachable instance. The 13 copies of those three runs had equal checksums afterward.
+5. Model seed 420029097: semi-sync was switched off, the primary resumed, and it lost its disk before the next barrier. Blocking is right, because a write without acks
+   had no other copy. The liveness check excused that only while the record was still exposed.
+
+A local run also failed every clone after I had updated the source under its running agents, whose relay program had changed. An upgrade must restart the agent.
+
+### Whether the batch scenario can fail
+
+A build that skips the stored statements of a batch's other sessions passed the first two versions of the scenario.
+
+| Version | Why the broken build passed |
+|---|---|
+| Kill at a random moment, on a limited link | With the limit alone no backlog is received, so no batch starts. With a stalled applier first, the worker still skipped applied transactions for over 4 s. |
+| Suspend the worker when stored statements are visible | It had already sent the other sessions' commits. |
+| Lock the stored statements with `FOR SHARE`, then kill | **Fails as it should** after a kill of the server, and only on the new insert-only table. Later updates had repaired `accounts`. After a kill of the worker alone it still passed. |

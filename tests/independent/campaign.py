@@ -70,6 +70,8 @@ def run_campaign(engine: str, seed: int, output_directory: Path, names: list[str
                         f"clear text in {paths}"
                     )
             run.compare_checksums()
+            for path in run.fleet.directory.glob("nodes/*/output.log"):
+                assert "Traceback" not in path.read_text(), f"{path} has a traceback"
     except BaseException:
         if run:
             (output_directory / "history.pickle").write_bytes(pickle.dumps(run.history))

@@ -2,8 +2,8 @@
 
 python -m tests.independent.hosts_campaign CLIENT_SETTINGS SECONDS HOST:PORT ...
 
-`benchmarks.start_host` starts the machines. Cut the power of one at a time, and start it again within two
-minutes. INDEPENDENT_CLUSTER names the cluster, so several runs can share the machines.
+`benchmarks.start_host` starts the machines. Cut the power of one at a time, and start it again within a
+minute. INDEPENDENT_CLUSTER names the cluster, so several runs can share the machines.
 
 RELOAD would exempt the load from drains. In each `bootstrap.sql`, grant it to an account `purger` instead,
 with the same password, BINLOG_ADMIN, REPLICATION CLIENT, and SELECT on the database.
@@ -33,6 +33,7 @@ BACKLOG_COMMIT_COUNT = 4000
 SETTINGS = """
 max_clone_rate = "2MiB/s"
 removal_retention = "1h"
+replace_after = "90s"
 mysql.options.innodb_buffer_pool_size = "128M"
 mysql.options.innodb_redo_log_capacity = "64M"
 """
