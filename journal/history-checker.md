@@ -194,7 +194,7 @@ behind it, and `mysqld` 8.4.2 then got SIGSEGV 3 to 12 s after each start. I did
 | Keep `unhealthy_since` until the replica has caught up | Not built. One restart and a catch-up of hours would cost a copy. |
 | Record the first four restarts and the latest one since the last catch-up, and replace when they span `replace_after` | **Chosen.** A controller with this change replaced the live replica 70 s after `replace_after = "60s"` was applied, and the run passed. |
 
-**A relay that lost power paid twice.** It was back after 2 s with 62% of an encrypted copy, waited 62 s while its donor served the other recipient, and then
+**A relay that lost power paid twice.** It was back after 2 s with over half of an encrypted copy, waited 62 s while its donor served the other recipient, and then
 cloned from an unrelated donor: 302 MB of 370 crossed the link.
 
 ### Errors of the checks
