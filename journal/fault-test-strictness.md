@@ -90,3 +90,10 @@ Another model read every removed or changed line of the tests, the model and the
 the last relay log, and no transaction remained in it. MySQL's error log shows that its sanitization then removed that file, went on to the
 damaged one, and truncated it at the damage. The test had waited for 20 successes of the load, which can have committed before the rotation. It now also
 commits a write of its own, and waits until the file has doubled. The faults and assertions are the same. No scenario causes that truncation on purpose.
+
+## Two tests that failed with 24 workers
+
+| Test | Cause | Change |
+|---|---|---|
+| An exposure while the agent was stopped | It compared the exposure with a later report, which held one more heartbeat. That heartbeat followed the restored settings. | It compares with the engine's set from before the agent's start, which has every write without acks. |
+| The controller's memory | It grew by 194 blocks, against a limit of 160. Ten more runs gave -191 to 8, and no line of ackctl grew with the resizes. The noise was as large as the limit, so it could hide a leak too. Its source is not known. | Three times the resizes, with the same limit of one block for each. |

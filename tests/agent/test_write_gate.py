@@ -2,12 +2,14 @@
 
 import signal
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.node import gate_policy
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, AgentHarness, get_notice_kinds
@@ -126,12 +128,14 @@ async def test_fallback_that_ended_while_the_agent_was_stopped_is_an_exposure(ag
     assert await write == "OK"
     agent.call_admin(PRIMARY, "set_ack_timeout", seconds=None)
     agent.call_admin(PRIMARY, "set_ack_count", ack_count=1)
+    # The next agent writes heartbeats after it has recorded the exposure.
+    held_set = msgspec.convert(agent.call_admin(PRIMARY, "read_status")["held_set"], GtidSet)
 
     await agent.start_agent()
 
     observation = agent.observations[PRIMARY]
     assert "fell back" in observation.exposure.cause
-    assert observation.held_set <= observation.exposure.gtid_set
+    assert held_set <= observation.exposure.gtid_set
 
 
 async def test_replica_admitted_by_hand_is_an_exposure(agent):
