@@ -38,3 +38,19 @@ the leader as soon as the subject had a GTID, which is before its log is synced.
 misses the commit group that the bug needs. `binlog_group_commit_sync_delay = 1000000` gave the same failure (one
 run). The test now waits until a replica that does not ack has received the subject, and passes with that delay.
 Its assertions and timeouts are unchanged. The logs of the original failure were not kept.
+
+## A slow acker was readmitted
+
+`test_ack_count_falls_for_an_acker_that_hangs_is_slow_or_flaps` failed once in a full run. Over a link with a round
+trip of 1.4 s, the replica was readmitted and `ack_count` restored, which closed the gate a second time.
+
+The planner was the first suspect, but it only reads `late_replicas`: those with an `answer_delay` of at least 1 s.
+The primary's agent subtracted the exchange interval of 0.25 s twice, when a report arrived and again when it was
+read. While an agent slept 0.25 s after each reply, reports came every 1.65 s and the result was 1.15 s. Since
+requests are aligned to the wall clock (idle-cpu.md), they come every 1.5 s. The result just after a report was
+then 1.0 s, so jitter decided whether the replica was late. The logs do not record `answer_delay`; these values
+are computed from the code.
+
+The delay now decays only when a report arrives, which gives 1.25 s. As a result, a replica stays late for one more
+report after an outage. `tests/agent/test_lease_exchange.py` failed before the change, with reports 1.499 s apart.
+The scenario is unchanged.

@@ -25,6 +25,7 @@ from ackctl.protocol.configuration import Role
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.node.lease import (
     ReplicaProgress,
+    advance_answer_delay,
     create_grant,
     extend_grant,
     get_answer_delay,
@@ -175,7 +176,7 @@ class LeaseExchange:
                 # The time for which a replica was stopped says nothing about its link.
                 previous, delay = reports.get(report.replica), 0.0
                 if previous and previous[1].incarnation == report.progress.incarnation:
-                    delay = get_answer_delay(*previous, now)
+                    delay = advance_answer_delay(*previous, now)
                 reports[report.replica] = (now, replace(report.progress, answer_delay=delay))
         sources = {report.source for report in request.reports}
         unleased_sources = frozenset(

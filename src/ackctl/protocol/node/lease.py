@@ -91,6 +91,11 @@ def advance_lease(
 
 
 def get_answer_delay(arrived_at: float, progress: ReplicaProgress, now: float) -> float:
+    """Return the delay of the report from `arrived_at`, or that of the next report if it is larger."""
+    return max(progress.answer_delay, now - arrived_at - TIMEOUTS.lease_exchange_interval)
+
+
+def advance_answer_delay(arrived_at: float, progress: ReplicaProgress, now: float) -> float:
     """An earlier delay decays with each report, so that a flapping link stays late between its outages."""
     return max(0.0, max(now - arrived_at, progress.answer_delay) - TIMEOUTS.lease_exchange_interval)
 
