@@ -115,6 +115,18 @@ counts a rule's matches, so an `IGNORE` rule without a match costs no copy. Any 
 | `RESET REPLICA` without a later start | `START REPLICA SQL_THREAD` failed with error 1871 at every attempt. | The driver creates the channel again. |
 | Thousands of readers queue behind an `ALTER` | The search for the applier's blockers was quadratic. | It selects the workers' requests first. |
 
+### A clone that cannot start while every applier has failed
+
+The scenario with a tablespace at an absolute path timed out once in three full runs. A chain began 3 s before the donor's scan reported
+the tablespace. Its two recipients shared a file system, so both used the donor's path for that file, and one failed with error 1086.
+The other completed, and then aborted at every start in the clone's roll-forward (`Invalid File State: 0`). That file was in its list of
+files to replace. The logs do not show the deletions; presumably the failed recipient removed the staged file, and `DROP TABLESPACE` the original.
+
+The check for omitted data needs a running server, so it did not discard this copy. The planner kept it for `replace_after` (600 s), because
+the 10 s timeout for failed appliers covered only members with data. Its clone order also reserved the only donor, so the other recipient
+could not retry. That timeout now covers a new copy whose start has failed. A start that progresses or stalls keeps its timeout, as does a
+failed one while any applier works: an operator may repair it sooner than a clone of hours ends.
+
 ### Suspicions that were wrong
 
 - A cut of the log under 32 writers, with savepoints and a rotation every 4 KiB, left the GTID set and the checksum equal to the

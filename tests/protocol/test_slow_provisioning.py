@@ -99,6 +99,24 @@ def test_first_recovery_without_progress_is_discarded_after_the_time_of_a_clone(
     assert "discard_instance" in cluster.list_kinds(1.2 * HOUR)
 
 
+@pytest.mark.parametrize("state", [ActivityState.PROGRESSING, ActivityState.STALLED, ActivityState.FAILED])
+def test_only_a_failed_first_recovery_is_replaced_urgently_while_every_applier_has_failed(state):
+    cluster = LargeCluster()
+    activities = {ActivityKind.APPLY: Activity(ActivityState.FAILED, "error 3121")}
+    for name in "db-2", "db-3":
+        cluster.overrides[name] = {"is_applier_failed": True, "activities": activities}
+    for name in RECIPIENT, "db-5":
+        cluster.overrides[name] = create_clone_fields(ActivityState.PROGRESSING)
+    assert "start_clone" in cluster.list_kinds(2 * HOUR)
+    cluster.overrides[RECIPIENT] = create_start_fields(state)
+
+    assert ("discard_instance" in cluster.list_kinds(20)) == (state is ActivityState.FAILED)
+    if state is ActivityState.FAILED:
+        cluster.overrides.pop("db-5")
+        cluster.list_kinds(60)
+        assert cluster.outcome.reason.code == "converged"
+
+
 def test_recovering_acker_is_not_replaced_although_writes_wait_for_it():
     cluster = LargeCluster(ack_count=2, ack_floor=2)
     cluster.overrides["db-2"] = create_start_fields(ActivityState.PROGRESSING, ProvisioningPhase.READY)

@@ -95,7 +95,9 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
     # A replacement on another host would copy those pages again.
     has_partial_copy = has_pages or instance.partial_copy is not None
     is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
-    is_urgent |= instance.has_data and _have_all_appliers_failed(view)
+    # A new copy that cannot start keeps its clone order, so its donor serves no other recipient.
+    has_start_failed = view.get_health(instance).state is HealthState.START_FAILED
+    is_urgent |= (instance.has_data or has_start_failed) and _have_all_appliers_failed(view)
     if error and record.provisioning_failure_count >= MAX_PROVISIONING_FAILURES:
         yield Blocked(ProvisioningFailed(instance.name, host, record.provisioning_failure_count, error))
         is_urgent &= record.established_ack_count > 0
