@@ -78,6 +78,74 @@ and only the ack wait limits such a clone. With that rule, a relay that was mere
   each of the recipients' syncs delays only one window. With half the data and a baseline of 4.6 ms, a back-off after one very slow window gave 11.6 and 14.8, and the earlier laws 13.5.
   A second run of those had a baseline of 17 ms and a ratio of 1.9. Smaller syncs in the recipient are the next thing to try.
 
+## A second attempt at the ratio
+
+These runs used 8-core virtual machines and the code of 31f0cba. None justified a change to the law.
+
+### The MySQL benchmark seemed to hang
+
+`full-link --set engine=mysql write_rate=500` did not end within 110 s. Pacing, CPU admission and the relays' priority were suspected, but the resize had not begun:
+the preload had changed from random rows to the payments schema, and took 176 s for 800 MiB. The growth after it took 1.20 T, with a ratio of 2.39.
+The preload now uses `mysql_schema=random` by default, and a whole run takes 100 to 115 s in both releases.
+
+### A lower share of the link gains nothing
+
+`full-link --set write_rate=500` alternated three variants. The third has the same cap on a link that is eight times as wide, so no law could do better on the link.
+
+| Variant | p99 before, ms | Ratio | Time / T |
+|---|---|---|---|
+| As released | 2.9, 3.6, 6.3 | 1.29, 1.34, 1.02 | 1.14, 1.25, 1.23 |
+| A cruise of 80% | 3.2, 7.9, 3.6 | 1.23, 1.25, 1.45 | 1.30, 1.48, 1.28 |
+| No queue on the link | 3.0, 13.5, 6.6 | 1.14, 0.92, 1.06 | 1.07, 1.21, 1.08 |
+
+The high baselines flatter their ratios. On a second machine, the wide link gave 1.42 against 1.32 for the full one, and at 2,000 writes/s 2.30 against 2.24 for the cruise of 80%.
+So much of the ratio does not come from the link, and probably from the shared cores. That machine's later runs had baselines of 7 to 26 ms, with stolen CPU time,
+and its run with a cruise of 80% in which the noise began had a ratio of 10.5.
+
+`standing-queue` with `compression_ratio=3` had a p99 of 4 or 5 ms in each second of the copy, against 3.7 before, and 29, 9 and 9 ms in the last three seconds.
+Its ratio of 2.38 comes from the three replicas that attach, which the link controller does not pace.
+
+### Why the latency controller misses a saturated disk
+
+All instances shared a disk of 150 MiB/s, with `full-link --set write_rate=200 compression_ratio=3`. Each cell is one run, with a baseline of 3.9 to 4.8 ms.
+
+| Variant | Ratio, T = 20 s | Ratio, T = 80 s | Seconds with a p99 above 30 ms, T = 80 s |
+|---|---|---|---|
+| As released | 14.3, 14.2 | 17.9 | 44 of 46 |
+| Congestion recurs within 10 polls, instead of 3 | 18.1 | | |
+| That, and a back-off after each slow window | 14.2 | | |
+| Windows of 250 ms | 14.1 | | |
+| The signal includes the primary's fsync | 15.0 | 11.2 | 37 of 62 |
+| That, 10 polls, and a back-off after each slow window | 13.2 | 10.0 | 18 of 57 |
+| As released, with a cap at which the recipients use 70% of the disk | 1.29 | | |
+
+There are two causes, and the earlier guess about the size of the syncs is not needed.
+
+1. **The ack wait misses most stalls.** It starts after the primary's fsync, which waits for the disk first. Most windows were normal while every second had a
+   p99 of about 45 ms. With the fsync in the signal (a change in the simulator only), consecutive windows were slow in each overload.
+2. **The law does not settle.** With that signal it overloaded the disk about every 2 s, and each overload lasted 0.4 to 0.9 s. Probably the disk's burst allowance and the members' buffers
+   delay the signal, so that the law takes a rate above the capacity for harmless, and the congestion for noise.
+
+The last variant with the fsync converges slowly, and is the one to continue. It needs a commit time from MySQL every 100 ms. In the models, 10 polls alone cut the share under
+unrelated spikes to 3 or 4%. With a back-off after each slow window those cases pass, but one seed of the noise test falls to 23%.
+
+## Review of the removed proxy rule
+
+`test_queue_behind_a_proxy_is_found` went with its rule. **No documented deployment loses protection, so it needs no replacement.** The deployment guide connects agents directly,
+and the lease already assumed no TCP proxy between hosts in 0.3.0. `peer_host_map` is for NAT, which keeps TCP's acknowledgements end to end. HAProxy carries only clients,
+and the catch-up proxy carries no clone.
+
+An undocumented deployment with a tunnel or a sidecar proxy does lose protection, so the changelog says so. `--laws ack-wait-only` removes the link controller, and stands in
+for that case. No run used a real proxy. At 500 writes/s:
+
+| Cap / link | Ratio without the link controller | Worst second's p99, ms | Ratio with it |
+|---|---|---|---|
+| 0.85 | 1.12, on a baseline of 5.4 ms | 22 | |
+| 1 | 4.48, 2.43, 3.24 | 80, 29, 38 | 1.24, 1.31, 1.30 |
+| 5 | **184** | 825 | 1.31 |
+
+The worst second was the first of each growth, and no write failed. `test_transfers_never_learn_their_own_queue_as_the_baseline` covers the protection that remains.
+
 ## What failed
 
 1. **The sender's own sleep looked like a delay.** It reads no acknowledgement for up to 1 ms, and the margin had become 0.5 ms. Every real clone ran at 3.7 MB/s, while all models passed.
