@@ -11,6 +11,13 @@ user-space tunnel, with a link equal to the cap. [Performance](../docs/performan
 | Growth, 2 cores, the pacing of 0.3.0 | 6 | 2 GiB | 208 | 12 | 144 | 46% | 25 | 0.87 |
 | Growth, 4 cores, one control law | 10 | 2 GiB | 209 | 10 | 103 | 67% | 32 | 0.69 |
 | Regrowth, the same | 10 | 2 GiB | 232 | 8 | 54 | 58% | 32 | 0.41 |
+| Growth, with the link controller below | 7 | 256 MiB | 333 | 7 | 143 | 77% | 6 | 0.47 |
+| Regrowth, the same | 7 | 256 MiB | 370 | 8 | 73 | 70% | 6 | 0.24 |
+| Growth, the donor's disk at 14 MiB/s | 7 | 256 MiB | 372 | 7 | 191 | 64% | 4 | 0.54 |
+| Growth of random rows, which still shrink to 0.81 | 7 | 256 MiB | 252 | 8 | 310 | 69% | 7 | 1.29 |
+
+The fourth row changed three things at once. The smaller pool saved about 0.09 T, the longer T 0.03, and the link controller about 0.08.
+The last row met its target only through the free space in its pages, so the final runs use encrypted tables, which miss it.
 
 I had expected the phases beside the copy to be the largest cost. The unused link was larger.
 
@@ -46,7 +53,26 @@ In a regrowth, the unchanged files were bound by the donor's read limit of 8 tim
 | Warm-up of 2 GiB | 20 to 26 more | [InnoDB reads one page at a time](buffer-pool-warm-up.md). That pool held nearly all the data, so the later runs have 256 MiB, about a tenth of it. |
 | Barriers | Under 0.3 | |
 
-## A fault in the benchmark
+## The start of the catch-up
+
+The last 5 s of a growth were often its worst, in release 0.3.0 too. The catch-up's window began to grow when its proxy was created, and was at
+its maximum after 1.2 s. MySQL needs longer to start its receiver, so six replicas each put 192 KiB on the primary's link at once. It now grows only after 32 KiB have passed.
+
+| Growth from 2 to 8 | Time / T | p99 before, ms | Ratio | Worst 5 s, ms | Control's worst 5 s, ms |
+|---|---|---|---|---|---|
+| Before | 0.46, 0.45, 0.49 | 99 (steal), 22, 26 | 0.89, 1.50, 1.38 | 193, 108, 120 | 254, 59, 28 |
+
+[Performance](../docs/performance.md#mysql-growth-on-separate-machines) has the runs after the change.
+
+## What remains
+
+The copy uses 55 to 86% of its link, and p99 still rises by about a third on quiet machines. A larger margin for jitter would trade one for the other.
+Encrypted data needs 85% of the link to meet 1.3 T at this size, and the orders schema as much for 0.5 T.
+
+## Faults in the benchmark
 
 It holds a clone at 16 KiB/s until the power is cut. A chain's timeouts are multiples of the copy time at the current cap, so a dead
 relay was not bypassed for minutes. The hold now ends as soon as an instance fails.
+
+A recipient that returns from a power loss reports the data that it has kept, without link bytes. One run counted that as sent, 1,134 MiB in 204 s
+on a link of 5 MiB/s. It is omitted from the figures; its checksums were equal and no write failed.
