@@ -16,7 +16,7 @@ user-space tunnel, with a link equal to the cap. [Performance](../docs/performan
 | Growth, the donor's disk at 14 MiB/s | 7 | 256 MiB | 372 | 7 | 191 | 64% | 4 | 0.54 |
 | Growth of random rows, which still shrink to 0.81 | 7 | 256 MiB | 252 | 8 | 310 | 69% | 7 | 1.29 |
 
-The fourth row changed three things at once. The smaller pool saved about 0.09 T, the longer T 0.03, and the link controller about 0.08.
+The fourth row changed three things at once. The smaller pool saved about 0.11 T, the longer T 0.05, and the link controller 0.06, judging by the phases.
 The last row met its target only through the free space in its pages, so the final runs use encrypted tables, which miss it.
 
 I had expected the phases beside the copy to be the largest cost. The unused link was larger.
@@ -66,8 +66,8 @@ its maximum after 1.2 s. MySQL needs longer to start its receiver, so six replic
 
 ## What remains
 
-The copy uses 55 to 86% of its link, and p99 still rises by about a third on quiet machines. A larger margin for jitter would trade one for the other.
-Encrypted data needs 85% of the link to meet 1.3 T at this size, and the orders schema as much for 0.5 T.
+A growth uses 55 to 84% of its link, and p99 still rises by a fifth to a third on quiet machines. A larger margin for jitter would trade one for the other.
+Encrypted data needs 82% of the link to meet 1.3 T at this size, and the orders schema 86% for 0.5 T.
 
 ## Faults in the benchmark
 
