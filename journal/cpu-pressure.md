@@ -15,7 +15,8 @@ These are single runs of 60 clusters on 10 agents, on one 8-core virtual machine
 | Relays at nice 10, with one control law | 0.66 | 2.72 | 1.31 | 3.0; 8.1 |
 | Relays from a fork server | 0.90 | 3.18 | 1.50 | 4.8; 8.8 |
 
-The machine was a third slower in the last run, as the agents' unchanged work shows, so only its relays' share is comparable: they used 0.90 cores instead of 1.17.
+In the last run only the relays' share is comparable: they used 0.90 cores instead of 1.17. I blamed the machine for the agents' rise, but log volumes had
+arrived meanwhile, with an unaligned timer and eight `stat` calls a second for each instance. An idle agent was back at 0.9 of release 0.3.0 until that was fixed.
 The changes within a row were not measured separately.
 
 - **Polls.** An agent's polls with one interval now run in one batch, and a busy replica is polled twice a second instead of four times. The

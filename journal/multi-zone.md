@@ -258,9 +258,42 @@ The load and the fault schedule were those of the final runs, on a new fleet of 
 Three MySQL rebuilds of 86 MB took 368 to 382 s each, and account for the last 236 s. In one sample their rate limit was about 0.5 MB/s and their rate 0.28 MB/s,
 against a cap of 10 MiB/s. All three donors were on one host, which was 96% busy in an earlier sample. Back-offs from that host's latency are the likely cause, but no trace was taken.
 
+## 400 clusters at e863cba
+
+[Performance](../docs/performance.md#fleets) has the figures. Three things differ from the abandoned runs, so none is shown to be the cause alone:
+database hosts have 3 cores instead of 2, the MySQL clusters are placed first so that no host gets more than two of their servers, and
+[resizes use less CPU time](cpu-pressure.md). The 40 hosts used 1.27 cores each before the resize and 1.42 during it, of which the agent had 0.22 and 0.28.
+Each controller used 0.3 to 0.46 cores.
+
+A rehearsal with 92 clusters on 9 hosts and a budget of 6 took 1.48 times its bound without faults, before the fork server, and 236 s (2.53 times) with them.
+
+| Seconds | Fault |
+|---|---|
+| 20 to 80 | Zone C is partitioned from A and B. Clients reach both sides. |
+| 100 to 120 | Zone B loses power. |
+| 140 to 146 | It loses power again. |
+
+Unlike in earlier runs, no controller was killed apart from its zone and no host was destroyed. The second run reused the fleet of the first.
+
+| | Without faults | With faults |
+|---|---|---|
+| Clones; their median, mean and longest duration, s | 246; 12.0, 12.5, 26 | 342; 12.5, 15.1, 99 |
+| Budget in use | 95% | 95% |
+| Promotions; resumptions; tails cut | 0 | 302; 54; 103 |
+| Errant instances; other replacements; failed clones | 0 | 53; 12; 32 |
+| `blocked` events | 0 | 69 |
+| Blocked with `failover_unsafe` in the partition; in the first power loss | | 15; 27 |
+| Status request: median and longest, s | 0.34, 0.85 | 0.41, 3.15 |
+
+The budget was full in both, so the excess is in the clones. Without faults each takes 2 s longer than its 10 s at the cap. With faults there were 96 more:
+mostly rebuilds of errant instances, and retries. In the rehearsal those came from the partition, where a replica can receive its primary's unacknowledged tail. Only a primary's tail is cut.
+
+At the end the 2,448 listed instances had 2,448 processes, and no log had a traceback. One relay still ran 80 s after the last clone. Its role was not
+examined; a source whose recipients have vanished waits for 30 minutes.
+
 ## Open
 
-- **Pacing can hold a rebuild near its minimum rate for minutes** on a busy host, as in the run at 32e0300.
+- A replica that holds an unacknowledged tail costs a clone. Cutting it, as a primary's, would remove over half of the clones that the faults added.
 - **A corrupted relay log cost a clone** ([since repaired in place](damaged-relay-log.md)). After the two power losses, one MySQL replica's applier failed with "corrupted data in log event". Its syncs were
   relaxed and restored about 65 times in a minute, and `mysqld` exited twice. The agent refused to discard the relay log, although the primary held all of it,
   and the replica was rebuilt after `replace_after`. Its error log was deleted with it, so the cause of the corruption is not confirmed.
