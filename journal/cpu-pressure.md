@@ -62,8 +62,18 @@ Releasing a clone's fleet and zone claims at the end of its copy, before its rec
 A third of an idle agent's time is its status polls, half of that in the kernel's send. The event loop has a sixth, and leases a tenth. The rest is flat.
 Halving it again needs rarer polls of idle replicas, which would delay the detection of a lost primary. That was not done.
 
+## Results at 400 clusters
+
+[Performance](../docs/performance.md#fleets) has the runs. Release 0.3.0 grew all 400 clusters in 1.33 times the bound (`--grow-all --other-rate 500`), while the hot
+cluster's p99 rose from 7.5 to 17.9 ms, with a worst 5 s p99 of 149 ms and a stall of 137 ms. That case was not repeated.
+
+Before the fork server, one run with the control plane's faults took 1.30 times its bound, with a median clone of 11.4 s, 2.46 cores of relays, a hot p99 ratio of 1.11
+and a longest request of 2.5 s. With it and without those faults, the median is 11.0 s and the relays use 1.8 cores. The mean stayed above 12 s:
+the remaining excess is in a minority of clones that take up to 22 s. Pacing on hosts with a busy cluster is the likely cause, but they were not traced.
+
 ## Wrong turns
 
 - A shell with `PYTHONDONTWRITEBYTECODE` and no cached bytecode makes each process compile ackctl. Benchmarks must run without it.
-- The first run with three quarters of the cores busy hit its timeout of 640 s during the final check, so it has no latencies.
+- Two runs with three quarters of the cores busy hit their limits of 640 and 880 s during the final check, so they have no latencies. A resize of over 400 s
+  leaves about 14 million writes to check, and I underestimated that twice.
 - A status request that reaches a paused controller's peer waits 2 s for it. A shorter timeout would show a busy controller's clusters as unobserved, so it stays.
