@@ -71,6 +71,10 @@ Before the fork server, one run with the control plane's faults took 1.30 times 
 and a longest request of 2.5 s. With it and without those faults, the median is 11.0 s and the relays use 1.8 cores. The mean stayed above 12 s:
 the remaining excess is in a minority of clones that take up to 22 s. Pacing on hosts with a busy cluster is the likely cause, but they were not traced.
 
+With three quarters of the cores busy, the one checked run (150 clusters) protected most clusters, but the hot one had a p99 ratio of 12. Its median rose
+only from 8.0 to 10.6 ms, its longest stall was 27 ms, and its p99 at the new size was 27 ms. So a backlog built up for part of the resize. The primary is one thread that
+needs most of a core, and its own growth or the first seconds of the resize may have taken it below the offered rate. No trace was taken, so this is open.
+
 ## Wrong turns
 
 - A shell with `PYTHONDONTWRITEBYTECODE` and no cached bytecode makes each process compile ackctl. Benchmarks must run without it.
