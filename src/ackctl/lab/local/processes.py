@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 
+from ackctl.engines.process_exit import has_process_exited
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.files import write_private_file
 
@@ -49,15 +50,11 @@ def find_spawned_process(pid_path: Path) -> psutil.Process | None:
 
 
 def is_process_alive(process: psutil.Process) -> bool:
-    try:
-        if not process.is_running():
-            return False
-        # The main thread becomes a zombie while other threads still hold the sockets and file locks.
-        if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
-            return True
-        os.waitpid(process.pid, os.WNOHANG)
-    except (psutil.NoSuchProcess, ChildProcessError, ProcessLookupError):
-        pass
+    if not has_process_exited(process):
+        return True
+    with contextlib.suppress(ChildProcessError):
+        if process.is_running():
+            os.waitpid(process.pid, os.WNOHANG)
     return False
 
 

@@ -27,6 +27,7 @@ from ackctl.engines.mysql.encryption.keyring import get_linked_program, prepare_
 from ackctl.engines.mysql.redaction import redact_applier_error
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
+from ackctl.engines.process_exit import has_process_exited
 from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.protocol.instance.activity import ActivitySample
 
@@ -220,12 +221,7 @@ class ServerProcess:
                 candidate = psutil.Process(int((self._directory / PID_FILE_NAME).read_text()))
                 if self._option_file_argument in candidate.cmdline():
                     self._process = candidate
-            # The main thread becomes a zombie while the other threads still hold the files and the port.
-            if (
-                (process := self._process)
-                and process.is_running()
-                and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
-            ):
+            if (process := self._process) and not has_process_exited(process):
                 return process
         self._process = find_server_process(self._context.data_directory) if self._imported_server else None
         return self._process
