@@ -54,3 +54,16 @@ are computed from the code.
 The delay now decays only when a report arrives, which gives 1.25 s. As a result, a replica stays late for one more
 report after an outage. `tests/agent/test_lease_exchange.py` failed before the change, with reports 1.499 s apart.
 The scenario is unchanged.
+
+## A delta sent too much, and a recipient did not start
+
+`test_only_what_the_bases_lack_is_sent_and_their_loss_costs_no_clone` failed once on MySQL. I suspected the read-ahead, which was new. It was not the cause.
+With 32 or 48 copies of the test on 32 cores, it had three:
+
+| Failure | Runs | Cause | Fix |
+|---|---|---|---|
+| 8.7 MB on the link, for a limit of 8 MiB | 6 of 96 | A clone sends the redo after the last checkpoint, which held 0, 2 or 4 MiB of the test's random rows. | The test waits for a checkpoint, and its limit fell to 5 MiB. Waiting alone hung in 10 or more of 128 runs, because an idle InnoDB kept a few dirty pages. |
+| 14 and 25 MB | 2 of 96 | A relay at its low priority answered over 1 s after the other, and so got whole blocks, as designed. A trace showed that delay in 8 of 192 runs. | The timeout is a relay setting, which this test raises. `test_clone_codec.py` tests its expiry. |
+| `mysqld is not running` after the clone | 1 of 96 | **A product fault.** While its parent reaps it, a process is *dead* instead of a zombie, and that counted as running. `start` then did nothing. | `has_process_exited` serves the driver and the lab. Directly after an exit, 13 of 12,000 reads of the status returned *dead*. |
+
+All 192 runs passed afterwards, with 48 at a time.

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from ackctl.agent.settings import AgentSettings
-from ackctl.agent.transfer.relay.messages import RelayLimits, RelaySettings
+from ackctl.agent.transfer.relay.messages import ANSWER_TIMEOUT, RelayLimits, RelaySettings
 from ackctl.agent.transfer.relay_process import (
     MEMBER_DIRECTORY_NAME,
     SOURCE_DIRECTORY_PREFIX,
@@ -41,7 +41,10 @@ def _start_relay(engine: Engine, name: str, settings: RelaySettings) -> RelayPro
 
 @contextlib.asynccontextmanager
 async def clone_through_chain(
-    donor: Engine, bases: Mapping[Engine, Sequence[Path]], max_rate: int
+    donor: Engine,
+    bases: Mapping[Engine, Sequence[Path]],
+    max_rate: int,
+    answer_timeout: float = ANSWER_TIMEOUT,
 ) -> AsyncIterator[RelayChain]:
     """Start a clone on each key of `bases`, in that order along the chain."""
     names = tuple(recipient.context.instance for recipient in bases)
@@ -52,6 +55,7 @@ async def clone_through_chain(
         endpoint=donor.get_clone_endpoint(),
         limits=RelayLimits(version=(0, 0), max_rate=max_rate, stall_timeout=60.0, members=names),
         data_size=(await donor.read_status()).data_size,
+        answer_timeout=answer_timeout,
     )
     async with contextlib.AsyncExitStack() as stack:
         chain = RelayChain(_start_relay(donor, SOURCE_DIRECTORY_PREFIX + names[0], settings), [])

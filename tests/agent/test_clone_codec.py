@@ -16,8 +16,8 @@ from ackctl.agent.transfer.relay import codec, encoder
 from ackctl.agent.transfer.relay.basis import BasisReader
 from ackctl.agent.transfer.relay.codec import FRAME_LENGTH_SIZE, PAGE_SIZE, BasisBlock, Extent, ExtentFinder
 from ackctl.agent.transfer.relay.decoder import FrameDecoder
-from ackctl.agent.transfer.relay.messages import MemberReport
-from ackctl.agent.transfer.relay.offers import ANSWER_TIMEOUT, OfferTracker
+from ackctl.agent.transfer.relay.messages import ANSWER_TIMEOUT, MemberReport
+from ackctl.agent.transfer.relay.offers import OfferTracker
 from ackctl.engines.clone_stream import CloneStreamError
 from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
 from ackctl.engines.mysql.connection.wire import encode_packet
@@ -35,7 +35,7 @@ class Link:
     def __init__(self, bases, max_rate=10**8, disturb=lambda: None, endpoint=ENDPOINT):
         self.size = 0
         self._endpoint = endpoint
-        self.offers = OfferTracker()
+        self.offers = OfferTracker(ANSWER_TIMEOUT)
         self._max_rate, self._disturb = max_rate, disturb
         self._reports = {name: MemberReport(has_basis=bool(paths)) for name, paths in bases.items()}
         self._blocks = {name: [] for name in bases}
@@ -280,7 +280,7 @@ def test_extents_are_found_in_blocks_of_one_byte():
 
 
 async def test_late_member_suspends_offers_until_it_has_caught_up():
-    offers, reports = OfferTracker(), dict.fromkeys("ab", MemberReport(has_basis=True))
+    offers, reports = OfferTracker(ANSWER_TIMEOUT), dict.fromkeys("ab", MemberReport(has_basis=True))
     first, second = offers.add_offer(0), offers.add_offer(1)
     offers.add_answers(MemberReport(member="a", answers={0: frozenset({1})}), now=0)
     offers.resolve_offers(reports, 100, ANSWER_TIMEOUT / 2)

@@ -7,9 +7,24 @@ from msgspec.structs import replace
 
 from ackctl.agent.transfer.relay.messages import RelayUpdate
 from benchmarks.relay.relay_chain import clone_through_chain
-from tests.support.engine_cluster import UNLIMITED_RATE, wait_until
+from tests.support.engine_cluster import TIMEOUT, UNLIMITED_RATE, wait_until
 
 MIB = 1024**2
+
+
+async def wait_for_checkpoint(donor):
+    """A clone also sends the redo after the last checkpoint, which no basis has."""
+
+    async def read_lsn(name):
+        query = "SELECT VARIABLE_VALUE FROM performance_schema.global_status WHERE VARIABLE_NAME = %s"
+        return int(await donor.execute_as_root(query, f"Innodb_redo_log_{name}_lsn"))
+
+    current_lsn = await read_lsn("current")
+    # The checkpoint stays 2 MiB behind the oldest dirty page.
+    await donor.execute_as_root(
+        "SET GLOBAL innodb_max_dirty_pages_pct_lwm = 0, innodb_max_dirty_pages_pct = 0"
+    )
+    await wait_until(lambda: read_lsn("checkpoint"), lambda lsn: lsn >= current_lsn)
 
 
 async def start_donor(cluster):
@@ -21,6 +36,7 @@ async def start_donor(cluster):
             for _ in range(16):
                 await session.execute("INSERT INTO app.blobs (value) VALUES (%s)", os.urandom(2 * MIB))
             await session.execute_batch("FLUSH TABLES app.blobs FOR EXPORT; UNLOCK TABLES")
+        await wait_for_checkpoint(donor)
     return donor
 
 
@@ -56,9 +72,10 @@ async def test_only_what_the_bases_lack_is_sent_and_their_loss_costs_no_clone(cl
     first, second, third = [await cluster.start_recipient() for _ in range(3)]
 
     bases = {first.engine: [partial, corrupt], second.engine: [tmp_path / "missing", corrupt]}
-    async with clone_through_chain(donor.engine, bases, UNLIMITED_RATE) as chain:
+    # By default, a relay that waits 1 s for a CPU gets every page.
+    async with clone_through_chain(donor.engine, bases, UNLIMITED_RATE, answer_timeout=TIMEOUT) as chain:
         link_bytes = await finish_clones(donor, [first, second], chain)
-    assert 4 * MIB < link_bytes < 8 * MIB
+    assert 4 * MIB < link_bytes < 5 * MIB
 
     async with clone_through_chain(donor.engine, {third.engine: [corrupt]}, MIB // 4) as chain:
         await third.wait_for_clone(lambda status: status.copied_bytes)

@@ -19,6 +19,7 @@ RESULT_FILE = "result.json"
 CONNECTION_ERRORS = (OSError, EOFError, msgspec.DecodeError)
 CONNECTION_TIMEOUT = 3.0
 """Seconds without an expected byte after which a connection is replaced. The stream resumes at its offset."""
+ANSWER_TIMEOUT = 1.0
 CLOSE_TIMEOUT = 2.0
 LENGTH_SIZE = 3
 OFFSET_SIZE = 8
@@ -59,6 +60,8 @@ class RelaySettings(Struct, frozen=True, kw_only=True):
     """Where a member's recipient reaches it."""
     basis_directories: tuple[str, ...] = ()
     """Absolute paths of old or partial data directories on a member's host, in order of preference."""
+    answer_timeout: float = ANSWER_TIMEOUT
+    """Seconds that an offer waits for the other members after its first answer."""
 
 
 class RelayUpdate(Struct, frozen=True):

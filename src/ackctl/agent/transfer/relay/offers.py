@@ -7,9 +7,6 @@ from dataclasses import dataclass, field
 
 from ackctl.agent.transfer.relay.messages import MemberReport
 
-ANSWER_TIMEOUT = 1.0
-"""Seconds that an offer waits for the other members after its first answer."""
-
 
 @dataclass
 class PendingOffer:
@@ -21,8 +18,9 @@ class PendingOffer:
 class OfferTracker:
     """A member that is late lacks every page until it has caught up. The chain then sees its backlog."""
 
-    def __init__(self) -> None:
+    def __init__(self, answer_timeout: float) -> None:
         self.is_delta_possible = False
+        self._answer_timeout = answer_timeout
         self._offers: dict[int, PendingOffer] = {}
         self._resume_offset = 0
         """No offer is made until every member has consumed the link's stream up to here."""
@@ -36,7 +34,7 @@ class OfferTracker:
         for block_offset, pages in report.answers.items():
             if offer := self._offers.get(block_offset):
                 offer.answers[report.member] = pages
-                offer.expires_at = min(offer.expires_at, now + ANSWER_TIMEOUT)
+                offer.expires_at = min(offer.expires_at, now + self._answer_timeout)
 
     def resolve_offers(self, reports: Mapping[str, MemberReport], end_offset: int, now: float) -> None:
         """`reports` has the last report of every member, and `end_offset` is the end of the link's stream."""

@@ -58,7 +58,7 @@ class SourceRelay:
         self._has_chain_changed = asyncio.Event()
         self._buffer = StreamBuffer()
         self._share = self._member_share = 1.0
-        self._offers = OfferTracker()
+        self._offers = OfferTracker(settings.answer_timeout)
         self._encoder = StreamEncoder(self, self._offers, settings.endpoint.parse_stream())
         self._stream_format: StreamFormat | None = None
         self._max_end_offset = self._sent_offset = 0
