@@ -67,3 +67,13 @@ With 32 or 48 copies of the test on 32 cores, it had three:
 | `mysqld is not running` after the clone | 1 of 96 | **A product fault.** While its parent reaps it, a process is *dead* instead of a zombie, and that counted as running. `start` then did nothing. | `has_process_exited` serves the driver and the lab. Directly after an exit, 13 of 12,000 reads of the status returned *dead*. |
 
 All 192 runs passed afterwards, with 48 at a time.
+
+## The agent's query crashed an acker
+
+In the independent campaign (MySQL seed 9201001), `mysqld` 8.4.2 got SIGSEGV in the backlog tuner's join of `threads` and `replication_applier_status_by_worker`, while the lab stopped
+the applier. No write was lost. In MySQL's source, a scan of that table takes a worker's lock and checks that it runs. A lookup in the `THREAD_ID` index does neither before it reads the worker's session.
+`EXPLAIN` showed that lookup in two of our queries.
+
+On a stock server the join crashed 3 times in 396 restarts of the applier, and five other forms of the query never did in 2,660. On a second machine it crashed once in 2,497, and never in 2,450 with `IGNORE INDEX`.
+Those counts alone prove little, so the fix rests on the source. Rewriting the two queries would leave the choice to the optimizer. All queries now take the table's name from one constant
+with that hint, and a test checks the plans and that no other module names the table. I do not know whether this also caused the [crash loop](history-checker.md#while-faults-could-still-be-fixed) after three power losses.

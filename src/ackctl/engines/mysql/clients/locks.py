@@ -5,8 +5,9 @@ from typing import NamedTuple
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 
-_WORKER_IDS = "SELECT thread_id FROM performance_schema.replication_applier_status_by_worker"
+_WORKER_IDS = f"SELECT thread_id FROM {WORKER_TABLE}"
 _CLIENT_THREADS = f"""(
     SELECT DISTINCT thread_id, processlist_id, processlist_user FROM performance_schema.threads
     WHERE connection_type IS NOT NULL AND processlist_user != '{ADMIN_USER}') AS clients"""

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica.applier import read_cpu_ticks
 
 STALL_TIMEOUT = 2.0
@@ -28,7 +29,7 @@ _PROGRESS_QUERIES = f"""
             processlist_state LIKE 'Waiting for preceding transaction%' AS is_queued
         FROM performance_schema.threads
         WHERE name LIKE 'thread/innodb/ddl%' OR name LIKE 'thread/innodb/parallel_read%' OR thread_id IN (
-            SELECT thread_id FROM performance_schema.replication_applier_status_by_worker
+            SELECT thread_id FROM {WORKER_TABLE}
             WHERE applying_transaction != '')
 """
 

@@ -8,13 +8,13 @@ from pathlib import Path
 from ackctl.engines.interface import get_wall_time
 from ackctl.engines.mysql.clients.locks import list_applier_blockers
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.redaction import format_statement
 from ackctl.protocol.instance.activity import ActivitySample
 
 LONG_TRANSACTION_DURATION = 1.0
 """Seconds after which a transaction's statement, lock waits and CPU time are read."""
 
-_WORKERS = "performance_schema.replication_applier_status_by_worker"
 _TIMES_QUERY = f"""
     SELECT workers.*,
         UNIX_TIMESTAMP(last_processed_transaction_immediate_commit_timestamp) AS dispatched_commit,
@@ -27,7 +27,7 @@ _TIMES_QUERY = f"""
     LEFT JOIN performance_schema.replication_applier_status_by_coordinator USING (channel_name), (
         SELECT MIN(UNIX_TIMESTAMP(applying_transaction_immediate_commit_timestamp)) AS applying_commit,
             MIN(UNIX_TIMESTAMP(applying_transaction_start_apply_timestamp)) AS applying_since
-        FROM {_WORKERS} WHERE applying_transaction != ''
+        FROM {WORKER_TABLE} WHERE applying_transaction != ''
     ) AS workers
 """
 """A column that ends in `_commit` is a commit time by the source's clock. A missing time is 0 or NULL."""
@@ -35,7 +35,7 @@ _TIMES_QUERY = f"""
 _THREADS_QUERY = f"""
     SELECT thread_os_id AS os_id, processlist_state AS state, processlist_info AS statement,
         applying_transaction AS gtid
-    FROM {_WORKERS} JOIN performance_schema.threads USING (thread_id) WHERE applying_transaction != ''
+    FROM {WORKER_TABLE} JOIN performance_schema.threads USING (thread_id) WHERE applying_transaction != ''
     ORDER BY applying_transaction_immediate_commit_timestamp;
     SELECT thread_os_id AS os_id FROM performance_schema.threads
     WHERE name LIKE 'thread/innodb/ddl%' OR name LIKE 'thread/innodb/parallel_read%'

@@ -3,11 +3,12 @@
 import re
 
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.redaction import format_statement, redact_applier_error
 
-_QUERY = """
+_QUERY = f"""
     SELECT applying_transaction AS gtid, last_error_number AS code, last_error_message AS message
-    FROM performance_schema.replication_applier_status_by_worker
+    FROM {WORKER_TABLE}
     WHERE last_error_number = %s AND applying_transaction != '' ORDER BY last_error_timestamp LIMIT 1
 """
 _WORKER_PREFIX_PATTERN = re.compile(r"\AWorker \d+ failed executing transaction [^;]*; ")

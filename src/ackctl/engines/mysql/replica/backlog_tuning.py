@@ -15,6 +15,7 @@ import psutil
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.configuration.files import get_user_options
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.protocol.node.engine_status import EngineStatus
 
 MIN_BACKLOG_COUNT = 1000
@@ -23,8 +24,7 @@ HOLD_DURATION = 60.0
 """Seconds after the last backlog, so that an applier near its limit keeps the settings."""
 
 _WORKERS_QUERY = (
-    "SELECT thread_os_id AS os_id FROM performance_schema.threads "
-    "JOIN performance_schema.replication_applier_status_by_worker USING (thread_id)"
+    f"SELECT thread_os_id AS os_id FROM performance_schema.threads JOIN {WORKER_TABLE} USING (thread_id)"
 )
 
 

@@ -2,6 +2,7 @@
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.server.manual_changes import ChangeTracker
 
 FILTER_SETTING = "replication_filter"
@@ -16,10 +17,10 @@ _RULES = (
     "Replicate_Wild_Ignore_Table",
     "Replicate_Rewrite_DB",
 )
-_HAS_FILTERED_QUERY = """
+_HAS_FILTERED_QUERY = f"""
     SELECT MAX(counter > 0 OR (INSTR(filter_name, '_DO_') AND active_since <= (
         SELECT MAX(last_applied_transaction_end_apply_timestamp)
-        FROM performance_schema.replication_applier_status_by_worker)))
+        FROM {WORKER_TABLE})))
     FROM performance_schema.replication_applier_filters WHERE filter_rule != ''
 """
 """The counter is that of a rule's matches, and a DO rule skips what it does not match."""

@@ -12,6 +12,7 @@ from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -316,9 +317,7 @@ async def _permit_statement_events(session: Session, context: InstanceContext, c
 
 
 async def _has_refused_statement(session: Session, channel: Row) -> bool:
-    workers = await session.execute(
-        "SELECT last_error_message AS error FROM performance_schema.replication_applier_status_by_worker"
-    )
+    workers = await session.execute(f"SELECT last_error_message AS error FROM {WORKER_TABLE}")
     errors = " ".join([channel["Last_SQL_Error"], *(worker["error"] for worker in workers)])
     return re.search("row.format", errors, re.IGNORECASE) is not None
 

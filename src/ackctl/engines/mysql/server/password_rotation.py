@@ -14,6 +14,7 @@ from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
 from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.server.read_only import suspend_super_read_only
 from ackctl.protocol.node.engine_status import EngineWarning
@@ -32,8 +33,8 @@ _OUTDATED_ACCOUNT_QUERY = f"""
         WHERE ({IS_OWN_USER} OR ({_MAY_BE_OWN_ROOT})) AND authentication_string != ''
         AND NOT user_attributes ->> '$.metadata.ackctl_secrets' <=> %s
 """
-_LONG_TRANSACTION_QUERY = """
-    SELECT COUNT(*) FROM performance_schema.replication_applier_status_by_worker
+_LONG_TRANSACTION_QUERY = f"""
+    SELECT COUNT(*) FROM {WORKER_TABLE}
         WHERE applying_transaction != ''
         AND applying_transaction_start_apply_timestamp < NOW(6) - INTERVAL 1 SECOND
 """
