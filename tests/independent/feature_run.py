@@ -21,7 +21,8 @@ from tests.independent.production_load import ProductionLoad
 
 CLONE_SETTINGS = {
     "sim": 'max_clone_rate = "2700KiB/s"\nsim.data_size = "24MiB"\nsim.sync_before_ack = false\n',
-    "mysql": 'max_clone_rate = "8MiB/s"\n',
+    # The lab sets this capacity only at its start. A later `apply` without it gives each server 2 GB of redo.
+    "mysql": 'max_clone_rate = "8MiB/s"\nmysql.options.innodb_redo_log_capacity = "32M"\n',
 }
 ENCRYPTION_SETTING = "mysql.encryption = true\n"
 LOG_OPTIONS = {"log_bin": "binlog", "relay_log": "relay", "innodb_log_group_home_dir": ""}

@@ -139,14 +139,8 @@ def rejoin_deposed_primary(run: FeatureRun) -> None:
 
 
 def is_omitting_fsyncs(run: FeatureRun, name: str) -> bool:
-    """The simulator does not report it, so there the event log decides."""
     if run.experiment.engine == "sim":
-        kinds = [
-            event["kind"]
-            for event in run.fleet.get_events()
-            if event["kind"] in ("relax_syncs", "mark_durable") and event["message"].startswith(f"{name} ")
-        ]
-        return kinds[-1:] == ["relax_syncs"]
+        return run.fleet.is_simulator_omitting_fsyncs(run.get_instance_directory(name))
     try:
         ((sync_interval, is_acking),) = run.query_as_root(
             name, "SELECT @@sync_binlog, @@rpl_semi_sync_replica_enabled"
@@ -177,8 +171,10 @@ def lose_power_during_catch_up(run: FeatureRun) -> None:
         while time.time() < deadline:
             is_omitting_fsyncs(run, name)
             time.sleep(0.05)
+    if fault == "power_loss":
+        run.fleet.suspend(run.list_instances()[name]["host"])  # The agent must not flush after the sample.
     is_unsynced = is_omitting_fsyncs(run, name)
-    run.count(f"catch-up: {fault}")
+    run.count(f"catch-up: {fault}, {'unsynced' if is_unsynced else 'synced'}")
     run.inject(*(("power_loss", primary) if fault == "primary" else (fault, name)))
     limit.heal()
     run.inject_random_faults(name, allows_power_loss=False)

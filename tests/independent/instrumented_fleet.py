@@ -3,11 +3,14 @@
 The lab causes the faults. Its load generator, evidence files and checker are not used.
 """
 
+from pathlib import Path
+
 import msgspec
 
 from ackctl.lab.faults import ActiveFault, AnyFault, FaultInjector
 from ackctl.lab.faults.targets import NoTargetError
 from ackctl.lab.fleet import FleetOptions, LocalFleet
+from ackctl.sim.faults import call_admin
 from tests.independent.fleet import HOST_COUNT, Fleet
 
 __all__ = ["InstrumentedFleet", "NoTargetError"]
@@ -24,6 +27,12 @@ class InstrumentedFleet(Fleet):
         """`kind` and `options` are those of docs/development/lab.md. The fault lasts until `heal`."""
         document = {"kind": kind, "target": names, **options}
         return self.injector.inject(msgspec.convert(document, AnyFault))
+
+    def is_simulator_omitting_fsyncs(self, instance_directory: Path) -> bool:
+        try:
+            return call_admin(instance_directory / "run", "read_status")["is_relaxed"]
+        except OSError:
+            return False
 
     def heal(self) -> None:
         super().heal()
