@@ -55,6 +55,17 @@ def test_random_schedules_with_restores(monkeypatch):
     assert set(+outcomes) == {"refused for a missing host", "without a primary", "with a primary"}
 
 
+@pytest.mark.parametrize("seed", [410000259, 410071579, 410102782, 410128754])
+def test_ack_count_may_rise_without_an_older_replica_that_was_unreachable_at_a_restore(seed):
+    trace, is_passed = campaign.replay_seed(seed, favors_restores=True)
+    assert is_passed, "\n".join(trace)
+
+
+def test_no_write_succeeds_behind_the_closed_gate_after_a_switchover_is_rolled_back():
+    trace, is_passed = campaign.replay_seed(400146170)
+    assert is_passed, "\n".join(trace)
+
+
 def test_failover_may_block_if_a_resumed_primary_loses_writes_that_had_no_acks():
     result = campaign.run_random_campaign(range(420029097, 420029098), job_count=1)
     assert not result.failures

@@ -235,7 +235,8 @@ def set_skips_fsync(node: Node, skips_fsync: bool) -> None:
 
 
 def apply_primary_role(world: World, node: Node, role: PrimaryRole) -> None:
-    if role.write_mode is not WriteMode.WRITABLE:
+    # A prepared demotion's waiting writes have ended or timed out before the next role, also a writable one.
+    if role.write_mode is not WriteMode.WRITABLE or not node.is_gate_open:
         database.close_gate(node)
     if role.write_mode is WriteMode.READ_ONLY:
         release_waiting_commits(node)

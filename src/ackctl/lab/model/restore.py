@@ -48,6 +48,7 @@ def restore_store(
         for name, node in world.nodes.items():
             node.conditions -= {AGENT_UNREACHABLE}
             node.conditions |= {AGENT_UNREACHABLE} if name in unreachable_names else set()
+            node.was_unreachable_at_restore |= name in unreachable_names
     # A restore takes longer than the millisecond that separates two epochs.
     world.now, world.has_faults = world.now + 0.01, True
     return True

@@ -198,7 +198,7 @@ def _check_ack_count(world: World, previous_record: ClusterRecord) -> None:
     failed_count = sum(
         instance.added_generation <= previous_record.completed_generation
         and instance.unhealthy_since is not None
-        and world.nodes[instance.name].has_had_fault
+        and ((node := world.nodes[instance.name]).has_had_fault or node.was_unreachable_at_restore)
         and instance.configuration.incarnation not in world.caught_up_incarnations
         and not (instance.is_removed or instance.replacement_cause)
         for instance in record.instances.values()

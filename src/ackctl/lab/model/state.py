@@ -159,6 +159,8 @@ class Node(Struct):
     undetected_loss: int = 0
     """The part of `lost` after which the agent still claimed a continuous log."""
     has_had_fault: bool = False
+    was_unreachable_at_restore: bool = False
+    """Unlike `has_had_fault`, it does not make a deposed primary count as a failed copy."""
     is_closed_by_isolation: bool = False
     """The primary was isolated when its agent closed the gate, which has not opened since."""
     forked_transactions: int = 0
