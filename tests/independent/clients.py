@@ -7,6 +7,7 @@ from redis.exceptions import ReadOnlyError, RedisError, ResponseError
 from tests.independent.history import GtidSet, Write, get_amounts, parse_gtid_set
 
 SESSION_ERRORS = (RedisError, asyncmy.errors.MySQLError, OSError, EOFError)
+ER_NEW_ABORTING_CONNECTION = 1184  # A drained replica answers the first statement with it, and runs none.
 ER_OPTION_PREVENTS_STATEMENT = 1290
 BATCH_SIZE = 2000
 ACCOUNT_COUNT = 200
@@ -140,7 +141,7 @@ class MysqlSession:
         try:
             await (self.send_transfer if write.account_versions else self.insert_row)(write)
         except asyncmy.errors.MySQLError as error:
-            if error.args[0] != ER_OPTION_PREVENTS_STATEMENT:
+            if error.args[0] not in (ER_OPTION_PREVENTS_STATEMENT, ER_NEW_ABORTING_CONNECTION):
                 raise
             write.outcome, write.error = "refused", str(error)
         else:
