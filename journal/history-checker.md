@@ -219,3 +219,40 @@ A build that skips the stored statements of a batch's other sessions passed the 
 | Kill at a random moment, on a limited link | With the limit alone no backlog is received, so no batch starts. With a stalled applier first, the worker still skipped applied transactions for over 4 s. |
 | Suspend the worker when stored statements are visible | It had already sent the other sessions' commits. |
 | Lock the stored statements with `FOR SHARE`, then kill | **Fails as it should** after a kill of the server, and only on the new insert-only table. Later updates had repaired `accounts`. After a kill of the worker alone it still passed. |
+
+### The check at b3d1d53
+
+No run lost a write or gave a wrong answer. [The lab's campaigns](lab-campaigns.md#campaigns-at-b3d1d53) and [the model's searches](model-checking.md#searches-at-b3d1d53) ran beside these.
+
+| Campaign | Seeds | Size of the runs that passed | Failed |
+|---|---|---|---|
+| Simulator | 9200000 to 9200023; after correction 6, 9200012 and 9200030 to 9200034 | 29 runs, 3,312,052 acknowledged writes, 1,106 faults | 9200012, by error 6 |
+| MySQL 8.4, first attempt | 9201000 to 9201017 | None | 7 by error 7. The other 11 were stopped on nearly full disks. |
+| MySQL 8.4, after correction 7 | The same | 15 runs, 2,186,573 writes, 635 faults | **9201001, by a crash of `mysqld`.** 9201016 by error 8, and 9201017 by error 9. |
+| Separate machines | 9205000 to 9205002 | 3 clusters, 17 growths, 387,300 writes, 25 power losses | 0 |
+
+Of the failed runs, only 9201016 reached the final check of its history.
+
+**What the power losses hit.** A process on each machine sampled its servers and the watched status every 50 ms, and died with them. By its last samples, 10 losses
+hit deltas (5 donors, 2 relays and 6 recipients), 6 hit batches (8 copies, all replaced), and 10 hit primaries. A run of batches can last under a second, so those losses
+were aimed: a machine stayed off for 30 s, and lost power again 0.2 to 0.4 s after its batches began.
+
+**A query of the agent crashed an acker.** The lab stopped and started the applier while the backlog tuner joined `threads` with `replication_applier_status_by_worker`,
+and `mysqld` 8.4.2 got SIGSEGV in that statement. Without ackctl, a loop of each query beside a loop of `STOP` and `START REPLICA SQL_THREAD` gave:
+
+| Query | Crashes in the query | Restarts of the applier |
+|---|---|---|
+| `threads JOIN ..._by_worker USING (thread_id)` | **3** | 396 |
+| A scan of `..._by_worker`; that table `STRAIGHT_JOIN threads`; `threads` with it in an `IN` subquery | 0 | 746; 554; 360 |
+| `threads JOIN ..._by_coordinator`; `threads` by name | 0 | 715; 285 |
+
+`EXPLAIN` shows that the first uses the worker table's `THREAD_ID` index, as does the query for an applier's blockers. That lookup is the probable cause.
+One more server aborted in its stopping coordinator, and five ran out of memory at 4 to 7 GB. I examined neither.
+
+The errors of the checks continue the list above.
+
+6. The simulator's fsync mode came from the event log, which shows only a confirmed flush. The store's write-ahead log showed a flush ordered about 45 ms before the
+   power loss, so keeping the copy was right. The check now suspends the agent and asks the engine. It passed 24 such losses, and an agent that ignores its marker failed 6 of 6 runs.
+7. After the `store` scenario, the applied fleet file lacked the lab's small options. Each new or restarted server took the default 2 GB of redo, which filled the disks.
+8. A drained replica sends error 1184 in answer to the first statement, and the client recorded an unknown outcome. With those 495 writes as refused, the saved history has no violation.
+9. A restarted replica lost power during its catch-up without fsyncs, and the restart halted as documented. The scenario now repeats `restart` in that case. No run has taken that branch yet.

@@ -207,3 +207,11 @@ A wheel, a `git+file` URL and `make demo` each ran the demo on both engines, bes
 missed the latency bound, with a p99 of 198 and 146 ms against baselines of 97 and 31 ms.
 
 `examples/fleet.toml` and the trial's fleet file were validated in 28 variants each. 36 gave the expected result, and 20 were rejected with the key or the position.
+
+## Campaigns at b3d1d53
+
+| Campaign | First seed | Faults | Passed |
+|---|---|---|---|
+| Simulator | 9202000 | 497 | 60 of 60 |
+| MySQL 8.4 | 9203000 | 213 | 24 of 24 |
+| Recovery, simulator; MySQL | 9202500; 9204000 | | 30 of 30; 6 of 6 |

@@ -212,3 +212,17 @@ that copy with the old primary's purged log (seed 305717478). On 8-core virtual 
 
 One check was relaxed in that review. Seed 1500009545 purged the log of a replica whose applier had failed for `replace_after` and that no longer acked, which is intended. A second
 fault had reset its `unhealthy_since`, so the check took it for a member. It now excuses a replica that is being replaced as lost, does not ack, and has a stalled applier in the model.
+
+## Searches at b3d1d53
+
+| Search | Size (first seed) | Violations | With the corrected model |
+|---|---|---|---|
+| Random | 200,000 (400000000) | 1 | 0 |
+| With `--restores` | 150,000 (410000000) | 4 | 0 |
+| With the durations of 2 TB | 150,000 (1400000000) | 0 | 0 |
+| `exhaustive --faults 1 --writes 1 --delays 0` | 19,645,345 states | 0 | 0 |
+
+- **Seeds 410000259, 410071579, 410102782 and 410128754** raised K without an older replica whose agent was unreachable, as documented. The check requires an injected fault
+  for that, and a restore made agents unreachable without recording one. It now sets a field that only this check reads, because `has_had_fault` would also relax promise 1.
+- **Seed 400146170** broke rule 7's claim. A prepared demotion clears the modelled gate but keeps its waiting clients. A rollback confirmed a writable role in that state, and
+  a lower K then let a write succeed with a denied ack. By its code, the real agent either leaves the engine's gate open there, or closes it and ends the sessions. The model now ends them.
