@@ -22,7 +22,7 @@ from tests.support.fleet_files import format_fleet_file
 
 CLUSTERS = tuple(f"c{index}" for index in range(8))
 ROUND_COUNT = 30
-"""Two counts differ by up to 200 blocks either way, so a leak needs more resizes than that to show."""
+"""Two counts differ by about 300 blocks either way, so a leak needs more resizes than that to show."""
 MAX_BLOCKS_PER_RESIZE = 1
 """One retained observation, record or event for each resize exceeds this."""
 SAMPLE_COUNT = 5
