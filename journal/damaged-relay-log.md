@@ -10,6 +10,7 @@ the primary held everything. On 8.4.2, with a backlog in two files, one run each
 | 4 KiB of zeros in the last file, or that file missing | Recovers by itself | |
 | The last file empty or all zeros; zeros inside an older file | Error 13121 | Received again |
 | An older file's header zeroed | Error 13117, "bad magic number" | Received again |
+| A file truncated or zeroed before the applier's stored position, as a real power loss left it | Error 13117, "binlog truncated" or "crc check failed" | Received again. At first only "bad magic number" was recognized, which cost a clone. |
 | An older file truncated | No error in this run: the applier runs, and 10 received transactions stay unapplied | Cloned |
 
 When an older file ends at a transaction boundary, the applier continues with the next file. Receiving the skipped part again would apply old row

@@ -1,11 +1,13 @@
 """Relay logs that a power loss has damaged."""
 
+import asyncio
 import os
 import uuid
 
 import pytest
 
 from ackctl.engines.mysql.replica.damaged_relay_log import COPY_DIRECTORY_NAME
+from ackctl.engines.mysql.replica.replication import read_channel
 from ackctl.lab.faults.engine_hooks import read_relay_header_size
 
 pytestmark = pytest.mark.mysql
@@ -80,3 +82,33 @@ async def test_relay_log_is_not_replaceable_once_the_applier_has_skipped_transac
     os.truncate(paths[0], read_relay_header_size(paths[0]))
     erase_block(paths[1], 8192)
     assert not (await wait_for_applier_failure(replica)).is_relay_log_damaged
+
+
+@pytest.mark.parametrize("damage_file", [os.truncate, erase_block])
+async def test_relay_log_is_replaceable_if_it_is_damaged_before_the_appliers_position(
+    mysql_cluster, damage_file
+):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    for index in range(6):
+        assert await primary.write_row(str(index), "x" * 3000)
+    await replica.wait_until_applied(primary)
+    await replica.execute_as_root("STOP REPLICA")
+    async with replica.open_root_session() as session:
+        channel = await read_channel(session)
+        # This stores the applier's position.
+        await session.execute(
+            "CHANGE REPLICATION SOURCE TO GTID_ONLY = 0, SOURCE_AUTO_POSITION = 0, RELAY_LOG_FILE = %s, "
+            "RELAY_LOG_POS = %s; FLUSH LOCAL RELAY LOGS",
+            channel["Relay_Log_File"],
+            channel["Relay_Log_Pos"],
+        )
+    await replica.engine.stop()
+    path = replica.context.data_directory / channel["Relay_Log_File"]
+    damage_file(path, read_relay_header_size(path) - 10)
+    assert (await wait_for_applier_failure(replica)).is_relay_log_damaged
+    await replica.engine.discard_relay_log(lambda lost_set: asyncio.sleep(0))
+    await replica.attach_to(primary)
+    assert await primary.write_row("later")
+    await replica.wait_until_applied(primary)
+    assert await replica.execute_as_root("SELECT COUNT(*) FROM app.items") == 7

@@ -14,7 +14,16 @@ from ackctl.protocol.gtid import GtidSet
 
 COPY_DIRECTORY_NAME = ".ackctl-damaged-relay-logs"
 _READ_FAILURE_ERROR = 13121
-_BAD_HEADER_MESSAGE = "Binlog has bad magic number"
+_DAMAGE_MESSAGES = (
+    "Binlog has bad magic number",
+    "binlog truncated",
+    "corrupted data in log event",
+    "Event crc check failed",
+    "Event too big",
+    "Found invalid",
+    "I/O error reading",
+)
+"""Damage before the applier's stored position has only a generic error code."""
 
 
 def is_replaceable(channel: Row | None) -> bool:
@@ -25,7 +34,7 @@ def is_replaceable(channel: Row | None) -> bool:
     if not channel or channel["Replica_SQL_Running"] != "No":
         return False
     error_code, message = channel["Last_SQL_Errno"], channel["Last_SQL_Error"]
-    if error_code != _READ_FAILURE_ERROR and not message.startswith(_BAD_HEADER_MESSAGE):
+    if error_code != _READ_FAILURE_ERROR and not message.startswith(_DAMAGE_MESSAGES):
         return False
     applied_intervals = GtidSet.parse(channel["Executed_Gtid_Set"]).iterate_intervals()
     last_applied_numbers = {origin: last for origin, _, last in applied_intervals}
