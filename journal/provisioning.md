@@ -99,3 +99,21 @@ My first test ran 16 XA sessions beside one clone, and passed without the fix. T
 
 `default_time_zone = "Asia/Tokyo"` needs the time zone tables, and the option of an installed plugin needs `mysql.plugin`. A list of such
 options would never be complete. The empty server instead gets only those that a clone needs: file format, plugins, keys, TLS and paths.
+
+## A clone that finishes unobserved
+
+The record says that a recipient has no data until its agent reports a first start. Two faults took that for a fact.
+
+- **Simulator seed 9302051.** The only acker was wiped, and its replacement's agent was killed. The clone finished anyway. After 10 s the planner replaced and discarded it,
+  which left 26 acknowledged writes on the primary alone. None was lost. The model's check of a deletion trusted the same field.
+- **Model seed 401105510.** An attempt finished just as the planner withdrew it. The next order moved the log hold past that copy, which cost a clone.
+
+`may_have_usable_clone` now answers for the planner, the guard and the log hold. It is true from the order until the agent has confirmed the withdrawal.
+
+| Option for the discard | Result |
+|---|---|
+| The full proof of rule 10 | Not built. It needs K appliers to catch up, so canceling a growth at peak load would not stop its clone. |
+| Wait for a passed barrier and K connected ackers, and withdraw the order meanwhile to free the donor | **Chosen.** A copy that returns in time acks and restores writes. |
+| Keep a copy that has failed to start, too | Not built. With one spare host it would block the repair. |
+
+The model now checks what a discarded node holds. 6,000 schedules of the old planner did not trigger that check, so the regression test uses real processes. It fails on both engines without the fix.

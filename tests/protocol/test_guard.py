@@ -17,6 +17,7 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.record import Decommission, Failover, Recovering, ReplacementCause, RequestedRemoval
@@ -253,6 +254,12 @@ INSTANCE_REFUSALS = [
 REMOVAL_REFUSALS = [
     Refusal("db-4 leaves the record while it runs", [steps.ForgetInstance("db-4")], REMOVAL),
     Refusal("from lifecycle=running to lifecycle=deleted", [steps.DiscardInstance("db-1")]),
+    Refusal(
+        "the clone of db-5 needs a passed barrier",
+        [steps.DiscardInstance("db-5")],
+        [ADD, steps.RequestBarrier()],
+        {"db-5": {"provisioning_phase": ProvisioningPhase.RECOVERING}},
+    ),
     Refusal("db-1 may be needed as primary", [configure_instance("db-1", lifecycle=Lifecycle.STOPPED)]),
     Refusal("db-4 may be needed as primary", [STOP], REMOVAL + FAILOVER[:1]),
     Refusal("db-4 is in ack_set", [STOP], REMOVAL[:1]),

@@ -65,3 +65,18 @@ def test_chain_retries_as_one_after_its_donor_dies_and_keeps_running_when_it_shr
 
         scenario.wait_until_ready()
         assert len(scenario.get_events("start_clone")) == 6
+
+
+def test_clone_that_finishes_without_its_agent_is_kept_as_the_only_second_copy(start_scenario):
+    with start_scenario(replicas=1, ack_count=1) as scenario:
+        scenario.declare_slow_clones(5)
+        scenario.inject(faults.Destroy(scenario.get_status().instances[1].name))
+        name = scenario.wait_for_events("start_clone")[0].details["instance"]
+        scenario.wait_for_status(lambda status: get_copied_bytes(status).get(name))
+        with scenario.inject(faults.Kill(f"agent:{name}")):
+            scenario.wait_for_events("start_clone", 2)
+        scenario.wait_for_events("start_acking")
+        assert not scenario.get_events("discard_instance")
+        scenario.declare(max_clone_rate="200MB/s")
+        scenario.wait_until_ready()
+        scenario.finish()

@@ -105,7 +105,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     may_have_unknown_clone: bool = False
     """A recovery did not reach the instance, which may be running a clone that the lost store ordered."""
     clone_base_set: GtidSet | None = None
-    """What the donor had applied when the clone was ordered. The copy includes it."""
+    """What the donor had applied at the order of the oldest attempt that can have finished."""
     clone_stalled_since: float | None = None
     """Since when the agent has reported, without interruption, that the clone does not progress."""
     needs_settings_check: bool = False

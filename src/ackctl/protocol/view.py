@@ -5,7 +5,6 @@ from collections.abc import Mapping
 
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.instance.health import Health, HealthState, assess_health, is_configuration_failing
-from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
     ClusterRecord,
@@ -28,11 +27,6 @@ class ClusterView(ClusterEvidence):
     def is_recovery_deferred(self, instance: InstanceRecord) -> bool:
         observation = self.observations.get(instance.name)
         return observation is not None and observation.is_recovery_deferred
-
-    def is_in_first_recovery(self, instance: InstanceRecord) -> bool:
-        """Return whether the instance holds a complete copy from which no process has answered yet."""
-        observation = self.observations.get(instance.name)
-        return observation is not None and observation.provisioning_phase is ProvisioningPhase.RECOVERING
 
     def has_complete_copy(self, instance: InstanceRecord) -> bool:
         """Before the first promotion, an instance that has never answered can be replaced without a loss."""
@@ -136,6 +130,12 @@ class ClusterView(ClusterEvidence):
             for replica in self.replicas
         )
         return min(primary.connected_acker_count, connected_count) if primary else 0
+
+    def can_discard(self, recipient: InstanceRecord) -> bool:
+        """Until K ackers hold every write, a clone can be the only other copy."""
+        return not self.may_have_usable_clone(recipient) or (
+            self.has_barrier_passed() and self.count_available_ackers() >= self.record.ack_count
+        )
 
     def is_ready(self, replica: InstanceRecord) -> bool:
         """Return whether the replica is healthy and caught up, and acks if it is eligible to."""

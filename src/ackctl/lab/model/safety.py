@@ -211,11 +211,24 @@ def _check_ack_count(world: World, previous_record: ClusterRecord) -> None:
         )
 
 
+def _check_discard(world: World, node: Node) -> None:
+    """Promise 3 for a complete clone that never joined. The others need only have received its writes."""
+    writes = combine_writes(world.acknowledged_writes) & node.held
+    holders = [other.name for other in _get_remaining_nodes(world) if not writes & ~other.ever_held]
+    if writes and not node.is_corrupt and len(holders) <= world.record.ack_count:
+        raise ViolationError(
+            "promise 3",
+            f"{node.name} is discarded at K={world.record.ack_count}, "
+            f"but only {holders} have received its acknowledged writes",
+        )
+
+
 def _check_removal(world: World, instance: InstanceRecord) -> None:
     """Promise 3: a primary and K replicas that remain have applied every write that the instance held."""
-    if not instance.has_data:
-        return
     node = world.nodes[instance.name]
+    if not instance.has_data:
+        _check_discard(world, node)
+        return
     is_deleted = instance.configuration.lifecycle is Lifecycle.DELETED
     if is_deleted and node.lost_commits & node.held & ~world.markers and not instance.is_loss_accepted:
         raise ViolationError(

@@ -18,7 +18,8 @@ from ackctl.protocol.view import ClusterView
 
 def _needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
     """The hold of an unhealthy instance ends after `replace_after`, also if no host can replace it."""
-    if instance.is_leaving or instance.is_defective or not (instance.has_data or instance.clone_order):
+    may_have_copy = instance.has_data or instance.clone_order or view.may_have_usable_clone(instance)
+    if instance.is_leaving or instance.is_defective or not may_have_copy:
         return False
     # The position of a failed applier never advances. An acker needs the log to ack again after a restart.
     if view.has_lost_applier(instance) and not view.is_acker(instance):
@@ -35,7 +36,7 @@ def _get_position(view: ClusterView, instance: InstanceRecord) -> GtidSet | None
     """Return transactions that the instance has applied, or will have when it first starts."""
     if observation := view.get_live_observation(instance):
         return get_applied_position(observation)
-    return instance.clone_base_set if instance.clone_order else instance.retained_set
+    return instance.retained_set if instance.has_data else instance.clone_base_set
 
 
 def get_purgeable_set(view: ClusterView) -> GtidSet | None:

@@ -129,7 +129,10 @@ def _supervise_clone(
 def _fail_clone(
     recipient: InstanceRecord, order: CloneOrder, progress: CloneProgress | None, error: str
 ) -> FailClone:
-    return FailClone(recipient.name, order.donor.instance, error, progress.copied_bytes if progress else 0)
+    step = FailClone(recipient.name, order.donor.instance, error)
+    if progress is None:
+        return step
+    return replace(step, copied_bytes=progress.copied_bytes, is_confirmed=bool(progress.error))
 
 
 def _plan_donor_loss(

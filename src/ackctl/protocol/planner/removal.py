@@ -41,11 +41,7 @@ from ackctl.protocol.view import ClusterView
 
 def plan_surplus_discard(view: ClusterView) -> Decisions:
     """Drop a surplus instance that has no data before a clone starts for it."""
-    if (surplus := choose_surplus_replica(view)) is None or surplus.has_data:
-        return
-    # Without a quorum, a running clone can be the only other copy, and is the fastest repair.
-    is_clone_started = surplus.clone_order is not None or view.is_in_first_recovery(surplus)
-    if view.count_available_ackers() >= view.record.ack_count or not is_clone_started:
+    if (surplus := choose_surplus_replica(view)) and not surplus.has_data and view.can_discard(surplus):
         yield DiscardInstance(surplus.name)
 
 

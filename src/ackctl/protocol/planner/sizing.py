@@ -33,6 +33,7 @@ from ackctl.protocol.steps import (
     CancelRemoval,
     CancelReplacement,
     DiscardInstance,
+    FailClone,
     ScheduleReplacement,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -196,7 +197,7 @@ def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
     for instance in view.instances:
         # The next attempt on a requested host needs the slot of the failed one.
         if instance.replacement_cause and not instance.has_data and instance.placement.host in pending_hosts:
-            yield DiscardInstance(instance.name)
+            yield from _plan_discard(view, instance)
     for host in pending_hosts:
         yield from _plan_addition(view, resources, host, HostUnavailable(cluster, host))
     # A request that cannot be met must not hold up the repair that stopped writes need.
@@ -209,7 +210,15 @@ def plan_additions(view: ClusterView, resources: Resources) -> Decisions:
             and not instance.has_data
             and instance.replacement_host not in pending_hosts
         ):
-            yield DiscardInstance(instance.name)
+            yield from _plan_discard(view, instance)
+
+
+def _plan_discard(view: ClusterView, instance: InstanceRecord) -> Decisions:
+    if view.can_discard(instance):
+        yield DiscardInstance(instance.name)
+    elif order := instance.clone_order:
+        # The replacement needs the donor.
+        yield FailClone(instance.name, order.donor.instance, "its recipient is being replaced")
 
 
 def _has_received_data(view: ClusterView, instance: InstanceRecord) -> bool:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
@@ -279,6 +280,21 @@ class ClusterEvidence:
             if (replica.has_data or self.may_clone_exceed_donor(replica))
             and (not replica.is_defective or (replica.name in acker_names and not is_wiped(replica)))
         ]
+
+    def is_in_first_recovery(self, instance: InstanceRecord) -> bool:
+        """Return whether the instance holds a complete copy from which no process has answered yet."""
+        observation = self.observations.get(instance.name)
+        return observation is not None and observation.provisioning_phase is ProvisioningPhase.RECOVERING
+
+    def may_have_usable_clone(self, instance: InstanceRecord) -> bool:
+        """A clone can finish at any time, also without its agent, until that has confirmed its withdrawal."""
+        start = self.get_activity(instance, ActivityKind.START)
+        if instance.has_data or self.primary is None or (start and start.state is ActivityState.FAILED):
+            return False
+        if instance.clone_order or self.is_in_first_recovery(instance):
+            return True
+        was_ordered = bool(instance.failed_donors) or instance.may_have_unknown_clone
+        return was_ordered and self.get_current_observation(instance) is None
 
     def may_clone_exceed_donor(self, recipient: InstanceRecord) -> bool:
         """Return whether the clone has not failed, and its donor may have restarted with an older disk."""

@@ -144,6 +144,8 @@ class FailClone(Step, frozen=True):
     donor: str
     error: str
     copied_bytes: int = 0
+    is_confirmed: bool = False
+    """The recipient has reported the failure. Otherwise the attempt can still finish, and needs its log."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = _abandon_clone_at_donor(record, self.instance, now)
@@ -159,7 +161,7 @@ class FailClone(Step, frozen=True):
             clone_failed_at=now,
             clone_error=self.error,
             clone_started_at=0.0,
-            clone_base_set=None,
+            clone_base_set=None if self.is_confirmed else recipient.clone_base_set,
             clone_stalled_since=None,
         )
         return record_updates.configure_instance(record, self.instance, provisioning=None)

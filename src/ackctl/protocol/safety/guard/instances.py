@@ -133,6 +133,8 @@ def _check_lifecycle(view: ClusterEvidence, old: InstanceRecord, new: InstanceRe
         )
         if new.has_data:
             _check_removal_proof(view, old)
+        elif view.may_have_usable_clone(old):
+            require(view.has_barrier_passed(), f"rule 10: the clone of {old.name} needs a passed barrier")
         if lifecycle is Lifecycle.DELETED and not old.is_loss_accepted:
             report = view.observations.get(old.name)
             lost_set = old.lost_set | (report.lost_set - view.record.no_op_set if report else old.lost_set)
