@@ -71,6 +71,19 @@ def test_failover_may_block_if_a_resumed_primary_loses_writes_that_had_no_acks()
     assert not result.failures
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(1401080270, id="forced promotion of a copy that has discarded its relay log"),
+        pytest.param(1401038465, id="raise with replicas that have not applied a no-op"),
+        pytest.param(401093537, id="blocked failover before a recovered record has its min_ack_count"),
+    ],
+)
+def test_documented_behavior_is_no_violation(seed):
+    trace, is_passed = campaign.replay_seed(seed)
+    assert is_passed, "\n".join(trace)
+
+
 def test_seed_replays_identically_in_other_processes():
     for hash_seed in (1, 2):
         process = subprocess.run(

@@ -99,6 +99,7 @@ def apply_in_batches(world: World, name: str) -> bool:
         return False
     node.held = node.purged = node.applied
     node.unreadable = 0
+    world.received = {**world.received, str(node.incarnation): node.held}
     return True
 
 

@@ -158,7 +158,11 @@ def _has_lost_too_many_copies(world: World) -> bool:
         or any(node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values())
         or any(instance.is_defective for instance in record.instances.values())
     )
-    return is_damaged and world.failure_count > (world.lowest_ack_count if is_protected else 0)
+    # By rule R3, a recovered record proves only one ack until a barrier passes.
+    ack_count = world.lowest_ack_count
+    if world.is_recovered:
+        ack_count = min(ack_count, record.durability.min_ack_count)
+    return is_damaged and world.failure_count > (ack_count if is_protected else 0)
 
 
 def _has_usable_copy(world: World) -> bool:

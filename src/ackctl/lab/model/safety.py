@@ -79,8 +79,9 @@ def record_effective_ack_count(world: World, primary: Node, version: Version, ro
     )
     if is_committing or role.ack_count <= previous_ack_count:
         return
+    transactions = primary.held & ~primary.no_ops
     caught_up_count = sum(
-        not primary.held & ~node.ever_applied for node in world.nodes.values() if node is not primary
+        not transactions & ~node.ever_applied for node in world.nodes.values() if node is not primary
     )
     if caught_up_count < role.ack_count:
         raise ViolationError(
