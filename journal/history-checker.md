@@ -256,3 +256,25 @@ The errors of the checks continue the list above.
 7. After the `store` scenario, the applied fleet file lacked the lab's small options. Each new or restarted server took the default 2 GB of redo, which filled the disks.
 8. A drained replica sends error 1184 in answer to the first statement, and the client recorded an unknown outcome. With those 495 writes as refused, the saved history has no violation.
 9. A restarted replica lost power during its catch-up without fsyncs, and the restart halted as documented. The scenario now repeats `restart` in that case. No run has taken that branch yet.
+
+### The check at a2f9cd8
+
+No run lost a write or gave a wrong answer, and none was repeated. [The lab](lab-campaigns.md#campaigns-at-a2f9cd8) and [the model](model-checking.md#searches-at-a2f9cd8) each found a product fault.
+
+| Campaign | Seeds | Size | Failed |
+|---|---|---|---|
+| Simulator | 9300000 to 9300023 | 24 runs, 2,836,146 acknowledged writes, 997 faults | 0 |
+| MySQL 8.4 | 9301000 to 9301017 | 18 runs, 2,819,107 writes, 831 faults | 0 |
+| Separate machines | 9305000 to 9305002 | 3 clusters, 18 growths, 303,420 writes, 24 power losses | 0 |
+
+By the machines' last samples, 9 losses hit deltas (2 donors and 7 recipients), 4 hit batches (4 copies, all replaced), and 11 hit primaries. Six losses were aimed at deltas and six at batches.
+One cluster had no writes during up to 8 losses, because a comparison of checksums paused its load until the second replica below was replaced.
+
+**Neither relay log that a real power loss damaged was repaired.** Both files were left at 4,096 bytes. In one, the applier's stored position was 187,704. The appliers failed at their start with error 13117,
+"binlog truncated in the middle of event" and "corrupted data in log event". The driver knew only 13121 and "bad magic number", so both replicas were cloned again after `replace_after`. No check requires the repair.
+
+**The queries of the worker table, after their fix.** They ran beside a loop of `STOP` and `START REPLICA SQL_THREAD` on a stock 8.4.2 with 64 workers. No query crashed in 2,251 restarts.
+One server aborted in `free()`, in a coordinator that was stopped in the middle of a group. By the disassembly it was deleting its buffered events, which no query reads. It did not recur in 5,143 restarts without
+those queries, so the counts do not exclude them. Each restart also left about 7 MB allocated, with or without queries, which explains the servers that ran out of memory.
+
+**The test of a delta's link bytes (b71ea0e)** has a stricter bound, and keeps its checks of the data. It no longer runs with the default `answer_timeout`, and no test sends a stream through an expired offer.

@@ -215,3 +215,17 @@ missed the latency bound, with a p99 of 198 and 146 ms against baselines of 97 a
 | Simulator | 9202000 | 497 | 60 of 60 |
 | MySQL 8.4 | 9203000 | 213 | 24 of 24 |
 | Recovery, simulator; MySQL | 9202500; 9204000 | | 30 of 30; 6 of 6 |
+
+## Campaigns at a2f9cd8
+
+| Campaign | First seed | Faults | Passed |
+|---|---|---|---|
+| Simulator | 9302000 | 459 | **59 of 60** |
+| MySQL 8.4 | 9303000 | 202 | 24 of 24 |
+| Recovery, simulator; MySQL | 9302500; 9304000 | | 30 of 30; 6 of 6 |
+
+**Seed 9302051 deleted the only second copy of 26 writes.** The only replica was wiped, and the agent of its replacement was terminated. The clone finished without that agent. The planner, which had no
+report of it, discarded the instance as one that "never joined", without a proof. For 5 s those writes were only on the primary. None was lost.
+
+One replica, a wipe, and an outage of the recipient's agent for 7 to 11 s reproduce it with `replace_after = "5s"`. The discard preceded the replacement's catch-up in 11 of 11 runs, and the checker reported 2 of them.
+The model missed it because its check of promise 3 skipped every instance whose record has no data.

@@ -226,3 +226,20 @@ fault had reset its `unhealthy_since`, so the check took it for a member. It now
   for that, and a restore made agents unreachable without recording one. It now sets a field that only this check reads, because `has_had_fault` would also relax promise 1.
 - **Seed 400146170** broke rule 7's claim. A prepared demotion clears the modelled gate but keeps its waiting clients. A rollback confirmed a writable role in that state, and
   a lower K then let a write succeed with a denied ack. By its code, the real agent either leaves the engine's gate open there, or closes it and ends the sessions. The model now ends them.
+
+## Searches at a2f9cd8
+
+| Search | Size (first seed) | Violations |
+|---|---|---|
+| Random | 200,000 (401000000) | 2 |
+| With `--restores` | 150,000 (411000000) | 0 |
+| With the durations of 2 TB | 150,000 (1401000000) | 2 |
+| `exhaustive --faults 1 --writes 1 --delays 0` | 19,645,345 states | 0 |
+
+- **Seed 401105510 is a product fault.** A clone completed just before the planner failed it and ordered a second attempt. The agent keeps a complete copy, but `clone_base_set` became the second donor's position,
+  which released log that the copy needed. That can cost a clone, but no write.
+- **Seed 1401080270** forced the promotion of a copy whose batches had discarded its relay log. The model still counted those transactions as held. It no longer does, which makes the check of a promotion stricter.
+- **Seed 1401038465** raised K while the replicas had received, but not applied, a no-op of the new primary. Barriers omit no-ops, and this check now omits the primary's own.
+- **Seed 401093537** blocked a failover after three failures at K=3. The store had been recovered and no barrier had passed, so `min_ack_count` was 1 by rule R3, and blocking is right. After a recovery, the liveness check now uses that count.
+
+The corrected model still catches its mutants, and had no violation in 20,000 schedules from each of 401080000, 1401030000, 1401070000 and, with restores, 411000000.
