@@ -83,3 +83,14 @@ async def test_only_what_the_bases_lack_is_sent_and_their_loss_costs_no_clone(cl
         limits = replace(chain.source.read_settings().limits, version=(0, 1), max_rate=UNLIMITED_RATE)
         await wait_until(lambda: chain.source.exchange_update(RelayUpdate(limits)))
         assert await finish_clones(donor, [third], chain) > 16 * MIB
+
+
+async def test_copies_are_equal_although_offers_expire(cluster, tmp_path):
+    """With answer_timeout=0, each offer expires at its first answer."""
+    donor = await start_donor(cluster)
+    basis = shutil.copytree(donor.context.data_directory, tmp_path / "basis")
+    assert await donor.write_row("new")
+    recipients = [await cluster.start_recipient() for _ in range(2)]
+    bases = {recipient.engine: [basis] for recipient in recipients}
+    async with clone_through_chain(donor.engine, bases, UNLIMITED_RATE, answer_timeout=0) as chain:
+        assert await finish_clones(donor, recipients, chain) > 16 * MIB
