@@ -278,3 +278,22 @@ One server aborted in `free()`, in a coordinator that was stopped in the middle 
 those queries, so the counts do not exclude them. Each restart also left about 7 MB allocated, with or without queries, which explains the servers that ran out of memory.
 
 **The test of a delta's link bytes (b71ea0e)** has a stricter bound, and keeps its checks of the data. It no longer runs with the default `answer_timeout`, and no test sends a stream through an expired offer.
+
+### The check at bf6f2e1
+
+03ca34c and ebfedaf fix the three product faults of the previous check. No finished run lost a write or gave a wrong answer, and none was repeated.
+**Both MySQL campaigns were stopped before the check of their histories**, because a serial setup of the machines had used most of their time.
+Their last complete results are those of a2f9cd8.
+
+| Campaign | Seeds | Size | Result |
+|---|---|---|---|
+| Simulator | 9300006 to 9300023 | 18 runs, 2,112,270 acknowledged writes, 746 faults | All passed. |
+| MySQL 8.4 | 9301000 to 9301008, 9301015 to 9301017 | 12 runs, about 13 minutes each | Stopped, with no failure until then. |
+| Separate machines | 9405000 to 9405002 | 3 clusters, 16 growths, 4 power losses | Stopped. The checksums were equal after each growth. Three growths ended after the first loss. |
+
+The sampler used wrong host names and recorded only batches, which no loss hit. By the event log, two losses hit primaries, one of those also a donor, and another a recipient.
+The recipients' hosts had retained copies, so those clones were probably deltas. No relay log was reported as damaged, so only the conformance test covers 03ca34c.
+
+**A review of the fixes found a regression in ebfedaf.** A kept clone joins and acks, but keeps the cause `provisioning_failed`, which `plan_replacements` never cancels.
+With the real planner and modeled agents on two hosts, the cluster was still blocked by `NoCapacity` after a simulated hour, with its one declared replica acking. a2f9cd8 converged.
+So does a planner that cancels this cause as it cancels `lost`. I found no way for either fix to lose a write.

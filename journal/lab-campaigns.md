@@ -229,3 +229,16 @@ report of it, discarded the instance as one that "never joined", without a proof
 
 One replica, a wipe, and an outage of the recipient's agent for 7 to 11 s reproduce it with `replace_after = "5s"`. The discard preceded the replacement's catch-up in 11 of 11 runs, and the checker reported 2 of them.
 The model missed it because its check of promise 3 skipped every instance whose record has no data.
+
+## Campaigns at bf6f2e1
+
+ebfedaf fixes that discard. The seeds are those of a2f9cd8.
+
+| Campaign | First seed | Faults | Passed |
+|---|---|---|---|
+| Simulator | 9302000 | 453 | 60 of 60 |
+| MySQL 8.4 | 9303000 | 201 | 24 of 24 |
+| Recovery, simulator; MySQL | 9302500; 9304000 | | 30 of 30; 6 of 6 |
+
+The failure of seed 9302051 depends on timing, so the short scenario is the better evidence. In 5 of 5 runs the finished clone was kept, and acked before its replacement had data.
+It was then replaced although it was healthy, which [blocks a cluster without a spare host](history-checker.md#the-check-at-bf6f2e1).

@@ -243,3 +243,15 @@ fault had reset its `unhealthy_since`, so the check took it for a member. It now
 - **Seed 401093537** blocked a failover after three failures at K=3. The store had been recovered and no barrier had passed, so `min_ack_count` was 1 by rule R3, and blocking is right. After a recovery, the liveness check now uses that count.
 
 The corrected model still catches its mutants, and had no violation in 20,000 schedules from each of 401080000, 1401030000, 1401070000 and, with restores, 411000000.
+
+## Searches at bf6f2e1
+
+ebfedaf fixes the fault of seed 401105510, and adds a check of discards to the model.
+
+| Search | Size (first seed) | Violations |
+|---|---|---|
+| With `--restores` | 150,000 (411000000) | 0 |
+| With the durations of 2 TB | 150,000 (1401000000) | 0 |
+
+The random search from 401000000 and the exhaustive search were stopped without a result when the machines' time ended.
+The seeds that had failed in the former, 401105510 and 401093537, pass in a replay.
