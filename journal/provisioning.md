@@ -117,3 +117,5 @@ The record says that a recipient has no data until its agent reports a first sta
 | Keep a copy that has failed to start, too | Not built. With one spare host it would block the repair. |
 
 The model now checks what a discarded node holds. 6,000 schedules of the old planner did not trigger that check, so the regression test uses real processes. It fails on both engines without the fix.
+
+A review then found that the kept copy stayed marked as failed after it had joined, which blocked a cluster without a spare host. That cause is now canceled like a loss.

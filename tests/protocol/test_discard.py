@@ -4,7 +4,9 @@ import pytest
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.retention import get_purgeable_set
-from ackctl.protocol.steps import FailClone, RecordCloneBase
+from ackctl.protocol.reasons import Converged
+from ackctl.protocol.record import ReplacementCause
+from ackctl.protocol.steps import FailClone, RecordCloneBase, ScheduleReplacement
 from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster
 
@@ -38,3 +40,16 @@ def test_withdrawn_clone_holds_the_log_until_its_agent_answers(is_confirmed):
     assert get_purgeable_set(ClusterView(cluster.record, cluster.get_observations(), cluster.now))
     cluster.unreachable.add(name)
     assert not get_purgeable_set(ClusterView(cluster.record, cluster.get_observations(), cluster.now))
+
+
+def test_kept_clone_that_joins_needs_no_replacement():
+    cluster = PlannedCluster("a1 b1", replicas=1)
+    cluster.record = ScheduleReplacement("db-2", ReplacementCause.WIPED).apply(cluster.record, cluster.now)
+    cluster.unreachable.add(name := run_until_clone_starts(cluster))
+    cluster.run_for(15, 0.1)
+    assert cluster.record.instances[name].replacement_cause is ReplacementCause.PROVISIONING_FAILED
+    cluster.agents._is_provisioned = lambda *_: True
+    cluster.unreachable.clear()
+    cluster.run_for(60, 0.1)
+    assert isinstance(cluster.outcome.reason, Converged)
+    assert cluster.record.instances[name].replacement_cause is None

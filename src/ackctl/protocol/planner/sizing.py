@@ -45,6 +45,7 @@ MAX_PROVISIONING_FAILURES = 3
 """After this many in sequence the cause is unlikely to be one host, so an operator must look."""
 
 VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAINED})
+TRANSIENT_CAUSES = frozenset({ReplacementCause.LOST, ReplacementCause.PROVISIONING_FAILED})
 
 
 def get_desired_size(view: ClusterView) -> int:
@@ -72,7 +73,7 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
                 yield from plan_fallback(view, instance, instance.reuse)
             yield from _plan_loss(view, instance, resources)
         elif (cause is ReplacementCause.DRAINED and not is_draining) or (
-            cause is ReplacementCause.LOST and has_returned and can_cancel
+            cause in TRANSIENT_CAUSES and has_returned and can_cancel
         ):
             yield CancelReplacement(instance.name)
 
