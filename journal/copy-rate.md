@@ -2,7 +2,7 @@
 
 ## Problem
 
-At a cap of 200 MB/s, a growth in 0.4 T needs 500 MB/s of data, and a regrowth in 0.25 T needs 800. Both targets are missed:
+At a cap of 200 MB/s, a growth in 0.4 T needs 500 MB/s of data, and a regrowth in 0.25 T needs 800. The growth is near its target, and the regrowth misses it:
 see [the figures](../docs/performance.md#the-copy-alone). Before [the search for waits](#the-search-for-waits), with 5.6 GB on tmpfs of a 32-core machine, a growth took
 0.68, 0.70 and 0.67 T (284 to 297 MB/s), and a regrowth 0.92, 0.89 and 0.92 T (218 to 226 MB/s).
 
@@ -79,6 +79,8 @@ The last row shows where the time goes. In a growth the source's loop is 80 to 8
 TLS and a system call for each chunk of 0.5 ms, its acknowledgement, and the controller. A round trip to a thread costs 70 to 85 µs of CPU on these machines, against
 430 µs to decrypt 1 MiB. The small chunks keep a semi-synchronous ack from waiting behind the clone ([pacing](one-pacing-law.md)), and I did not measure what larger ones cost commits, so they stay.
 
+On 32 cores and a disk, the source's loop is 80% busy in a regrowth and a member's 70%. TLS is about 35% of the samples of each, and BLAKE3 22%.
+
 Not tried: larger chunks only while the link has headroom, local hops without TLS (the clone account and encrypted tables require it), a process for each TLS hop,
 and several clone threads. 800 MB/s needs one of the last two.
 
@@ -94,7 +96,7 @@ No structure grows with the data, except the source's name for each file. Pages 
 | Freed blocks that the allocator keeps | 32 |
 
 That is 248 MiB if all peak together, at any size. A regrowth peaked at 103 MiB with 1.6 GB of data, and at 105 with 4.1 GB. With one of two recipients
-suspended for 4.5 s it was 151 and 152. Those runs were too slow to fill the probe's 64 MiB, and no run had 2 TB.
+suspended for 4.5 s it was 151 and 152. Those runs were too slow to fill the probe's 64 MiB. A faster one reached 216 MiB in a member. No run had 2 TB.
 
 ## Wrong pages
 

@@ -1,6 +1,6 @@
 # Earlier measurements
 
-These are the runs of release 0.2.0 (c770966) and the single runs made while 0.3.0 was built, with their misses. Other entries
+These are the runs of release 0.2.0 (c770966), the single runs made while 0.3.0 was built, and [later ones](#release-030), with their misses. Other entries
 compare with them. [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## One machine
@@ -544,3 +544,143 @@ Results on 8-core virtual machines, with 8 simulator runs or 5 MySQL runs at a t
 |---|---|---|---|---|---|
 | Simulator | `c770966` | 91,000 to 91,299 | 1,974 | 0 | 300 of 300 |
 | MySQL 8.4 | `c770966` | 92,000 to 92,059 | 386 | 0 | 60 of 60 |
+
+## Release 0.3.0
+
+### Growing to 8 replicas in 0.3.0
+
+`python -m benchmarks.relay 2-to-8 1-to-8 --set workload=single_row write_rate=20000` runs the simulator on 12 reserved cores, with a cap of
+20 MiB/s on links of 40 MiB/s. T is 20 s, the target is 1.1 T, and no write failed.
+
+| Replicas | Time / T | p99 before, ms | Ratio | Worst 5 s ratio | Longest stall, ms |
+|---|---|---|---|---|---|
+| 2 to 8 | 1.06, 1.07, 1.07 | 3.7, 4.3, 4.0 | 1.11, 1.21, 1.12 | 1.38, 1.41, 1.18 | 5, 4, 4 |
+| 1 to 8 | 1.07, 1.07, 1.08 | 44 (steal), 3.9, 3.6 | 0.14, 1.11, 1.22 | 0.30, 1.93, **2.69** | 6, 6, 6 |
+
+In `six-catch-ups`, six simulator replicas catch up at once on a full link, on 11 or 12 reserved cores. p99 was 3.1 to 3.5 ms before, and no write failed.
+
+| Backlog | `--set` | Ratio | Worst 5 s ratio | Longest stall, ms |
+|---|---|---|---|---|
+| 0.3 s | | 1.23, 1.23 | 1.41, 1.52 | 6, 9 |
+| 8 s | `recovery_duration=8 clone_duration=3 baseline_duration=6` | **1.52**, **1.66**, **1.46** | 1.72, 1.88, 1.73 | 7, 11, 7 |
+| 12 s | `recovery_duration=12 clone_duration=5 link_bandwidth=25000000 write_rate=1200` | **1.59**, **1.53** | **3.13**, **2.46** | 32, 30 |
+
+With nine MySQL servers on one 8-core machine, that case had ratios of **11 to 30**, before the proxy limited its rate.
+
+At a fixed rate (`--laws fixed`) and T = 120 s, a `dead-recipient` delayed the others by at most 0.05 T and a `slow-recipient` by 0.02 T, in three simulator runs each.
+The target is 0.1 T. With pacing on five overloaded cores, whole runs differed by up to 0.05 T (one run) and **0.11 T** (two runs).
+Runs without a fault [differ by 0.05 T there](relay-clone.md#where-the-time-goes-after-a-fault).
+
+### Stalls in 0.3.0
+
+`python -m benchmarks.outages --repeats 3` measures the longest time without a successful write, at 200 writes/s on one 8-core machine.
+Faults of the primary have 3 replicas at K=1, and those of an acker 2 replicas at K=2 with a floor of 1. The table has the worst
+of three runs. At most 8 writes failed in a run.
+
+| Case | Target | Simulator | MySQL 8.4 |
+|---|---|---|---|
+| `primary-disk-hangs` | 15 s | 8.3 s | 8.8 s |
+| `primary-agent-exits`, until `/primary` answers 200 | 15 s | 13.0 s | 13.1 s |
+| `primary-host-pauses` | 3 s | 2.4 s | 2.8 s |
+| `acker-host-exits` | 3 s | 1.9 s | 2.0 s |
+| `acker-host-pauses` | 3 s | 1.2 s | 1.2 s |
+| `acker-disk-hangs`, on MySQL with `sync_relay_log = 500` | 10 s | 1.1 s | 1.2 s |
+| `acker-link-flaps` | 10 s | 1.2 s | 1.4 s |
+| `acker-link-is-slow` | 10 s | 1.1 s | 1.3 s |
+
+`python -m benchmarks.mysql_large_writes` ran once, on three cores of an overloaded machine. A transaction of 400 MB stalled other writes for 7.8 s and
+failed none. When the most advanced replica had 4 million row changes to apply, a failover promoted another, and writes stopped for 9.1 s, including a controller's restart.
+
+### Clients behind HAProxy in 0.3.0
+
+`python -m benchmarks.clients switchover` switches MySQL 8.4 over 20 times at 300 writes/s, with 2 replicas. No write failed or had an
+unknown outcome. The target for the stall is 100 ms, which all 60 stalls at K=1 met; [earlier series](switchover-clients.md#one-haproxy-thread) each had one above it. The goal of 30 ms is missed.
+
+| Machine | K | Median stall of each run, ms | Maximum, ms |
+|---|---|---|---|
+| 32 cores | 1 | 67, 69, 59 | 91, 85, 90 |
+| 32 cores on a contended host (`switchover-without-spare`) | 2 | **107**, **124** | **130**, **156** |
+
+A contended host lengthens the stall: two traced runs at K=1 had medians of 80 and **151** ms, and maxima of **114** and **260** ms.
+
+These cases ran on 8 cores:
+
+- In three hardware refreshes (`refresh`), no write failed, none of 270 queries of 5 s was ended, and change data capture got every row once.
+- The read p99 of six new replicas was at most 1.32 times a peer's (`warm-up`). Without the warm-up it was 2.4 to 4.2 times (`cold`).
+
+### Rejoining in 0.3.0
+
+`python -m benchmarks.rejoin --engine ENGINE --clusters 2` fails the primary 100 times by a crash, isolation, power loss or pause. It has
+little data, 300 writes/s and one 8-core machine. Every primary rejoined without a clone, and all checksums agreed. The cluster was `ready`
+at most 3.0 s after the promotion on the simulator, and 10.0 s on MySQL. The target is 10 s plus crash recovery.
+
+### Resizing amid maintenance in 0.3.0
+
+`python -m benchmarks.mysql_maintenance DIR` resizes MySQL for 30 minutes beside backups, checksums, schema changes and 500 MB transactions. In one
+run on tmpfs and 32 overloaded cores, none of 360,316 writes failed and no replica was rebuilt. The growth coincided with such a transaction, so **p99 rose
+from 4.4 ms to 2.1 s**. The longest stall was 5.2 s.
+
+### Regrowth from retained copies in 0.3.0
+
+`python -m benchmarks.regrowth` goes from 5 replicas to 2 and, 20 s later, back, at 200 writes/s on one machine. No run needed a clone,
+and the time does not depend on the data size. The target is 5 s.
+
+| Engine | Cores | Data | T, s | Runs | Regrowth, s |
+|---|---|---|---|---|---|
+| MySQL 8.4 | 32 | 0.5 GB | 25 | 3 | 2.7 to 3.8 |
+| MySQL 8.4, at once (`--gap-seconds 0`) | 32 | 0.5 GB | 25 | 3 | 2.1 to 3.1 |
+| MySQL 8.4 | 8 | 0.2 to 2.6 GB | 120 to 1,319 | 15 | 4.4 to **12.3** |
+| Simulator | 8 | 0.12 and 1.2 GB | 120 and 1,200 | 6 | 0.8 to 1.0 |
+
+On 32 cores no write failed, but **p99 more than doubled in two of the six runs**, from 6 ms to 16 and 40 ms. All six servers shared one disk.
+
+### Freeing disk space in 0.3.0
+
+`python -m benchmarks.disk_release` frees 3.75 GiB on the ext4 disk of two MySQL servers at 500 writes/s, on one 8-core machine. No write failed.
+
+| Method | p99, ms | Longest stall, ms |
+|---|---|---|
+| Nothing is freed | 133, 70, 35 | 64, 61, 39 |
+| ackctl's paced purge | 95, 79, 44 | 53, 47, 48 |
+| One `PURGE BINARY LOGS` | 1,209, 1,528, 1,476 | 1,207, 1,513, 1,428 |
+| ackctl's paced deletion | 26, 47, 45 | 35, 55, 59 |
+| One unlink | 240, 297, 406 | 58, 210, 180 |
+
+### The control plane in 0.3.0
+
+`python -m benchmarks.fleet.control_plane` changes K in 4,000 in-memory clusters. In one run of release 0.3.0 on 32 cores, 1, 2, 4 and 8 controllers did
+100, 177, 328 and 434 resizes/s, which is **10 to 25% less than release 0.2.0**. The 48 idle agents used 8 to 10 cores for 12,000 instances.
+
+### Fault campaigns in 0.3.0
+
+The [campaigns](../docs/development/lab.md#campaigns) ran on 8-core machines. The [model searches](../docs/development/model-checking.md) do not depend on the machine.
+
+| Command | Size | Result |
+|---|---|---|
+| `ackctl lab campaign --engine sim` | 68 runs, 577 faults | **One failed.** A new primary lost its disk, and the cluster [blocked](../docs/limits.md#what-needs-an-operator). |
+| `ackctl lab campaign --engine mysql` | 48 runs, 384 faults | **One failed.** An agent logged a traceback, and the cluster became ready. |
+| `python -m ackctl.lab.recovery_campaign` | 40 simulator and 9 MySQL runs | All passed. |
+| `python -m ackctl.lab.model random` | 90,000 schedules, and 100,000 with `--restores` | No violation. [Earlier searches](model-checking.md) were larger, and what they found was fixed, or corrected in the model. |
+| The same with the durations of 2 TB | 80,000 schedules | **One liveness violation, which is open.** Replicas lacked a purged no-op, and their replacements ran out of hosts. |
+| `python -m ackctl.lab.model exhaustive --faults 1 --writes 1 --delays 0` | 22.4 million states | No violation. |
+
+None of [these failures](lab-campaigns.md#campaigns-at-32e0300-and-4bb1b36) lost a write. Forcing the blocked failover with `--accept-data-loss`
+lost about 300 acknowledged writes that another copy held. That is fixed.
+
+`python -m tests.independent.campaign ENGINE SEED DIRECTORY` checks the promises with its own clients and checker, which a model wrote from
+the docs. It found no lost write and no wrong answer in 9 simulator runs (594,979 writes, 265 faults) and 3 MySQL runs (157,468 writes, 73 faults).
+
+## Runs of 0.4.0 on a shared machine
+
+`full-link` on 8 or 10 cores had ratios of 1.39, 1.39 and 1.41 in 1.22 to 1.24 T, against 0.69 (a baseline of 9.9 ms), 2.13 and 1.85 for 0.3.0.
+
+The following ran on 12 reserved cores while another benchmark, and at times the model, used the rest. They looked like a regression, which the alternating runs
+in the manual confirmed only for the backlog of 8 s. I did not find the cause of that one.
+
+| Case | p99 before, ms | Ratio |
+|---|---|---|
+| `2-to-8` | 5.6, 3.6, 4.4 | 1.37, 2.01, 1.81 |
+| `1-to-8` | 4.2, 23, 3.7 | 2.02, 0.48, 1.86 |
+| `six-catch-ups` | 10, 3.4, 3.6 | 1.10, 4.35, 1.54 |
+| With a backlog of 8 s | 7.0, 3.4, 9.6 | 1.53, 3.50, 1.31 |
+| With a backlog of 12 s | 15, 4.3, 57 | 0.86, 2.40, 0.12 |

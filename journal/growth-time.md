@@ -76,3 +76,6 @@ relay was not bypassed for minutes. The hold now ends as soon as an instance fai
 
 A recipient that returns from a power loss reports the data that it has kept, without link bytes. One run counted that as sent, 1,134 MiB in 204 s
 on a link of 5 MiB/s. It is omitted from the figures; its checksums were equal and no write failed.
+
+A series that alternated 0.3.0 with plain and encrypted growths on three sets of machines lost its logs, because I had not copied them when the machines' time ended.
+Only the first two results had been read, and the manual has both. So no alternating run shows whether an incompressible growth of MySQL is slower on separate machines than in 0.3.0.
