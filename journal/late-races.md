@@ -77,3 +77,9 @@ the applier. No write was lost. In MySQL's source, a scan of that table takes a 
 On a stock server the join crashed 3 times in 396 restarts of the applier, and five other forms of the query never did in 2,660. On a second machine it crashed once in 2,497, and never in 2,450 with `IGNORE INDEX`.
 Those counts alone prove little, so the fix rests on the source. Rewriting the two queries would leave the choice to the optimizer. All queries now take the table's name from one constant
 with that hint, and a test checks the plans and that no other module names the table. I do not know whether this also caused the [crash loop](history-checker.md#while-faults-could-still-be-fixed) after three power losses.
+
+## A released commit waited again
+
+`test_19_waiting_commit_blocks_a_clone_until_it_is_released` failed once on MySQL. The error log shows semi-sync off for 2.7 ms, and the commit prepared for two more minutes.
+The likely cause is that its thread ran only after the plugin was on again, and so resumed its wait. I did not reproduce that. The agent releases commits with the same two calls,
+so the fix is in the driver: disabling semi-sync now returns only when no thread waits for an ack. The test is unchanged.

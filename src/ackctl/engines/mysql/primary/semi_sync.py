@@ -1,9 +1,11 @@
 """Enables and disables the primary's wait for acks."""
 
+import asyncio
+
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
-from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
 from ackctl.engines.mysql.primary import ack_receiver
 from ackctl.engines.mysql.server.manual_changes import ChangeTracker
 
@@ -44,6 +46,9 @@ async def _disable_plugin(session: Session, server_pid: int | None) -> None:
     """The statement blocks every login until the ack receiver leaves its poll, whose timeout is 1 s."""
     with ack_receiver.interrupt_polls(server_pid, await ack_receiver.read_os_thread_id(session)):
         await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+    # A released commit waits again if the plugin is enabled before its thread has run.
+    while await session.list_threads("state LIKE %s", "Waiting for semi-sync ACK%"):
+        await asyncio.sleep(POLL_INTERVAL)
 
 
 async def _require_no_x_protocol_commit(session: Session) -> None:
