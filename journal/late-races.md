@@ -83,3 +83,8 @@ with that hint, and a test checks the plans and that no other module names the t
 `test_19_waiting_commit_blocks_a_clone_until_it_is_released` failed once on MySQL. The error log shows semi-sync off for 2.7 ms, and the commit prepared for two more minutes.
 The likely cause is that its thread ran only after the plugin was on again, and so resumed its wait. I did not reproduce that. The agent releases commits with the same two calls,
 so the fix is in the driver: disabling semi-sync now returns only when no thread waits for an ack. The test is unchanged.
+
+## Another fleet took a killed controller's port
+
+`test_no_write_succeeds_below_the_floor` failed once, because its controller could not listen again after 25 s. `local up` puts every fleet on 127.0.0.1, and takes any port that is free at that moment.
+The independent tests now launch their fleets in separate loopback subnets, as the scenarios do. Their faults and assertions are unchanged.

@@ -1,4 +1,4 @@
-"""A local fleet, driven only through the `ackctl` program, signals and its own data directories."""
+"""A local fleet. After its launch, only the `ackctl` program, signals and its own files drive it."""
 
 import contextlib
 import json
@@ -12,6 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 import psutil
+
+from ackctl.lab.fleet import FleetOptions, LocalFleet
 
 ACKCTL = str(Path(sys.executable).with_name("ackctl"))
 CLUSTER = os.environ.get("INDEPENDENT_CLUSTER", "ledger")
@@ -61,9 +63,10 @@ class Fleet:
         )
 
     def start_processes(self, controller_count: int) -> None:
-        self.run_local(
-            "up", str(self.fleet_file), f"--hosts={HOST_COUNT}", f"--controllers={controller_count}"
-        )
+        """On 127.0.0.1, which `local up` would choose, another fleet can take the port of a killed daemon."""
+        options = FleetOptions(host_count=HOST_COUNT, controller_count=controller_count, has_own_subnet=True)
+        LocalFleet.launch(self.directory, self.fleet_file.read_text(), options)
+        self.run_local("up", str(self.fleet_file))
 
     def stop(self) -> None:
         if not self.directory.exists():
