@@ -13,6 +13,7 @@ from pathlib import Path
 
 import psutil
 
+from ackctl.engines.process_exit import has_process_exited
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 
 ACKCTL = str(Path(sys.executable).with_name("ackctl"))
@@ -27,15 +28,6 @@ def wait_until(condition: Callable, description: str, timeout: float = TIMEOUT):
         assert time.monotonic() < deadline, f"timed out after {timeout} s: {description}"
         time.sleep(0.02)
     return result
-
-
-def has_exited(process: psutil.Process) -> bool:
-    try:
-        return not process.is_running() or (
-            process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
-        )
-    except psutil.NoSuchProcess:
-        return True
 
 
 def is_suspended(process: psutil.Process) -> bool:
@@ -75,7 +67,7 @@ class Fleet:
             self.list_processes()
         finally:
             self.run_local("down")
-        wait_until(lambda: all(map(has_exited, self.seen_processes)), "local down ends every process")
+        wait_until(lambda: all(map(has_process_exited, self.seen_processes)), "local down ends every process")
 
     def run_local(self, *arguments: str) -> str:
         command = [ACKCTL, "local", *arguments, "--dir", str(self.directory)]
@@ -137,7 +129,9 @@ class Fleet:
             with contextlib.suppress(psutil.NoSuchProcess):
                 entry["process"].kill()
             self.suspended_processes.pop(entry["name"], None)
-        wait_until(lambda: all(has_exited(entry["process"]) for entry in entries), "killed processes exit")
+        wait_until(
+            lambda: all(has_process_exited(entry["process"]) for entry in entries), "killed processes exit"
+        )
 
     def copy_data(self, name: str, output_directory: Path) -> None:
         """Make a crash-consistent copy of an instance's data directory."""

@@ -49,13 +49,13 @@ def examine_tail(world: World, node: Node, order: TailOrder | None) -> int:
     """Record the lost commits of a crashed primary, and return the transactions that may be cut."""
     if not isinstance(order, CutTail) or order.incarnation != node.crashed_primary:
         return 0
-    held_set, proven_set, purgeable_set, observed_set = (
+    held_set, proven_set, released_set, observed_set = (
         convert_to_sparse_set(world, item)
         for item in (node.held, node.proven_commits, node.released, node.observed_commits)
     )
     if not (tail_set := order.select_tail(held_set)):
         return 0
-    period = SemiSyncPeriod(order.incarnation, 0, purgeable_set)
+    period = SemiSyncPeriod(order.incarnation, 0, released_set)
     decision = tail.decide_tail(order, LoggedTail(tail_set, tail_set & proven_set), period, observed_set)
     _add_lost_commits(world, node, decision.lost_set)
     return 0 if decision.cut_error else convert_to_transactions(world, tail_set)
