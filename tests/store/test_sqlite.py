@@ -83,7 +83,9 @@ async def test_stopped_client_blocks_no_other_and_killed_client_loses_nothing(se
 
 async def test_killed_writer_process_is_restarted(settings, connect):
     store = await connect(settings)
-    (writer,) = [child for child in psutil.Process().children() if settings.path in child.cmdline()]
+    # An earlier test's child can be a zombie, which has no command line.
+    processes = psutil.process_iter(["cmdline"], ad_value=[])
+    (writer,) = [process for process in processes if settings.path in process.info["cmdline"]]
     writer.kill()
     with contextlib.suppress(StoreUnavailableError):
         await store.compare_and_swap({}, [Put("a", b"")])
