@@ -207,7 +207,7 @@ async def test_host_shutdown_stops_a_process_that_does_not_answer(agent, tmp_pat
 
 
 @pytest.mark.parametrize(
-    ("content", "message"), [("{", "cannot read"), ('{"format_version": 4}', "format_version=4")]
+    ("content", "message"), [("{", "cannot read"), ('{"format_version": 5}', "format_version=5")]
 )
 async def test_unreadable_state_file_stops_the_agent(agent, tmp_path, content, message):
     await agent.stop_agent()
