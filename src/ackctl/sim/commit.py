@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.sim import files
-from ackctl.sim.records import Batch, encode_batch
+from ackctl.sim.records import Batch, encode_batch, take_rows
 from ackctl.sim.replies import ReplyQueue, flush_queues
 from ackctl.sim.resp import OK_REPLY, encode_error
 from ackctl.sim.storage import Storage
@@ -122,11 +122,19 @@ class Committer:
             await completion
 
     def flush_group(self) -> None:
-        keys, values, writers = self._keys, self._values, self._writers
-        if not keys or self._faults.stall_disk:
-            return
-        _complete_futures(self._completions)
-        self._keys, self._values, self._writers, self._group_size = [], [], [], 0
+        """Log the pending writes. Those that queued behind a stalled disk can fill several groups."""
+        while self._keys and not self._faults.stall_disk:
+            _complete_futures(self._completions)
+            keys, values, writers = self._keys, self._values, self._writers
+            count = len(keys)
+            if self._group_size >= MAX_GROUP_SIZE:
+                count = len(take_rows(zip(keys, values, strict=True), MAX_GROUP_SIZE)[0])
+            self._keys, self._values, self._writers = keys[count:], values[count:], writers[count:]
+            if not self._keys:
+                self._group_size = 0
+            self._log_group(keys[:count], values[:count], writers[:count])
+
+    def _log_group(self, keys: list[bytes], values: list[bytes], writers: Writers) -> None:
         batch = Batch(
             self._incarnation, self._next_number, len(keys), time.time(), time.monotonic(), keys, values
         )

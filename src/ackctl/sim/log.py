@@ -19,6 +19,7 @@ from ackctl.sim.records import (
     Batch,
     FormatError,
     encode_file_header,
+    is_intact,
     read_batches,
     read_file_header,
 )
@@ -192,7 +193,7 @@ class Log:
             files.abort_process(f"cannot fsync the log: {error}")
 
     def read_records(self, position: int, max_size: int) -> tuple[list[bytes], int]:
-        """Return whole records from `position`, about `max_size` bytes of them, and the next position."""
+        """Return verified records from `position`, about `max_size` bytes in all, and the next position."""
         index = bisect_right(self.segments, position, key=lambda segment: segment.start_position)
         segment = self.segments[index - 1]
         end_position = (
@@ -205,9 +206,12 @@ class Log:
             buffer = file.read(min(max_size, end_position - position))
             offset = 0
             while offset + RECORD_HEADER.size <= len(buffer):
-                end = offset + RECORD_HEADER.size + RECORD_HEADER.unpack_from(buffer, offset)[0]
-                if end > len(buffer):
+                length, checksum, _ = RECORD_HEADER.unpack_from(buffer, offset)
+                end = offset + RECORD_HEADER.size + length
+                if len(buffer) < end <= end_position - position:
                     buffer += file.read(end - len(buffer))
+                if not is_intact(buffer[end - length : end], length, checksum):
+                    raise FormatError(f"{segment.path}: corrupt record at position {position + offset}")
                 records.append(buffer[offset:end])
                 offset = end
         if not records and position < end_position:

@@ -11,12 +11,11 @@ from enum import IntEnum
 from typing import cast
 
 from ackctl.sim.link import TIMER_RESOLUTION, Link
-from ackctl.sim.records import MAX_RECORD_SIZE
 from ackctl.sim.resp import ProtocolError
 
 FRAME_HEADER = struct.Struct("<BIQ")
 """Kind, body length, and a number whose meaning depends on the kind."""
-MAX_FRAME_SIZE = 2 * MAX_RECORD_SIZE
+MAX_FRAME_SIZE = 64 * 1024**2
 LINGER_TIMEOUT = 5.0
 SEND_WINDOW_FIELD = struct.Struct("=228xI")
 """`tcpi_snd_wnd` in `struct tcp_info`, since Linux 5.4."""

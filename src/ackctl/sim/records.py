@@ -8,7 +8,6 @@ from zlib import crc32
 import msgspec
 
 FORMAT_VERSION = 1
-MAX_RECORD_SIZE = 32 * 1024**2
 
 RECORD_HEADER = struct.Struct("<IId")
 """Payload length, CRC-32 of the payload, and the monotonic time at which this instance obtained it."""
@@ -56,6 +55,18 @@ class Batch(msgspec.Struct, frozen=True, gc=False):
             yield Transaction(self.origin, self.first_number + index, key, value, self.received_at)
 
 
+def take_rows(rows: Iterator[tuple[bytes, bytes]], max_size: int) -> tuple[list[bytes], list[bytes]]:
+    """Consume `rows` up to the one that reaches `max_size` bytes, and return their keys and values."""
+    keys, values, size = [], [], 0
+    for key, value in rows:
+        keys.append(key)
+        values.append(value)
+        size += len(key) + len(value)
+        if size >= max_size:
+            break
+    return keys, values
+
+
 def encode_record(payload: bytes, received_at: float = 0.0) -> bytes:
     return RECORD_HEADER.pack(len(payload), crc32(payload), received_at) + payload
 
@@ -87,6 +98,11 @@ def decode_batch(payload: bytes, received_at: float) -> Batch:
     return Batch(origin, first_number, count, committed_at, received_at, keys, values)
 
 
+def is_intact(payload: bytes, length: int, checksum: int) -> bool:
+    """Compare `payload` with its header. A header of zeros is padding, not an empty record."""
+    return 0 < length == len(payload) and crc32(payload) == checksum
+
+
 def split_records(buffer: bytes) -> Iterator[bytes]:
     """Yield the payloads in `buffer`, which must consist of whole records with valid checksums."""
     offset = 0
@@ -96,7 +112,7 @@ def split_records(buffer: bytes) -> Iterator[bytes]:
             raise FormatError(f"truncated record header at offset {offset}")
         length, checksum, _ = RECORD_HEADER.unpack_from(buffer, offset)
         payload = buffer[start : start + length]
-        if len(payload) != length or crc32(payload) != checksum:
+        if not is_intact(payload, length, checksum):
             raise FormatError(f"truncated or corrupt record at offset {offset}")
         yield payload
         offset = start + length
@@ -108,11 +124,10 @@ def read_records(file: BinaryIO) -> Iterator[tuple[bytes, float]]:
         payload = b""
         if len(header) == RECORD_HEADER.size:
             length, checksum, received_at = RECORD_HEADER.unpack(header)
-            if 0 < length <= MAX_RECORD_SIZE:
-                payload = file.read(length)
-                if len(payload) == length and crc32(payload) == checksum:
-                    yield payload, received_at
-                    continue
+            payload = file.read(length)
+            if is_intact(payload, length, checksum):
+                yield payload, received_at
+                continue
         file.seek(-len(header) - len(payload), 1)
         return
 

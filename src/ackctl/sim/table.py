@@ -17,6 +17,7 @@ from ackctl.sim.records import (
     encode_rows,
     read_file_header,
     read_records,
+    take_rows,
 )
 
 SNAPSHOT_CHUNK_ROWS = 1024
@@ -58,10 +59,10 @@ class Table:
         try:
             with temporary_path.open("wb") as file:
                 file.write(header)
-                keys, values = iter(self.rows), iter(self.rows.values())
+                rows = iter(self.rows.items())
                 synced_size = 0
-                while chunk_keys := list(islice(keys, SNAPSHOT_CHUNK_ROWS)):
-                    file.write(_encode_chunk(chunk_keys, list(islice(values, SNAPSHOT_CHUNK_ROWS))))
+                while (chunk := take_rows(islice(rows, SNAPSHOT_CHUNK_ROWS), SNAPSHOT_CHUNK_SIZE))[0]:
+                    file.write(encode_record(encode_rows(chunk)))
                     if file.tell() - synced_size >= files.BULK_SYNC_INTERVAL:
                         synced_size = file.tell()
                         await asyncio.to_thread(os.fdatasync, file.fileno())
@@ -72,11 +73,3 @@ class Table:
         finally:
             self.rows.update(self._recent_rows)
             self._recent_rows = self.rows
-
-
-def _encode_chunk(keys: list[bytes], values: list[bytes]) -> bytes:
-    payload = encode_rows((keys, values))
-    if len(payload) <= SNAPSHOT_CHUNK_SIZE or len(keys) == 1:
-        return encode_record(payload)
-    middle = len(keys) // 2
-    return _encode_chunk(keys[:middle], values[:middle]) + _encode_chunk(keys[middle:], values[middle:])
