@@ -299,7 +299,7 @@ class MysqlEngine(Engine):
         commit_reader = connection.maintenance.commit_reader
         commit_reader.is_primary = not status.is_read_only
         connection.maintenance.backlog_tuner.add_status(status)
-        if error := self._process.read_data_error():
+        if error := connection.maintenance.get_data_error():
             status = msgspec.structs.replace(status, is_log_failed=True, replication_error=error)
         return msgspec.structs.replace(
             status,

@@ -22,6 +22,7 @@ from ackctl.engines.mysql.configuration.options import (
     is_option_enabled,
     is_option_permitted,
     normalize_option_name,
+    remove_disabled_switches,
     validate_mysql_options,
 )
 from ackctl.engines.mysql.connection.credentials import (
@@ -143,7 +144,7 @@ def write_option_file(path: Path, group: str, options: Mapping[str, object]) -> 
 def _get_declared_options(context: InstanceContext) -> dict[str, str]:
     assert isinstance(context.settings, MysqlSettings)
     try:
-        validate_mysql_options(context.settings.options)
+        validate_mysql_options(remove_disabled_switches(context.settings.options))
     except ValueError as error:
         raise EngineError(str(error)) from None
     declared_options = context.settings.get_server_options()
@@ -177,7 +178,7 @@ def get_user_options(context: InstanceContext) -> dict[str, str]:
         name: value for name, value in _get_declared_options(context).items() if name not in DEFAULT_LOG_PATHS
     }
     imported_server = load_imported_server(context.runtime_directory)
-    return imported_server.add_own_options(options) if imported_server else options
+    return remove_disabled_switches(imported_server.add_own_options(options) if imported_server else options)
 
 
 def get_server_options(context: InstanceContext) -> dict[str, str]:

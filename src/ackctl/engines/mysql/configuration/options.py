@@ -110,6 +110,11 @@ _REASONS_BY_PATTERN = {
         "|performance_schema|performance_schema_max_thread_(classes|instances)|replica_net_timeout"
     ): "the agent depends on its own value",
 }
+_REASONS_BY_REQUIRED_SWITCH = {
+    "innodb_native_foreign_keys": "REPLACE on a parent row would delete its child rows only on the replicas",
+    "innodb_validate_tablespace_paths": "a server would not notice at its start that a table is unreadable",
+}
+"""These options may only be ON. A spec that an earlier release has stored can have another value."""
 _NAME_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9_.-]*")
 _MODIFIER_PATTERN = re.compile(r"(loose|skip|disable|enable|maximum|plugin)_")
 """Each option of a plugin, InnoDB included, has a second name with the prefix `plugin_`."""
@@ -137,6 +142,16 @@ def _list_aliases(name: str) -> list[str]:
     return [*aliases, *(_list_aliases(name.partition(".")[2]) if "." in name else ())]
 
 
+def _find_disabled_switch(name: str, value: str) -> str | None:
+    is_enabled = value.upper() in ("ON", "TRUE", "1") and not re.search("skip|disable", name.lower())
+    switches = _REASONS_BY_REQUIRED_SWITCH.keys() & _list_aliases(name)
+    return None if is_enabled else min(switches, default=None)
+
+
+def remove_disabled_switches(options: Mapping[str, str]) -> dict[str, str]:
+    return {name: value for name, value in options.items() if not _find_disabled_switch(name, value)}
+
+
 def validate_mysql_options(options: Mapping[str, str]) -> None:
     """Raise `ValueError` for the first option that is malformed or would break a guarantee."""
     for name, value in options.items():
@@ -150,6 +165,9 @@ def validate_mysql_options(options: Mapping[str, str]) -> None:
         for pattern, reason in _REASONS_BY_PATTERN.items():
             if any(re.fullmatch(pattern, alias) for alias in aliases):
                 raise ValueError(f"mysql.options.{name} cannot be set: {reason}; remove it")
+        if switch := _find_disabled_switch(name, value):
+            reason = _REASONS_BY_REQUIRED_SWITCH[switch]
+            raise ValueError(f"mysql.options.{name}={value!r} cannot be set: {reason}; remove it")
         is_durable_method = value.lower() in map(str.lower, _DURABLE_FLUSH_METHODS)
         if "innodb_flush_method" in aliases and value and not is_durable_method:
             raise ValueError(
@@ -175,7 +193,7 @@ def is_option_permitted(name: str) -> bool:
     if name in DEFAULT_LOG_PATHS:
         return False
     try:
-        validate_mysql_options({name: ""})
+        validate_mysql_options(remove_disabled_switches({name: ""}))
     except ValueError:
         return False
     return True

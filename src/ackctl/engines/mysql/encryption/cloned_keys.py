@@ -17,7 +17,6 @@ from ackctl.transport.files import write_private_file
 POLL_INTERVAL = 0.02
 
 _MARKER_NAME = "awaits-checkpoint"
-_MASTER_KEY_PREFIX = "INNODBKey-"
 _LSN_QUERY = "SELECT variable_value FROM performance_schema.global_status WHERE variable_name = %s"
 
 
@@ -46,9 +45,7 @@ async def wait_for_checkpoint(session: Session, context: InstanceContext) -> Non
 
 def encode_master_keys(context: InstanceContext) -> bytes:
     entries = keyring_file.read_entries(context.keyring_path)
-    return msgspec.json.encode(
-        [item for item in entries.items() if item[0][1].startswith(_MASTER_KEY_PREFIX)]
-    )
+    return msgspec.json.encode(list(keyring_file.select_master_keys(entries).items()))
 
 
 def add_master_keys(context: InstanceContext, encoded_keys: bytes) -> None:

@@ -89,7 +89,7 @@ def prepare_keyring(context: InstanceContext, program: str, options: Mapping[str
     paths = installation.inspect_installation(program, options)
     installed_path = installation.find_keyring_path(paths, data_directory) if installed_names else None
     ensure_keyring_directory(context, installed_path)
-    keyring_file.merge_backup(context.keyring_path)
+    keyring_file.repair_keyring(context.keyring_path)
     link_directory = context.runtime_directory / LINK_DIRECTORY_NAME
     if installed_path and not link_directory.exists() and any(data_directory.glob("mysql.ibd*")):
         installed_entries = keyring_file.read_entries(data_directory / installed_path)

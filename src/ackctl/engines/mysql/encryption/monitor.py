@@ -39,6 +39,8 @@ class KeyringMonitor:
 
     def __init__(self, context: InstanceContext, session: SerialSession) -> None:
         self.settings = context.settings
+        self.error: str | None = None
+        """Set while a key is only in the server's memory, so that its data would not survive a restart."""
         self._context = context
         self._session = session
         self._is_inspected = False
@@ -52,12 +54,23 @@ class KeyringMonitor:
             await self._inspect_component()
         if (path := self._server_path) is None or (identity := _read_identity(path)) == self._saved_identity:
             return []
-        if await self._has_unsaved_keys(path):
-            async with control.acquire() as session:
-                await _rewrite_keyring(session, path)
-            # The rewrite must not cause another one.
-            identity = _read_identity(path)
-            await asyncio.to_thread(self._save_entries, path)
+        if unsaved_keys := await self._find_unsaved_keys(path):
+            try:
+                # This fails on a full volume, where a rotation would leave one more key unsaved.
+                await asyncio.to_thread(keyring_file.save_copy, self._context.keyring_path)
+                async with control.acquire() as session:
+                    await _rewrite_keyring(session, path)
+                # The rewrite must not cause another one.
+                identity = _read_identity(path)
+                unsaved_keys = await self._find_unsaved_keys(path)
+            finally:
+                # A key with an owner belongs to a client, and no file of the server needs it.
+                has_server_key = any(not owner for owner, _ in unsaved_keys)
+                self.error = f"the keyring {path} lacks keys that are in use" if has_server_key else None
+            if self.error:
+                return [self.error]
+        self.error = None
+        await asyncio.to_thread(keyring_file.save_copy, self._context.keyring_path)
         self._saved_identity = identity
         return []
 
@@ -69,13 +82,13 @@ class KeyringMonitor:
             self._server_path = self._context.data_directory / status["Data_file"]
         self._is_inspected = True
 
-    async def _has_unsaved_keys(self, path: Path) -> bool:
+    async def _find_unsaved_keys(self, path: Path) -> set[tuple[str, str]]:
         """A key that exists before and after the read of the file was not being created or removed."""
         async with self._session.acquire() as session:
             earlier_keys = await _list_keys(session)
             saved_entries = await asyncio.to_thread(self._save_entries, path)
             saved_keys = {(owner, key_id[:_LISTED_KEY_ID_LENGTH]) for owner, key_id in saved_entries}
-            return bool((earlier_keys & await _list_keys(session)) - saved_keys)
+            return (earlier_keys & await _list_keys(session)) - saved_keys
 
     def _save_entries(self, server_path: Path) -> keyring_file.Entries:
         own_path = self._context.keyring_path

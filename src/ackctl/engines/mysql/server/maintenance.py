@@ -25,6 +25,7 @@ from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
 from ackctl.engines.mysql.server.periodic import PeriodicTask
 from ackctl.engines.mysql.server.process import ServerProcess
+from ackctl.engines.mysql.server.tablespaces import TablespaceCheck
 from ackctl.protocol.node.engine_status import EngineWarning
 from ackctl.protocol.observation import SettingsReport
 
@@ -56,6 +57,7 @@ class Maintenance:
         self.backlog_tuner = BacklogTuner(context, session, process.find_process)
         self.commit_reader = commit_reader
         self.keyring_monitor = KeyringMonitor(context, session)
+        self.tablespaces = TablespaceCheck(context, connector, process)
         self.omitted_data = OmittedDataScan(session)
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
@@ -88,6 +90,10 @@ class Maintenance:
         self._tasks["omitted_data"] = PeriodicTask(
             "omitted_data", self.omitted_data.list_warnings, is_scan=True
         )
+        self._tasks["tablespace"] = PeriodicTask("tablespace", self.tablespaces.update_error, is_scan=True)
+
+    def get_data_error(self) -> str | None:
+        return self.tablespaces.error or self.keyring_monitor.error
 
     def cancel_tasks(self) -> None:
         self.events.cancel_recording()

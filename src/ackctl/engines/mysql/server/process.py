@@ -44,7 +44,7 @@ _ABORT_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-010119\]")
 """A failed start waits for the exit of the signal thread."""
 _STORAGE_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
 _DATA_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[\w+\] \[MY-0(?:12226|12351)\] \[InnoDB\] (.*)")
-"""A tablespace's master key or file is missing. The server starts, and serves its other tables."""
+"""A tablespace's master key or file may be missing. The rollback of a RENAME TABLE logs the first too."""
 _READY_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010931\]")
 _PATTERN_LITERALS = (b"[System] [MY-0", b"[MY-010119]", b"] [InnoDB] ")
 """Each match contains one. A stuck ack receiver logs 60 MB/s, which is twice what the patterns can scan."""
@@ -75,6 +75,7 @@ class ServerProcess:
         self._is_ready = False
         self._storage_error: str | None = None
         self._data_error: str | None = None
+        self._data_error_count = 0
         self._login_refusal: str | None = None
         self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
@@ -169,7 +170,12 @@ class ServerProcess:
         self._read_shutdown_flag()
         return self._storage_error
 
+    def count_data_errors(self) -> int:
+        self._read_shutdown_flag()
+        return self._data_error_count
+
     def read_data_error(self) -> str | None:
+        """Return what the start has logged about an unreadable tablespace."""
         self._read_shutdown_flag()
         return self._data_error
 
@@ -244,8 +250,9 @@ class ServerProcess:
         self._has_logged_shutdown |= _SHUTDOWN_PATTERN.search(text) is not None
         if _ABORT_PATTERN.search(text):
             self.guard.permit_shutdown()
-        self._is_ready |= _READY_PATTERN.search(text) is not None
-        if match := _DATA_ERROR_PATTERN.search(text):
+        self._data_error_count += len(_DATA_ERROR_PATTERN.findall(text))
+        if not self._is_ready and (match := _DATA_ERROR_PATTERN.search(_READY_PATTERN.split(text)[0])):
             self._data_error = f"a tablespace is unreadable: {match[1].decode(errors='replace')}"
+        self._is_ready |= _READY_PATTERN.search(text) is not None
         if self._storage_error is None and (match := _STORAGE_ERROR_PATTERN.search(text)):
             self._storage_error = match[1].decode(errors="replace")

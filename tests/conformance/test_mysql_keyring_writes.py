@@ -1,0 +1,64 @@
+"""Writes of the keyring that fail or do not reach the disk."""
+
+import errno
+from unittest import mock
+
+import pytest
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.encryption import keyring_file
+from tests.conformance.test_mysql_encryption import CARD_NUMBER, ROTATION, start_encrypted_primary
+
+pytestmark = pytest.mark.mysql
+
+
+@pytest.fixture
+async def primary(mysql_cluster):
+    primary = await start_encrypted_primary(mysql_cluster)
+    assert await primary.write_row("key", CARD_NUMBER)
+    return primary
+
+
+async def assert_row_survives_restart(server):
+    await server.restart_process()
+    assert await server.execute_as_root("SELECT value FROM app.items") == CARD_NUMBER
+
+
+async def test_rotation_fails_if_its_key_cannot_be_written(primary):
+    path = primary.context.keyring_path
+    await primary.engine.disconnect()
+    expected_content = path.read_bytes()
+    (backup_path := path.with_name(f"{path.name}.backup")).symlink_to("/dev/full")
+    with pytest.raises(EngineError, match="3185"):
+        await primary.execute_as_root(ROTATION)
+    backup_path.unlink()
+    assert path.read_bytes() == expected_content
+    await assert_row_survives_restart(primary)
+
+
+async def test_start_restores_a_truncated_keyring(primary):
+    await primary.engine.stop()
+    primary.context.keyring_path.write_bytes(b"")
+    await assert_row_survives_restart(primary)
+
+
+async def test_server_is_failed_until_its_keys_are_saved(primary):
+    path = primary.context.keyring_path
+    expected_keys = keyring_file.read_entries(path).keys()
+    with mock.patch.object(keyring_file, "write_private_file", side_effect=OSError(errno.ENOSPC, "full")):
+        path.write_bytes(b"")
+        status = await primary.wait_for_status(lambda status: status.is_log_failed or path.read_bytes())
+        assert status.is_log_failed and "lacks keys" in status.replication_error
+    await primary.wait_for_status(lambda status: not status.is_log_failed)
+    assert expected_keys <= keyring_file.read_entries(path).keys()
+    await assert_row_survives_restart(primary)
+
+
+@pytest.mark.xfail(reason="without chattr +S, MySQL uses a new key before anything can sync it", strict=True)
+async def test_power_loss_just_after_a_rotation_loses_no_key(primary):
+    await primary.engine.disconnect()
+    synced_content = primary.context.keyring_path.read_bytes()
+    await primary.execute_as_root(ROTATION)
+    await primary.engine.stop()
+    primary.context.keyring_path.write_bytes(synced_content)
+    await assert_row_survives_restart(primary)
