@@ -50,6 +50,12 @@ def create_rebuild_refusal(message, *edits, inventory=INVENTORY):
 
 REFUSALS = [
     create_refusal(
+        "a rebuild resumes db or its deletion",
+        recovery.Rebuild(INVENTORY),
+        [lambda record: recover_cluster(record, INVENTORY, NOW), set_record(is_paused=False)],
+        [set_record(is_paused=True)],
+    ),
+    create_refusal(
         "managed again without a rebuild",
         recovery.Suspension(),
         [set_record(mode=Managed())],

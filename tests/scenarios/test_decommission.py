@@ -158,12 +158,14 @@ def test_recovery_neither_revives_nor_deletes_the_wrong_cluster(start_fleet, sto
     with injector.inject(store_fault):
         pass
 
-    expected = {"stopped": "deleted", "revived": "ready", "released": "released", "reused": "ready"}
+    expected = {"stopped": "paused", "revived": "ready", "released": "released", "reused": "ready"}
     wait_until(
         lambda: {status.name: status.state for status in fleet.get_statuses()} == expected,
         lambda: f"{expected}, not {[(status.name, status.reason) for status in fleet.get_statuses()]}",
     )
+    fleet.run_command("resume", "stopped")
     fleet.run_command("wait")
+    assert fleet.get_status("stopped").state == "deleted"
     assert list_data_directories(fleet, None) == directories
     assert all(process.is_running() for process in released_processes)
     assert_health_checks_pass(fleet.get_status("released"))

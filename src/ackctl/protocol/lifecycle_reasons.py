@@ -14,6 +14,14 @@ class ClusterStopped(Decommissioned, frozen=True):
     deadline: str
 
 
+class DeletionPaused(Reason, frozen=True):
+    message_template = "the cluster is stopped, and the data is kept while it is paused"
+    action_template = (
+        "`ackctl resume {cluster}` continues the deletion, and `ackctl cancel {cluster}` withdraws it"
+    )
+    cluster: str
+
+
 class ClusterDeleted(Decommissioned, frozen=True):
     message_template = "ackctl holds nothing of this cluster, and `apply` would create a new one"
 

@@ -36,6 +36,9 @@ class Resources(Protocol):
     def should_evict(self, instance: InstanceRecord) -> bool:
         """Return whether the host needs the space of this stopped copy before `removal_retention` ends."""
 
+    def get_stop_duration(self, cluster: str, stopped_at: float) -> float:
+        """Return the seconds that a monotonic clock has measured since the stop with this `stopped_at`."""
+
     def get_mysqld_version(self, host: str) -> str: ...
 
     def is_draining(self, host: str) -> bool: ...
@@ -65,3 +68,13 @@ class Resources(Protocol):
         `sender` is the donor, or the previous member of the chain: the budgets count each hop.
         `is_urgent` means that the cluster refuses writes for lack of this copy.
         """
+
+
+def get_retention_deadline(
+    record: ClusterRecord, stopped_at: float | None, now: float, resources: Resources
+) -> float:
+    """`removal_retention` ends when it has elapsed on both the wall clock and the monotonic clock."""
+    if stopped_at is None:
+        return now
+    retention, duration = record.spec.removal_retention, resources.get_stop_duration(record.name, stopped_at)
+    return max(stopped_at + retention, now + (retention - duration))

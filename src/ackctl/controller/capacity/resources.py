@@ -25,6 +25,7 @@ from ackctl.controller.capacity.cpu import CpuLedger
 from ackctl.controller.capacity.donors import DonorOptions, omit_backlogged_hosts
 from ackctl.controller.capacity.space import SpaceLedger
 from ackctl.controller.capacity.zones import rank_zones
+from ackctl.controller.retention_clock import RetentionClock
 from ackctl.controller.state.schema import QueuedClone, StoredHost
 from ackctl.protocol.basis import list_bases
 from ackctl.protocol.observation import CloneTiming
@@ -40,7 +41,9 @@ RECOVERY_GRACE_PERIOD = 120.0
 class FleetResources:
     """Implements `protocol.resources.Resources`."""
 
-    def __init__(self, started_at: float = 0.0) -> None:
+    def __init__(self, started_at: float = 0.0, retention_clock: RetentionClock | None = None) -> None:
+        """A dry run has no `retention_clock`, because its time is virtual."""
+        self._retention_clock = retention_clock
         self._started_at = started_at
         self.hosts: dict[str, StoredHost] = {}
         self.unchecked_hosts: set[str] = set()
@@ -123,12 +126,18 @@ class FleetResources:
     def track_record(self, cluster: str, record: ClusterRecord | None) -> None:
         """Update what is derived from the record of `cluster`, which is None after its deletion."""
         self.space.set_record(cluster, record)
+        if self._retention_clock:
+            self._retention_clock.track_record(cluster, record)
         if record is None:
             self.donor_options.pop(cluster, None)
         if record and record.clone_timing:
             self._clone_timings[cluster] = (record.spec.engine, record.clone_timing)
         else:
             self._clone_timings.pop(cluster, None)
+
+    def get_stop_duration(self, cluster: str, stopped_at: float) -> float:
+        clock = self._retention_clock
+        return clock.get_stop_duration(cluster, stopped_at) if clock else math.inf
 
     def list_clone_timings(self, engine: EngineName) -> list[CloneTiming]:
         return [timing for timed_engine, timing in self._clone_timings.values() if timed_engine == engine]
@@ -437,6 +446,7 @@ class RecordingResources:
         self.find_disk_shortage = resources.find_disk_shortage
         self.get_mysqld_version = resources.get_mysqld_version
         self.should_evict = resources.should_evict
+        self.get_stop_duration = resources.get_stop_duration
         self.find_reuse_obstacle = resources.find_reuse_obstacle
         self._resources = resources
         self._now = now

@@ -3,6 +3,7 @@
 from ackctl.api.types import RetainedCopyStatus
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.status import create_instance_disk_status
+from ackctl.protocol.resources import get_retention_deadline
 from ackctl.protocol.reuse import ReuseIsFaster, assess_copy, list_retained_copies, may_reuse_win
 from ackctl.protocol.view import ClusterView
 
@@ -11,7 +12,7 @@ def create_retained_statuses(view: ClusterView, resources: FleetResources) -> tu
     statuses = []
     for copy in list_retained_copies(view):
         reason, disk = assess_copy(view, copy, resources), create_instance_disk_status(resources, copy)
-        expires_at = (copy.stopped_at or 0.0) + view.record.spec.removal_retention
+        expires_at = get_retention_deadline(view.record, copy.stopped_at, view.now, resources)
         status = RetainedCopyStatus(
             instance=copy.name,
             host=copy.placement.host,

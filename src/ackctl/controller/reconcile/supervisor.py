@@ -13,6 +13,7 @@ from ackctl.controller.clock import RunningClock
 from ackctl.controller.reconcile.reconciler import Reconciler, ReconcilerContext
 from ackctl.controller.reconcile.report_filter import get_pass_delay
 from ackctl.controller.reconcile.sharding import Membership
+from ackctl.controller.retention_clock import RetentionClock
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.disk import HostDisk
@@ -32,7 +33,7 @@ class Supervisor:
         agents: AgentClient,
         task_group: asyncio.TaskGroup,
     ) -> None:
-        self.resources = FleetResources(started_at=time.time())
+        self.resources = FleetResources(started_at=time.time(), retention_clock=RetentionClock())
         self.streams: dict[str, HostStream] = {}
         self.reconcilers: dict[str, Reconciler] = {}
         self.context = ReconcilerContext(

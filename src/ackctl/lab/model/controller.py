@@ -1,5 +1,7 @@
 """The modelled controllers and their streams. Every decision comes from the real planner and guard."""
 
+import math
+
 from ackctl.controller.capacity.zones import count_members
 from ackctl.lab.model import agent, disk, durations, relay_log, safety
 from ackctl.lab.model.state import (
@@ -62,6 +64,9 @@ class ModelResources:
     def should_evict(self, instance: InstanceRecord) -> bool:
         node = self._world.nodes[instance.name]
         return eviction.should_evict(disk.get_host_disk(self._world, node), instance.name)
+
+    def get_stop_duration(self, cluster: str, stopped_at: float) -> float:
+        return math.inf
 
     def get_mysqld_version(self, host: str) -> str:
         return ""

@@ -90,17 +90,23 @@ def plan_next_step(
     """`observations` maps instance names to their latest reports, and omits unreachable instances."""
     outcome: Wait | Blocked | None = Blocked(refusals[0].reason) if refusals else None
     deadlines = []
+    deletion: DeleteInstance | None = None
     view = ClusterView(record, observations, now)
     for decision in iterate_decisions(view, resources):
         if isinstance(decision, Step):
-            is_held = isinstance(decision, DeleteInstance) and isinstance(outcome, Blocked)
-            if not is_held and all(refusal.step != decision for refusal in refusals):
+            if any(refusal.step == decision for refusal in refusals):
+                continue
+            if not isinstance(decision, DeleteInstance):
                 return decision
+            # A deletion cannot be undone, so it waits until no operation has reported a blocker.
+            deletion = deletion or decision
             continue
         if decision.until is not None:
             deadlines.append(decision.until)
         if not isinstance(decision, Timer) and (outcome is None or isinstance(decision, Blocked)):
             outcome = outcome if isinstance(outcome, Blocked) else decision
+    if deletion and not isinstance(outcome, Blocked):
+        return deletion
     if outcome is None and record.completed_generation < record.generation:
         return CompleteResize(record.generation)
     outcome = outcome or lag.explain_lag(view) or Wait(Converged())

@@ -2,16 +2,22 @@
 
 from ackctl.config.times import format_time
 from ackctl.protocol.configuration import Disposition, Lifecycle
-from ackctl.protocol.lifecycle_reasons import ClusterDeleted, ClusterReleased, ClusterStopped, ReleasePending
+from ackctl.protocol.lifecycle_reasons import (
+    ClusterDeleted,
+    ClusterReleased,
+    ClusterStopped,
+    DeletionPaused,
+    ReleasePending,
+)
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.preparation import explain_hold
 from ackctl.protocol.planner.settings import is_reconnecting
 from ackctl.protocol.planner.tracking import plan_notices
-from ackctl.protocol.reasons import AwaitingConfirmation, Paused, Wait
+from ackctl.protocol.reasons import AwaitingConfirmation, Wait
 from ackctl.protocol.record import Decommission
-from ackctl.protocol.resources import Resources
+from ackctl.protocol.resources import Resources, get_retention_deadline
 from ackctl.protocol.steps import CompleteResize, FailClone, ForgetInstance
 from ackctl.protocol.steps.decommission import (
     DeleteCluster,
@@ -39,7 +45,7 @@ def plan_decommission(view: ClusterView, resources: Resources) -> Decisions:
     if decommission and decommission.is_final:
         yield from _plan_completion(view, decommission, resources)
     elif decommission and decommission.disposition is Disposition.DELETION:
-        yield from _plan_retention(view, decommission)
+        yield from _plan_retention(view, decommission, resources)
     else:
         yield ReviveCluster()
 
@@ -49,7 +55,7 @@ def _complete_generation(view: ClusterView) -> Decisions:
         yield CompleteResize(view.record.generation)
 
 
-def _plan_retention(view: ClusterView, decommission: Decommission) -> Decisions:
+def _plan_retention(view: ClusterView, decommission: Decommission, resources: Resources) -> Decisions:
     record = view.record
     if decommission.stopped_at is None:
         for instance in view.instances:
@@ -60,9 +66,9 @@ def _plan_retention(view: ClusterView, decommission: Decommission) -> Decisions:
     if unconfirmed_names := view.get_unconfirmed_stops():
         yield Wait(AwaitingConfirmation(unconfirmed_names))
         return
-    deadline = decommission.stopped_at + record.spec.removal_retention
+    deadline = get_retention_deadline(record, decommission.stopped_at, view.now, resources)
     if record.is_paused:
-        yield Wait(Paused(record.name))
+        yield Wait(DeletionPaused(record.name))
     elif view.now >= deadline:
         yield DeleteCluster()
     else:

@@ -23,7 +23,7 @@ from ackctl.protocol.reasons import (
     Wait,
 )
 from ackctl.protocol.record import InstanceRecord
-from ackctl.protocol.resources import Resources
+from ackctl.protocol.resources import Resources, get_retention_deadline
 from ackctl.protocol.steps import (
     BeginRemoval,
     DeleteInstance,
@@ -161,7 +161,9 @@ def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resour
             continue
         elif state not in (InstanceState.STOPPED, InstanceState.WIPED):
             yield Wait(AwaitingConfirmation((name,)))
-        elif view.now < (deadline := (instance.stopped_at or 0.0) + view.record.spec.removal_retention):
+        elif view.now < (
+            deadline := get_retention_deadline(view.record, instance.stopped_at, view.now, resources)
+        ):
             yield Timer(deadline)
             if resources.should_evict(instance):
                 yield _plan_with_proof(view, primary, instance, EvictInstance)

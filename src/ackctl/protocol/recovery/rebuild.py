@@ -231,6 +231,9 @@ class _Recovery:
             version=Version(self._choose_epoch(), 0),
             generation=self.record.generation + 1,
             previous_spec=None,
+            # The lost store may have had a `pause` or a `cancel` of the deletion that reached no agent.
+            is_paused=self.record.is_paused
+            or (self.manifest.disposition is Disposition.DELETION and not self.manifest.is_ended),
             cluster_secret=secret,
             last_instance_number=self._choose_last_instance_number(),
             instances={

@@ -13,6 +13,8 @@ from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import select_clusters
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster
+from ackctl.protocol.commands import CommandError
+from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
 RecordChange = Callable[[ClusterRecord], ClusterRecord]
@@ -38,14 +40,28 @@ def create_cluster_edits(
     def change_cluster(name: str) -> tuple[StoredCluster, NewEvent]:
         cluster = cache.clusters.values[name]
         check_generation(name, cluster, request.expected_generation)
-        # A pattern or label neither revives a deleted cluster nor fails because of one.
-        is_skipped = cluster.record.decommission and command != "adopt" and name not in request.clusters
+        is_skipped = name not in request.clusters and _is_excluded_from_patterns(command, cluster.record)
         record = cluster.record if is_skipped else change_record(cluster.record)
         cluster = cluster.declare_record(record, is_resize=command == "resize")
         return cluster, create_command_event(command, record, arguments)
 
     names = select_clusters(cache.clusters.values, request.clusters, request.labels)
     return [Edit("cluster", name, functools.partial(change_cluster, name)) for name in names]
+
+
+def _is_excluded_from_patterns(command: str, record: ClusterRecord) -> bool:
+    """A pattern or label neither revives a deleted cluster nor resumes its deletion."""
+    if record.decommission is None or command == "adopt":
+        return False
+    if record.is_ended or command not in ("pause", "resume", "cancel"):
+        return True
+    is_deletion = record.disposition is Disposition.DELETION
+    if is_deletion and command == "cancel":
+        raise CommandError(
+            f"{record.name}: a pattern or label does not withdraw a deletion; "
+            f"run `ackctl cancel {record.name}`, or select only other clusters"
+        )
+    return is_deletion and command == "resume"
 
 
 def check_generation(name: str, cluster: StoredCluster | None, expected_generation: int | None) -> None:

@@ -36,7 +36,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "previous_spec": COMMAND | REBUILD,
         "generation": COMMAND | REBUILD,
         "completed_generation": STEP,  # Intent
-        "is_paused": COMMAND,
+        "is_paused": COMMAND | REBUILD,
         "cluster_secret": REBUILD,
         "account_secrets": STEP | COMMAND | REBUILD,  # Policy
         "version": STEP | REBUILD,  # Rule 1

@@ -102,6 +102,10 @@ class Rebuild(Struct, frozen=True):
             and (after.decommission is None or (after.disposition, after.is_ended) in endings),
             f"rule 17: decommission={after.decommission} is not what the manifests of {after.name} show",
         )
+        require(
+            after.is_paused or not (before.is_paused or (after.decommission and not after.is_ended)),
+            f"rule 17: a rebuild resumes {after.name} or its deletion",
+        )
 
     def _check_history(self, before: ClusterRecord, after: ClusterRecord, found: list[FoundInstance]) -> None:
         has_ack_quorum = after.primary_role and len(after.durability.active_members) >= after.ack_count
