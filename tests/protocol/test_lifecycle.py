@@ -147,8 +147,13 @@ def test_release_waits_for_every_instance_and_its_record_can_be_dropped():
     cluster.unreachable = set()
     cluster.run_for(10)
     assert cluster.outcome.reason.code == "cluster_released"
-    version = cluster.record.version
+    released, cluster.unreachable = cluster.record.instances["db-1"].configuration, {"db-1"}
     cluster.run_command(request_decommission, Disposition.DELETION)
+    freed = cluster.record.instances["db-1"].configuration
+    assert freed == replace(released, version=freed.version, disposition=Disposition.DELETION)
+    cluster.unreachable = set()
+    version = cluster.record.version
+    cluster.run_for(10)
     assert cluster.record.is_tombstone and cluster.record.version == version
 
 

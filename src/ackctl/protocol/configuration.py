@@ -275,6 +275,11 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         return self.lifecycle in (Lifecycle.DELETED, Lifecycle.RELEASED)
 
     @property
+    def is_name_freed(self) -> bool:
+        """The server is released, and another cluster may have the name `cluster`."""
+        return self.lifecycle is Lifecycle.RELEASED and self.disposition is Disposition.DELETION
+
+    @property
     def is_deposed(self) -> bool:
         """For the last primary: a failover has promoted another instance."""
         primary = self.manifest.primary if self.manifest else None

@@ -1,6 +1,6 @@
 """Why a restart, a deletion or a release has no step to take."""
 
-from ackctl.protocol.reasons import Converged, Reason
+from ackctl.protocol.reasons import Converged, Paused, Reason
 
 
 class Decommissioned(Converged, frozen=True):
@@ -14,12 +14,11 @@ class ClusterStopped(Decommissioned, frozen=True):
     deadline: str
 
 
-class DeletionPaused(Reason, frozen=True):
+class DeletionPaused(Paused, frozen=True):
     message_template = "the cluster is stopped, and the data is kept while it is paused"
     action_template = (
         "`ackctl resume {cluster}` continues the deletion, and `ackctl cancel {cluster}` withdraws it"
     )
-    cluster: str
 
 
 class ClusterDeleted(Decommissioned, frozen=True):

@@ -66,7 +66,7 @@ def _create_response(
     for instance in host.instances.values():
         observation = instance.observation
         values = {
-            "cluster": instance.cluster,
+            "cluster": None if instance.state_file.current.configuration.is_name_freed else instance.cluster,
             "instance": instance.name,
             "port": str(instance.state_file.current.port),
         }

@@ -139,7 +139,8 @@ class Instance:
         if configuration.version <= previous.version:
             return False
         if previous.is_final:
-            configuration = replace(previous, version=configuration.version)
+            disposition = (configuration if configuration.is_name_freed else previous).disposition
+            configuration = replace(previous, version=configuration.version, disposition=disposition)
         elif configuration.lifecycle is Lifecycle.RELEASED:
             # A recovered record no longer has the role that the server must keep.
             configuration = replace(configuration, role=previous.role, incarnation=previous.incarnation)

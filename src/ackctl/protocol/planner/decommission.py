@@ -21,6 +21,7 @@ from ackctl.protocol.resources import Resources, get_retention_deadline
 from ackctl.protocol.steps import CompleteResize, FailClone, ForgetInstance
 from ackctl.protocol.steps.decommission import (
     DeleteCluster,
+    FreeClusterName,
     PrepareRelease,
     ReleaseCluster,
     ReviveCluster,
@@ -85,6 +86,12 @@ def _plan_completion(view: ClusterView, decommission: Decommission, resources: R
         is_released = state is InstanceState.RELEASED and observation and observation.confirmed_version
         if not instance.configuration.is_final:
             yield DeleteCluster()  # A recovery orders no deletion itself.
+        elif (
+            is_deletion
+            and instance.configuration.lifecycle is Lifecycle.RELEASED
+            and not instance.configuration.is_name_freed
+        ):
+            yield FreeClusterName(name)
         elif (
             state is InstanceState.DELETED
             or (is_released and is_deletion)

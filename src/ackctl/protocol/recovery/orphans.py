@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.commands import CommandError
-from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Lifecycle, Version
+from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Disposition, Lifecycle, Version
 from ackctl.protocol.record import UNREPORTED_INCARNATION, ClusterRecord, InstanceRecord, Orphan, Recovering
 from ackctl.protocol.recovery.histories import get_instance_history, get_record_history
 from ackctl.protocol.recovery.identity import is_same_instance
@@ -49,13 +49,18 @@ def review_host(record: ClusterRecord, host: str, instances: list[FoundInstance]
 
 
 def create_orphan_configuration(record: ClusterRecord, instance: FoundInstance) -> Configuration | None:
-    """Return the configuration that an orphan of the stored `record` has yet to accept, or None."""
+    """Return the configuration that a non-member of the stored `record` has yet to accept, or None."""
     configuration = instance.configuration
+    version = Version(configuration.version.epoch, configuration.version.number + 1)
+    if configuration.lifecycle is Lifecycle.RELEASED and not configuration.is_name_freed:
+        # Its host was not registered when the name was freed, or ackctl 0.4 has freed it.
+        is_superseded = configuration.cluster_id in record.abandoned_cluster_ids
+        if is_superseded:
+            return replace(configuration, version=version, disposition=Disposition.DELETION)
     for orphan in record.orphans if record.is_managed else ():
         lifecycle = Lifecycle.DELETED if orphan.is_deletion_requested else Lifecycle.STOPPED
         is_pending = configuration.lifecycle not in (lifecycle, Lifecycle.DELETED)
         if (orphan.instance, orphan.host) == (instance.name, instance.placement.host) and is_pending:
-            version = Version(configuration.version.epoch, configuration.version.number + 1)
             return replace(
                 configuration, version=version, lifecycle=lifecycle, role=FENCED_ROLE, provisioning=None
             )

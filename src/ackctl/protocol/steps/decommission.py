@@ -79,3 +79,13 @@ class ReleaseCluster(Step, frozen=True):
 
     def describe(self) -> str:
         return "release every instance: it keeps its role, and ackctl no longer changes or restarts it"
+
+
+class FreeClusterName(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(record, self.instance, disposition=Disposition.DELETION)
+
+    def describe(self) -> str:
+        return f"end the health checks that the released {self.instance} passes under the cluster's name"

@@ -15,6 +15,7 @@ from ackctl.controller.http.commands.common import (
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts
 from ackctl.controller.state.schema import NewEvent, StoredHost
+from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.recovery.modes import find_awaited_hosts
 
 HostChange = Callable[[str, StoredHost], StoredHost | None]
@@ -43,9 +44,25 @@ async def handle_retire(context: CommandContext, request: api.RetireRequest) -> 
             not instance.is_removed for instance in find_instances(context.cache, name)
         ):
             raise ValidationError(f"host {name} is in use; run `ackctl drain {name} --wait` first")
+        if name in inventory.answering_hosts and (cluster := _find_released_cluster(context, name)):
+            raise ValidationError(
+                f"host {name} still answers the health checks of the released cluster {cluster}; "
+                f"run `ackctl delete {cluster}`, or remove the host's agent, first"
+            )
 
     await _refuse_awaited_hosts(context, request)
+    hosts = {
+        name: host
+        for name, host in context.cache.hosts.values.items()
+        if name in request.hosts and _find_released_cluster(context, name)
+    }
+    inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
     return _create_host_edits(context, "retire", request, retire_host)
+
+
+def _find_released_cluster(context: CommandContext, host: str) -> str | None:
+    configurations = (instance.configuration for instance in find_instances(context.cache, host))
+    return next((item.cluster for item in configurations if item.lifecycle is Lifecycle.RELEASED), None)
 
 
 async def _refuse_awaited_hosts(context: CommandContext, request: api.HostsRequest) -> None:

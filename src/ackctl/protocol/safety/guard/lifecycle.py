@@ -1,5 +1,7 @@
 """Rules 16 to 18: the checks of a step that restarts an instance, or deletes or releases a cluster."""
 
+from msgspec.structs import replace
+
 from ackctl.protocol.configuration import FENCED_ROLE, Disposition, Lifecycle
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.safety.evidence import ClusterEvidence
@@ -26,7 +28,8 @@ def check_shutdown_orders(view: ClusterEvidence, after: ClusterRecord) -> None:
             )
         if new.disposition is Disposition.DELETION:
             require(
-                before.disposition is Disposition.DELETION and new.role == FENCED_ROLE,
+                before.disposition is Disposition.DELETION
+                and (new.role == FENCED_ROLE or old.configuration.is_final),
                 f"rule 17: {name} stops without a fence, or without an operator's deletion of the cluster",
             )
 
@@ -46,7 +49,12 @@ def check_ended_record(view: ClusterEvidence, after: ClusterRecord) -> None:
     for name in before.instances.keys() | after.instances.keys():
         old, new = before.instances.get(name), after.instances.get(name)
         if old and old.configuration.is_final:
-            is_valid = new is None or new.configuration == old.configuration
+            is_valid = new is None or new.configuration in (
+                old.configuration,
+                replace(
+                    old.configuration, version=new.configuration.version, disposition=Disposition.DELETION
+                ),
+            )
         else:
             is_valid = bool(
                 old and new and new.configuration.lifecycle in (old.configuration.lifecycle, lifecycle)
