@@ -31,11 +31,37 @@ def create_record(name: str, spec: ClusterSpec, cluster_secret: str) -> ClusterR
     )
 
 
+def _choose_previous_spec(record: ClusterRecord, spec: ClusterSpec) -> ClusterSpec:
+    """Return what `cancel` declares after a command that declares `spec`.
+
+    If the command follows an incomplete one, `cancel` neither leaves a count that the earlier command has
+    lowered, nor lowers a floor that it has raised.
+    """
+    earlier, current = record.previous_spec, record.spec
+    if earlier is None or record.completed_generation == record.generation:
+        return current
+    if spec == current:
+        return raise_counts(earlier, ack_floor=current.ack_floor)
+    return raise_counts(
+        current, replicas=earlier.replicas, ack_count=earlier.ack_count, ack_floor=earlier.ack_floor
+    )
+
+
+def raise_counts(
+    spec: ClusterSpec, *, replicas: int = 1, ack_count: int = 1, ack_floor: int = 1
+) -> ClusterSpec:
+    """Return `spec` with at least these counts, and with ack_floor <= ack_count <= replicas."""
+    ack_floor = max(spec.ack_floor, ack_floor)
+    ack_count = max(spec.ack_count, ack_count, ack_floor)
+    replicas = max(spec.replicas, replicas, ack_count)
+    return replace(spec, replicas=replicas, ack_count=ack_count, ack_floor=ack_floor)
+
+
 def start_generation(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
     return replace(
         record,
         spec=spec,
-        previous_spec=record.spec,
+        previous_spec=_choose_previous_spec(record, spec),
         generation=record.generation + 1,
         established_ack_count=min(record.established_ack_count, spec.ack_count),
     )
