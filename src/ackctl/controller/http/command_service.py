@@ -36,8 +36,8 @@ class ChangeService:
     ) -> api.ChangeResponse:
         await self._cache.catch_up(STORE_TIMEOUT)
         submission = RolloutSubmission(self._cache, request, actor)
-        context = CommandContext(self._cache, self._agents)
-        edits = submission.filter_edits(await COMMAND_HANDLERS[route](context, submission.effective_request))
+        context = CommandContext(self._cache, self._agents, submission.deferral)
+        edits = submission.filter_edits(await COMMAND_HANDLERS[route](context, request))
         transaction = IdempotentRequest(self._cache, self._resources, request, actor, route.path)
         try:
             await transaction.validate_edits(edits)

@@ -25,15 +25,34 @@ class Overlap:
     warnings: list[str] = field(default_factory=list)
 
 
+@dataclass
+class Deferral:
+    """What an `apply` leaves to rollouts."""
+
+    names_by_rollout: dict[str, set[str]] = field(default_factory=dict)
+    fields_by_cluster: dict[str, set[str]] = field(default_factory=dict)
+
+    def merge_spec(self, name: str, spec: ClusterSpec, clusters: Mapping[str, StoredCluster]) -> ClusterSpec:
+        """Return `spec` with the present values of its deferred fields. An await outdates the result."""
+        fields = self.fields_by_cluster.get(name)
+        return replace_values(spec, read_values(clusters[name].record.spec, fields)) if fields else spec
+
+    def merge_request(
+        self, request: api.ApplyRequest, clusters: Mapping[str, StoredCluster]
+    ) -> api.ApplyRequest:
+        specs = {name: self.merge_spec(name, spec, clusters) for name, spec in request.clusters.items()}
+        return replace(request, clusters=specs)
+
+
 def defer_to_rollouts(
     request: api.ApplyRequest, rollouts: Iterable[Rollout], clusters: Mapping[str, StoredCluster]
-) -> tuple[api.ApplyRequest, dict[str, set[str]]]:
-    """Return `request` with the present values of the fields that it leaves to rollouts.
+) -> Deferral:
+    """Return the fields that `request` leaves to rollouts.
 
     A routine `apply` must neither bypass the rollout of its own file, nor undo a scheduled resize, of which
-    the file has the old values. The second result has the affected clusters by rollout.
+    the file has the old values. A record that awaits its recovery has outdated values, and takes the file's.
     """
-    specs, deferred_names = dict(request.clusters), dict[str, set[str]]()
+    specs, deferral = request.clusters, Deferral()
     has_options = request.rollout not in (None, RolloutOptions())
     for rollout in rollouts:
         is_scheduled_resize = (
@@ -41,15 +60,18 @@ def defer_to_rollouts(
         )
         for name in specs.keys() & clusters.keys() & set(rollout.entries):
             change, state = rollout.get_change(name), rollout.entries[name].state
-            if not isinstance(change, SpecChange) or state == "skipped":
+            if (
+                not isinstance(change, SpecChange)
+                or state == "skipped"
+                or not clusters[name].record.is_managed
+            ):
                 continue
             values = read_values(specs[name], change.after)
             is_repeated = values == change.after and not has_options
             if is_repeated or (is_scheduled_resize and values == change.before):
-                present_values = read_values(clusters[name].record.spec, change.after)
-                specs[name] = replace_values(specs[name], present_values)
-                deferred_names.setdefault(rollout.name, set()).add(name)
-    return replace(request, clusters=specs), deferred_names
+                deferral.fields_by_cluster.setdefault(name, set()).update(change.after)
+                deferral.names_by_rollout.setdefault(rollout.name, set()).add(name)
+    return deferral
 
 
 def find_overlap(
@@ -66,6 +88,8 @@ def find_overlap(
         for name in sorted((specs.keys() & rollout.entries.keys()) - kept_names):
             state = rollout.entries[name].state
             if state == "skipped" or not _is_conflicting(request, rollout.get_change(name)):
+                continue
+            if isinstance(request, api.ApplyRequest) and not clusters[name].record.is_managed:
                 continue
             if isinstance(request, api.ResizeRequest):
                 if state == "pending" and request.replica_delta is not None and rollout.is_in_progress:

@@ -19,6 +19,7 @@ from ackctl.controller.rollouts import creation
 from ackctl.controller.rollouts.changes import compare_specs, list_drained_instances
 from ackctl.controller.rollouts.estimator import estimate_durations
 from ackctl.controller.rollouts.overlap import (
+    Deferral,
     Overlap,
     defer_to_rollouts,
     find_ignored_specs,
@@ -30,7 +31,7 @@ from ackctl.controller.rollouts.state import Change, HostDrain, Rollout
 from ackctl.controller.rollouts.status import create_rollout_status, summarize_items
 from ackctl.controller.rollouts.writer import commit_rollout, get_event_cursor
 from ackctl.controller.state.cache import StoreCache
-from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost
+from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost, StoredValue
 
 
 def create_no_op_edit(cache: StoreCache, cluster: str) -> Edit:
@@ -46,8 +47,6 @@ class RolloutSubmission:
     """The caller uses the public methods in the order of their definitions."""
 
     def __init__(self, cache: StoreCache, request: api.Change, actor: str) -> None:
-        self.effective_request = request
-        """What the handler of the command must execute."""
         self._cache = cache
         self._request = request
         self._actor = actor
@@ -56,24 +55,20 @@ class RolloutSubmission:
         self._other_rollouts = [
             item for item in cache.list_unfinished_rollouts() if item is not self._rollout
         ]
-        self._deferred_names: dict[str, set[str]] = {}
+        self.deferral = Deferral()
         self._overlap = Overlap()
         if isinstance(request, api.ApplyRequest):
-            self.effective_request, self._deferred_names = defer_to_rollouts(
-                request, self._other_rollouts, cache.clusters.values
-            )
+            self.deferral = defer_to_rollouts(request, self._other_rollouts, cache.clusters.values)
 
     def filter_edits(self, edits: Sequence[Edit]) -> list[Edit]:
         """Return the edits to commit at once. Call this before the validation and after `plan_rollout`."""
         if isinstance(self._request, api.CancelRequest):
-            unstarted_names = {
+            names = {
                 name
                 for rollout in self._other_rollouts
                 for name in rollout.list_clusters("pending", "changing")
-                if (cluster := self._cache.clusters.values.get(name))
-                and cluster.record.completed_generation == cluster.record.generation
             }
-            return self._defer_edits(edits, unstarted_names)
+            return [self._cancel_if_started(edit) if edit.name in names else edit for edit in edits]
         if self._rollout and self._rollout.command == "drain":
             return [self._convert_to_cordon(edit) for edit in edits]
         staged_names = self._rollout.entries if self._rollout else {}
@@ -142,6 +137,16 @@ class RolloutSubmission:
             for edit in edits
         ]
 
+    def _cancel_if_started(self, edit: Edit) -> Edit:
+        """A rollout can start the cluster until `commit_rollouts` has skipped it."""
+
+        def compute_value() -> tuple[StoredValue | None, NewEvent]:
+            record = self._cache.clusters.values[edit.name].record
+            is_started = record.completed_generation < record.generation
+            return (edit if is_started else create_no_op_edit(self._cache, edit.name)).compute_value()
+
+        return dataclasses.replace(edit, compute_value=compute_value)
+
     def _divide_edits(self, edits: Sequence[Edit], resources: FleetResources) -> None:
         request, clusters = self._request, self._cache.clusters.values
         if self._is_stored or not isinstance(request, creation.RolloutRequest | api.CancelRequest):
@@ -152,10 +157,13 @@ class RolloutSubmission:
             for edit in (edits if options is not None or self._other_rollouts else ())
             if edit.name in clusters and isinstance(value := edit.compute_value()[0], StoredCluster)
         }
-        self._overlap = find_overlap(request, specs, self._other_rollouts, self._deferred_names, clusters)
-        if isinstance(self.effective_request, api.ApplyRequest):
-            self._overlap.warnings += find_undone_resizes(self.effective_request.clusters, clusters)
-            self._overlap.warnings += find_ignored_specs(self.effective_request.clusters, clusters)
+        self._overlap = find_overlap(
+            request, specs, self._other_rollouts, self.deferral.names_by_rollout, clusters
+        )
+        if isinstance(request, api.ApplyRequest):
+            declared_specs = self.deferral.merge_request(request, clusters).clusters
+            self._overlap.warnings += find_undone_resizes(declared_specs, clusters)
+            self._overlap.warnings += find_ignored_specs(declared_specs, clusters)
         if options is None or isinstance(request, api.CancelRequest) or not edits:
             return
         changes = self._find_changes(specs)

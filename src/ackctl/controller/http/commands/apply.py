@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.config.spec import ClusterSpec, HostSpec
-from ackctl.config.validation import ValidationError, validate_fleet
+from ackctl.config.validation import ValidationError, validate_cluster, validate_fleet
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT, FleetInventory
 from ackctl.controller.agents.option_check import check_changed_options
 from ackctl.controller.http.commands.common import (
@@ -27,6 +27,7 @@ from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_c
 
 async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> list[Edit]:
     cache = context.cache
+    request = context.deferral.merge_request(request, cache.clusters.values)
     _validate_request(cache, request)
     new_hosts = {
         name: StoredHost(spec=spec)
@@ -45,7 +46,7 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
     _reject_host_aliases(
         {name: inventory.agent_ids.get(name, host.agent_id) for name, host in hosts.items()}, new_hosts
     )
-    return _create_edits(cache, request, inventory)
+    return _create_edits(context, request, inventory)
 
 
 def _reject_host_aliases(agent_ids: Mapping[str, str | None], new_hosts: Mapping[str, StoredHost]) -> None:
@@ -68,7 +69,10 @@ def _validate_request(cache: StoreCache, request: api.ApplyRequest) -> None:
         )
 
 
-def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: FleetInventory) -> list[Edit]:
+def _create_edits(
+    context: CommandContext, request: api.ApplyRequest, inventory: FleetInventory
+) -> list[Edit]:
+    cache = context.cache
     # The orphan scan checks the hosts that hold an instance of a stored cluster.
     checked_hosts = set(inventory.answering_hosts) - {
         instance.placement.host
@@ -87,6 +91,8 @@ def _create_edits(cache: StoreCache, request: api.ApplyRequest, inventory: Fleet
                 )
             )
         else:
+            if (merged_spec := context.deferral.merge_spec(name, spec, cache.clusters.values)) != spec:
+                validate_cluster(name, spec := merged_spec)
             cluster = cluster.declare_record(declare_stored_cluster(cluster.record, spec), is_resize=False)
         return cluster, create_command_event("apply", cluster.record, {})
 

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -11,6 +11,7 @@ from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import select_clusters
+from ackctl.controller.rollouts.overlap import Deferral
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster
 from ackctl.protocol.commands import CommandError
@@ -24,6 +25,7 @@ RecordChange = Callable[[ClusterRecord], ClusterRecord]
 class CommandContext:
     cache: StoreCache
     agents: AgentClient
+    deferral: Deferral = field(default_factory=Deferral)
 
 
 def create_cluster_edits(
