@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster
 
 
@@ -28,4 +29,11 @@ async def cluster(
 @pytest.fixture
 async def mysql_cluster(tmp_path, mysqld_path, template_directory) -> AsyncIterator[EngineCluster]:
     async with EngineCluster(tmp_path, mysqld_path, template_directory / "mysql") as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["mysql-8.4", "mysql-9"])
+async def series_cluster(request, tmp_path, template_directory):
+    mysqld_path = install_package(request.param) / "bin" / "mysqld"
+    async with EngineCluster(tmp_path, mysqld_path, template_directory / request.param) as cluster:
         yield cluster

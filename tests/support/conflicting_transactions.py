@@ -56,7 +56,6 @@ def create_change(rng):
             f"REPLACE INTO other.banks VALUES ({key}); REPLACE INTO offices VALUES ({value % 20}, {key})",
             f"INSERT INTO duplicates VALUES ({key}), ({key})",
             f"UPDATE duplicates SET value = value + 1 WHERE value = {key} LIMIT 1",
-            f"REPLACE INTO texts VALUES ({key}, 'word{value}')",
         ]
     )
 

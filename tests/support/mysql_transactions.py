@@ -1,4 +1,4 @@
-"""Seeded transactions on tables with every column type and every feature that changes a row event."""
+"""Seeded transactions on tables with every column type and every shape that batches accept."""
 
 import json
 import random
@@ -49,11 +49,8 @@ SCHEMA = f"""
         id INT PRIMARY KEY, amount INT UNSIGNED, paid_at TIMESTAMP NULL, tags JSON,
         changed_at TIMESTAMP(6) DEFAULT CURRENT_TIMESTAMP(6) ON UPDATE CURRENT_TIMESTAMP(6),
         secret INT INVISIBLE DEFAULT 7, token BINARY(16) DEFAULT (UUID_TO_BIN(UUID())),
-        doubled BIGINT AS (amount * 2) STORED, halved INT AS (amount DIV 2) VIRTUAL,
-        KEY (halved), KEY ((amount + 1)), CHECK (amount < 1000000));
-    CREATE TABLE tagged (id INT PRIMARY KEY, tags JSON, KEY ((CAST(tags AS UNSIGNED ARRAY))));
-    CREATE TABLE localized (paid_at TIMESTAMP, code CHAR(9), paid_hour INT AS (HOUR(paid_at)) STORED,
-        code_length INT AS (LENGTH(code)) STORED, month_name CHAR(20) AS (MONTHNAME(paid_at)) STORED);
+        paid_hour INT DEFAULT (HOUR(paid_at)),
+        KEY (amount DESC, paid_at), KEY (token(4)) INVISIBLE, CHECK (amount < 1000000));
     CREATE TABLE counters (id BIGINT AUTO_INCREMENT PRIMARY KEY, name INT UNIQUE, value INT);
     CREATE TABLE audit (id BIGINT AUTO_INCREMENT PRIMARY KEY, name INT);
     CREATE TRIGGER audit_insert AFTER INSERT ON counters FOR EACH ROW
@@ -67,11 +64,12 @@ SCHEMA = f"""
     CREATE TABLE keyless (name INT, value INT, note TEXT);
     CREATE TABLE partitioned (id INT, value INT, PRIMARY KEY (id, value))
         PARTITION BY HASH (value) PARTITIONS 4;
-    CREATE TABLE documents (id INT PRIMARY KEY, body TEXT, FULLTEXT (body));
-    CREATE TABLE shapes (id INT PRIMARY KEY, area POLYGON NOT NULL SRID 0, SPATIAL KEY (area),
-        embedding /*!90000 VECTOR(2), unused */ VARBINARY(8)) ROW_FORMAT = COMPRESSED;
-    SET sql_generate_invisible_primary_key = ON; CREATE TABLE generated_key (name INT, value INT);
-    SET sql_generate_invisible_primary_key = OFF
+    CREATE TABLE documents (id INT PRIMARY KEY, body TEXT, KEY prefix (body(5)), FULLTEXT words (body))
+        ROW_FORMAT = COMPACT;
+    ALTER TABLE documents DROP KEY words;
+    CREATE TABLE shapes (id INT PRIMARY KEY, area GEOMETRY NOT NULL SRID 0) ROW_FORMAT = COMPRESSED;
+    CREATE TABLE altered (id INT PRIMARY KEY, dropped INT, value INT); INSERT INTO altered VALUES (0, 1, 2);
+    ALTER TABLE altered DROP dropped, ADD added INT DEFAULT 5 FIRST, ALGORITHM = INSTANT
 """
 SESSION_SETTINGS = {
     "binlog_row_image": ("FULL", "MINIMAL", "NOBLOB"),
@@ -112,7 +110,6 @@ def create_statement(rng):
             f"UPDATE derived SET amount = amount + {value}, tags = '[{value}]' WHERE id = {key}",
             f"INSERT INTO counters (name, value) VALUES ({key}, 0), ({value}, 0) "
             "ON DUPLICATE KEY UPDATE value = value + 1",
-            f"REPLACE INTO tagged VALUES ({key}, '[{value}, {key}]')",
             f"DELETE FROM counters WHERE name = {key}",
             f"REPLACE INTO parents VALUES ({key % 10}, {value})",
             f"UPDATE IGNORE parents SET id = {value % 10} WHERE id = {key % 10}",
@@ -125,10 +122,9 @@ def create_statement(rng):
             f"REPLACE INTO partitioned VALUES ({key}, {value})",
             f"UPDATE IGNORE partitioned SET value = value + 1 WHERE id = {key}",
             f"REPLACE INTO documents VALUES ({key}, 'word{value % 7} common')",
-            f"REPLACE INTO shapes (id, area, embedding) VALUES ({key}, "
-            f"ST_BUFFER(POINT({key}, {value}), 1), _binary '{value:08}')",
-            f"INSERT INTO generated_key VALUES ({key}, 0); "
-            f"UPDATE generated_key SET value = {value} WHERE name = {value % 30}",
+            f"UPDATE IGNORE documents SET id = id - 30 WHERE id = {key}",
+            f"REPLACE INTO shapes VALUES ({key}, ST_BUFFER(POINT({key}, {value}), 1))",
+            f"INSERT INTO altered (id) VALUES ({key % 5}) ON DUPLICATE KEY UPDATE value = {value}",
             f"UPDATE parents JOIN counters ON name = parents.id "
             f"SET parents.value = {value}, counters.value = 0",
             f"SAVEPOINT first; INSERT INTO audit (name) VALUES ({key}); SAVEPOINT second; "
@@ -143,9 +139,6 @@ def create_transactions(seed, count):
     for _ in range(count):
         name = rng.choice(list(SESSION_SETTINGS))
         statements = [create_statement(rng) for _ in range(rng.randint(1, 4))]
-        if rng.random() < 0.1:
-            # An applier computes these columns again. It knows the time zone only for a first statement.
-            statements.insert(0, "INSERT INTO localized (paid_at, code) VALUES (FROM_UNIXTIME(1e7), 'a')")
         if rng.random() < 0.1:
             statements.insert(1, f"SET foreign_key_checks = {rng.choice(('ON', 'OFF'))}")
         flush = rng.choices(["DO 0", "FLUSH LOCAL TABLES", "FLUSH LOCAL BINARY LOGS"], [98, 1, 1])[0]

@@ -13,6 +13,7 @@ from ackctl.engines.mysql.batches.partition import is_table_independent, partiti
 from ackctl.engines.mysql.batches.prefetch import COLD_BATCH_SIZE, Prefetcher
 from ackctl.engines.mysql.batches.statements import format_queries
 from ackctl.engines.mysql.batches.stream import EventStream
+from ackctl.engines.mysql.batches.table_shapes import check_table_shape
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 
@@ -62,17 +63,23 @@ class BatchPipeline:
         try:
             while True:
                 builder.batch_size = COLD_BATCH_SIZE if self._prefetcher.is_active else BATCH_SIZE
-                for start in range(0, len(events), EVENTS_PER_YIELD):
-                    builder.add_events(events[start : start + EVENTS_PER_YIELD])
-                    await asyncio.sleep(0)
+                await self._add_events(events)
                 if not self._pending_count:
                     builder.end_batch()
                 await self._queue_batches()
                 events = await self._stream.read_events()
         except UnbatchableError as error:
-            builder.end_batch()
-            await self._queue_batches()
             await self._queue.put(error)
+
+    async def _add_events(self, events: list[bytes]) -> None:
+        try:
+            for start in range(0, len(events), EVENTS_PER_YIELD):
+                self._builder.add_events(events[start : start + EVENTS_PER_YIELD])
+                await asyncio.sleep(0)
+        except UnbatchableError:
+            self._builder.end_batch()
+            await self._queue_batches()
+            raise
 
     async def _queue_batches(self) -> None:
         while self._builder.batches:
@@ -88,6 +95,7 @@ class BatchPipeline:
         self._run_set |= batch_set
         for name, table_map in batch.table_maps.items():
             if name not in self._independence:
+                await check_table_shape(self._catalog_session, table_map.decode_name())
                 self._independence[name] = await is_table_independent(self._catalog_session, table_map)
         queries, *branch_queries = map(format_queries, partition_changes(batch.changes, self._independence))
         queries.append(gtid_table.format_insert(self._run_set, batch_set))
