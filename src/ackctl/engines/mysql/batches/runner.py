@@ -25,8 +25,9 @@ from ackctl.engines.mysql.connection.credentials import (
     derive_password,
     get_replica_user,
 )
-from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.replica import replication, unsynced
+from ackctl.engines.mysql.replica.skipped_transactions import may_have_skipped_transactions
 from ackctl.engines.mysql.server.events import stop_scheduler
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -138,6 +139,8 @@ class BatchRunner:
         is_permitted = server["is_permitted"] and self._context.unsynced_marker_path.exists()
         if not (is_permitted and channel and _is_applying(channel)):
             return
+        if not await _is_channel_removable(session, channel):
+            return
         user = get_replica_user(self._context, self._context.instance)
         order = Order(
             runtime_directory=str(self._context.runtime_directory.absolute()),
@@ -158,6 +161,11 @@ class BatchRunner:
         """The worker's open stream shows that the source still has what the relay log holds."""
         if not await unsynced.try_stop_applier(session):
             worker.kill()
+            return
+        channel = await replication.read_channel(session)
+        if channel and not await _is_channel_removable(session, channel):
+            worker.kill()
+            await session.execute("START REPLICA SQL_THREAD")
             return
         self._run = _Run(
             source_address=worker.order.source_address,
@@ -212,6 +220,14 @@ class BatchRunner:
             is_applier_ordered=False,
             lag_seconds=0.0 if report.is_idle else get_wall_time() - run.commit_time,
         )
+
+
+async def _is_channel_removable(session: Session, channel: Row) -> bool:
+    """The answer is final only for a stopped applier."""
+    return not (
+        await replication.has_temporary_tables(session)
+        or await may_have_skipped_transactions(session, channel)
+    )
 
 
 def _is_applying(channel: dict[str, str]) -> bool:

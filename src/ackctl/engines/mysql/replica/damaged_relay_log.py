@@ -9,7 +9,8 @@ from pathlib import Path
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.log.export import list_log_files
-from ackctl.engines.mysql.replica.replication import get_unapplied_set, read_channel
+from ackctl.engines.mysql.replica.replication import get_unapplied_set, read_channel, reset_channel
+from ackctl.engines.mysql.replica.skipped_transactions import has_applied_later_number
 from ackctl.protocol.gtid import GtidSet
 
 COPY_DIRECTORY_NAME = ".ackctl-damaged-relay-logs"
@@ -36,13 +37,9 @@ def is_replaceable(channel: Row | None) -> bool:
     error_code, message = channel["Last_SQL_Errno"], channel["Last_SQL_Error"]
     if error_code != _READ_FAILURE_ERROR and not message.startswith(_DAMAGE_MESSAGES):
         return False
-    applied_intervals = GtidSet.parse(channel["Executed_Gtid_Set"]).iterate_intervals()
-    last_applied_numbers = {origin: last for origin, _, last in applied_intervals}
     # GTIDs give no order between origins, so the skipped end of an earlier primary would look like a backlog.
-    return all(
-        origin == channel["Source_UUID"] and first > last_applied_numbers.get(origin, 0)
-        for origin, first, _ in get_unapplied_set(channel).iterate_intervals()
-    )
+    has_one_origin = all(origin == channel["Source_UUID"] for origin, _ in get_unapplied_set(channel).entries)
+    return has_one_origin and not has_applied_later_number(channel)
 
 
 def _link_files(base_path: Path, incarnation: str) -> None:
@@ -62,7 +59,7 @@ async def discard_log(
     except OSError as error:
         raise EngineError(f"cannot keep a copy of the damaged relay log {base_path}: {error}") from error
     await record_loss(get_unapplied_set(await read_channel(session)))
-    await session.execute("RESET REPLICA ALL")
+    await reset_channel(session)
 
 
 async def delete_copies(base_path: Path) -> None:

@@ -47,6 +47,21 @@ def get_unapplied_set(channel: Row | None) -> GtidSet:
     return GtidSet.parse(channel["Retrieved_Gtid_Set"]) - GtidSet.parse(channel["Executed_Gtid_Set"])
 
 
+async def has_temporary_tables(session: Session) -> bool:
+    """The applier has them for statement events, and no later event would restore their rows."""
+    (row,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Replica_open_temp_tables'")
+    return int(row["Value"]) > 0
+
+
+async def reset_channel(session: Session) -> None:
+    """Stop replicating and delete the relay log. Also remove the channel, unless it has temporary tables."""
+    await session.execute("STOP REPLICA")
+    if await has_temporary_tables(session):
+        await session.execute("CHANGE REPLICATION SOURCE TO SOURCE_AUTO_POSITION = 1")
+    else:
+        await session.execute("RESET REPLICA ALL")
+
+
 async def discard_cloned_channel(session: Session, context: InstanceContext) -> None:
     """A clone copies the donor's channel without its relay log, so nothing received is lost."""
     user = await session.read_value("SELECT user_name FROM mysql.slave_master_info") or ""
@@ -280,7 +295,7 @@ async def discard_partial_transaction(session: Session) -> None:
     for coordinator in await session.execute(_COORDINATOR_QUERY):
         if coordinator["processing_transaction"]:
             await session.end_threads([coordinator["processlist_id"]])
-            await session.execute("STOP REPLICA; RESET REPLICA ALL")
+            await reset_channel(session)
 
 
 async def _needs_conversion(session: Session, channel: Row) -> bool:
@@ -311,7 +326,7 @@ async def _permit_statement_events(session: Session, context: InstanceContext, c
     else:
         await _apply_refused_statements(session, channel)
     await discard_partial_transaction(session)
-    await session.execute("STOP REPLICA; RESET REPLICA ALL")
+    await reset_channel(session)
     await _create_channel(session, context)
     return True
 
