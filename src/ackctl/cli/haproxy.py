@@ -3,6 +3,7 @@
 import socket
 import time
 from collections.abc import Iterator, Mapping
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import NamedTuple
 
@@ -78,7 +79,8 @@ def plan_slot_changes(
             yield free_names.pop(0), endpoint
 
 
-def _assign_slot(socket_path: Path, backend: str, name: str, endpoint: Endpoint | None) -> None:
+def _assign_slot(socket_path: Path, backend: str, name: str, endpoint: Endpoint | None) -> str:
+    """Return the reply, which has no fixed form for errors."""
     settings = ["state maint"]
     if endpoint:
         # A server that leaves maintenance counts as up until its first check.
@@ -89,10 +91,7 @@ def _assign_slot(socket_path: Path, backend: str, name: str, endpoint: Endpoint 
             "health down",
             "state ready",
         ]
-    reply = run_commands(socket_path, *(f"set server {backend}/{name} {setting}" for setting in settings))
-    if read_backends(socket_path).get(backend, {}).get(name) != endpoint:
-        raise CommandFailedError(f"HAProxy did not change {backend}/{name}: {' '.join(reply.split())}")
-    click.echo(f"{backend}/{name}: {f'{endpoint.address} port {endpoint.port}' if endpoint else 'free'}")
+    return run_commands(socket_path, *(f"set server {backend}/{name} {setting}" for setting in settings))
 
 
 def _resolve_address(address: str) -> tuple[str, int]:
@@ -109,44 +108,65 @@ class BackendSynchronizer:
         self._endpoints: dict[str, dict[str, Endpoint | None]] = {}
 
     def synchronize_backends(self) -> list[str]:
-        """Return the errors. One cluster's error does not affect the others."""
+        """Return the errors. An error of one cluster or instance does not affect the others."""
+        return list(dict.fromkeys(self.refresh_endpoints() + self.fill_slots()))
+
+    def _read_backends(self, errors: list[str]) -> dict[str, Slots]:
         try:
             backends = read_backends(self._socket_path)
         except (OSError, CommandFailedError) as error:
-            return [f"cannot read the servers from socket={self._socket_path}: {error}"]
-        errors = (
-            []
-            if backends
-            else ["no backend CLUSTER-primary or CLUSTER-replicas has `server-template ackctl`"]
-        )
-        for cluster in dict.fromkeys(backend.rpartition("-")[0] for backend in backends):
+            errors.append(f"cannot read the servers from socket={self._socket_path}: {error}")
+            return {}
+        if not backends:
+            errors.append("no backend CLUSTER-primary or CLUSTER-replicas has `server-template ackctl`")
+        return backends
+
+    def refresh_endpoints(self) -> list[str]:
+        """Ask a controller and the name service, either of which can block. Return the errors."""
+        errors: list[str] = []
+        for cluster in dict.fromkeys(backend.rpartition("-")[0] for backend in self._read_backends(errors)):
             try:
-                self._read_endpoints(cluster)
-            except (ApiError, OSError) as error:
+                self._read_endpoints(cluster, errors)
+            except ApiError as error:
                 errors.append(f"{cluster}: {error}")
-                if isinstance(error, ApiError) and error.code == "unavailable":
+                if error.code == "unavailable":
                     break
-        for backend, slots in backends.items():
+        return errors
+
+    def fill_slots(self) -> list[str]:
+        """Assign the last known endpoints, and return the errors."""
+        errors: list[str] = []
+        changes = {}
+        for backend, slots in self._read_backends(errors).items():
             if (endpoints := self._endpoints.get(backend.rpartition("-")[0])) is None:
                 continue
             try:
                 for name, endpoint in plan_slot_changes(slots, endpoints):
-                    _assign_slot(self._socket_path, backend, name, endpoint)
+                    reply = _assign_slot(self._socket_path, backend, name, endpoint)
+                    changes[backend, name] = endpoint, reply
             except (OSError, CommandFailedError) as error:
                 errors.append(f"{backend}: {error}")
+        backends = self._read_backends(errors) if changes else {}
+        for (backend, name), (endpoint, reply) in changes.items():
+            if backends.get(backend, {}).get(name) == endpoint:
+                target = f"{endpoint.address} port {endpoint.port}" if endpoint else "free"
+                click.echo(f"{backend}/{name}: {target}")
+            else:
+                errors.append(f"HAProxy did not change {backend}/{name}: {' '.join(reply.split())}")
         return errors
 
-    def _read_endpoints(self, cluster: str) -> None:
+    def _read_endpoints(self, cluster: str, errors: list[str]) -> None:
         (status,) = self._client.call(types.STATUS, types.Selection(clusters=(cluster,))).clusters
         known_endpoints = self._endpoints.get(cluster, {})
-        endpoints = {
-            instance.name: Endpoint(
-                *_resolve_address(instance.address), *_resolve_address(instance.agent_address)
-            )
-            if instance.address and instance.agent_address
-            else known_endpoints.get(instance.name)
-            for instance in status.instances
-        }
+        endpoints = {instance.name: known_endpoints.get(instance.name) for instance in status.instances}
+        for instance in status.instances:
+            if instance.address and instance.agent_address:
+                try:
+                    endpoints[instance.name] = Endpoint(
+                        *_resolve_address(instance.address), *_resolve_address(instance.agent_address)
+                    )
+                except (OSError, UnicodeError) as error:
+                    errors.append(f"{instance.name}: cannot resolve address={instance.address}: {error}")
         # A record from a backup or an empty store can lack any member, also the primary.
         if status.writes != "accepted" or status.reason_code in _UNVERIFIED_CODES:
             endpoints = known_endpoints | endpoints | {_UNLISTED_INSTANCE: None}
@@ -167,10 +187,17 @@ def follow_backends(socket_path: Path, once: bool, config: Path | None) -> None:
         if errors := synchronizer.synchronize_backends():
             raise CommandFailedError("\n".join(errors))
         return
-    errors = []
-    while True:
-        previous_errors, errors = errors, synchronizer.synchronize_backends()
-        for error in errors:
-            if error not in previous_errors:
-                click.echo(f"warning: {error}", err=True)
-        time.sleep(SYNC_INTERVAL)
+    errors, refresh_errors, refresh = [], [], None
+    # The pool's thread is a daemon, so a request that blocks delays neither a refill nor the exit.
+    with ThreadPool(1) as pool:
+        while True:
+            deadline = time.monotonic() + SYNC_INTERVAL
+            refresh = refresh or pool.apply_async(synchronizer.refresh_endpoints)
+            refresh.wait(SYNC_INTERVAL)
+            if refresh.ready():
+                refresh_errors, refresh = refresh.get(), None
+            previous_errors, errors = errors, refresh_errors + synchronizer.fill_slots()
+            for error in dict.fromkeys(errors):
+                if error not in previous_errors:
+                    click.echo(f"warning: {error}", err=True)
+            time.sleep(max(0.0, deadline - time.monotonic()))
