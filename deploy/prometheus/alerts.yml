@@ -13,6 +13,15 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} refuses writes; run: ackctl status {{ $labels.cluster }}"
 
+      - alert: AckctlWritesUnavailable
+        # A primary that is down has no gate, and one that keeps restarting resets the timer of the rule above.
+        expr: max by (cluster) (ackctl_cluster_write_outage) == 1
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} takes no writes; run: ackctl status {{ $labels.cluster }}"
+
       - alert: AckctlClusterBlocked
         expr: max by (cluster) (ackctl_cluster_state{state="blocked"}) == 1
         for: 1m
@@ -131,4 +140,4 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.certificate }} expires within 30 days; replace it and restart its process"
+          summary: "{{ $labels.certificate }} expires within 30 days; renew it"

@@ -18,6 +18,22 @@ tests:
           - exp_labels: { severity: critical, cluster: closed }
             exp_annotations: { summary: "closed refuses writes; run: ackctl status closed" }
 
+  - name: a cluster without a primary alerts like one with a closed gate
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_cluster_write_outage{cluster="down"}', values: "0 1x5" }
+      - { series: 'ackctl_cluster_write_outage{cluster="closed"}', values: "0 1x5" }
+      - { series: 'ackctl_cluster_write_gate_open{cluster="closed"}', values: "1 0x5" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: AckctlWritesUnavailable }
+      - eval_time: 2m
+        alertname: AckctlWritesUnavailable
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: down }
+            exp_annotations: { summary: "down takes no writes; run: ackctl status down" }
+          - exp_labels: { severity: critical, cluster: closed }
+            exp_annotations: { summary: "closed takes no writes; run: ackctl status closed" }
+
   - name: lag alerts above the cluster's own limit
     interval: 1m
     input_series:
@@ -185,4 +201,4 @@ tests:
         alertname: AckctlCertificateExpiring
         exp_alerts:
           - exp_labels: { severity: warning, certificate: ca.pem }
-            exp_annotations: { summary: ca.pem expires within 30 days; replace it and restart its process }
+            exp_annotations: { summary: ca.pem expires within 30 days; renew it }

@@ -16,7 +16,8 @@ CARD_NUMBER = "4000123412341234"
         (f"UPDATE t1 SET c2 = {CARD_NUMBER}, c3 = -1.5e3", "UPDATE t1 SET c2 = ?, c3 = -?"),
         (f"DO 0x{CARD_NUMBER}ff, x'{CARD_NUMBER}', .{CARD_NUMBER}", "DO ?, x?, .?"),
         ("/* don't */ DO 'Alice' -- Bob's\n, \"Carol\" # Dave", "DO ? , ?"),
-        ("INSERT INTO `it's 2` VALUES ('O\\'Neil', 'O''Neil', 'Ali", "INSERT INTO `it's 2` VALUES (?, ??, ?"),
+        ("INSERT INTO `it's 2` VALUES ('O\\'Neil', 'O''Neil', 'Ali", "INSERT INTO `it's 2` VALUES (?"),
+        ("INSERT INTO `it's 2` VALUES ('C:\\\\', 'O''Neil', 'Ali", "INSERT INTO `it's 2` VALUES (?, ??, ?"),
         ("DO '/*', 'Alice', '`', 'Bob' /* Carol", "DO ?, ?, ?, ?"),
     ],
 )
@@ -59,3 +60,27 @@ async def test_applier_error_keeps_its_code_but_no_value(
     assert CARD_NUMBER in (replica.context.runtime_directory / ERROR_LOG_NAME).read_text()
     error = replica.engine.read_last_error()
     assert expected_code in error and CARD_NUMBER not in error
+
+
+def test_string_that_may_end_with_a_backslash_hides_the_rest():
+    """Under NO_BACKSLASH_ESCAPES the second string would be read as keywords."""
+    assert format_statement("DO CONCAT('C:\\', 'jane@example.com')") == "DO CONCAT(?"
+
+
+@pytest.mark.parametrize(
+    ("message", "expected"),
+    [
+        (
+            f"Could not execute Write_rows event on table app.cards; No partition for value {CARD_NUMBER}"
+            ", Error_code: 1526; handler error HA_ERR_NO_PARTITION_FOUND",
+            "Could not execute Write_rows event on table app.cards; ?, Error_code: 1526",
+        ),
+        (
+            f"Error in Write_rows event: row application failed. No partition for {CARD_NUMBER}",
+            "Error in Write_rows event: row application failed. ?",
+        ),
+        ("1064 the right syntax to use near 'BY 'secret'' at line 1", "1064 the right syntax to use near ?"),
+    ],
+)
+def test_embedded_error_is_omitted_with_or_without_quotes(message, expected):
+    assert redact_applier_error(message) == expected

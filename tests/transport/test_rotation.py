@@ -116,3 +116,35 @@ def test_authority_is_retired_only_after_every_renewal_and_keeps_its_revocations
     bundle = authority.TrustBundle.read_file(bundle_path)
     assert (len(bundle.authorities), len(bundle.revoked)) == (1, 1)
     assert not list(tmp_path.glob("superseded/*.key"))
+
+
+async def test_revocation_ends_the_stream_of_a_client_that_only_reads(tmp_path):
+    async def send_messages(request):
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        with contextlib.suppress(ConnectionError):
+            while True:
+                await socket.send_str("observation")
+                await asyncio.sleep(0.05)
+        return socket
+
+    authority.create_authority(tmp_path)
+    client_settings, server_settings = (
+        SecuritySettings(
+            token_file=f"{tmp_path}/token", tls=authority.issue_certificate(tmp_path, name, ["127.0.0.1"])
+        )
+        for name in ("client", "server")
+    )
+    application = create_application(server_settings)
+    application.router.add_get("/", send_messages)
+    server = await start_server(application, "127.0.0.1:0", server_settings)
+    try:
+        async with create_session(client_settings) as session, asyncio.timeout(TIMEOUT):
+            socket = await session.ws_connect(get_base_url(server.address, server_settings.tls))
+            assert await socket.receive_str() == "observation"
+            authority.revoke_certificates(tmp_path, "client")
+            async for _ in socket:
+                pass
+            assert socket.closed
+    finally:
+        await server.close()

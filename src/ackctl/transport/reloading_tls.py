@@ -13,6 +13,15 @@ from ackctl.transport.reloading import RECHECK_INTERVAL, FileBackedValue
 from ackctl.transport.settings import TlsSettings
 from ackctl.transport.tls import create_context
 
+_untrusted_connections = weakref.WeakSet[ssl.SSLObject]()
+
+
+class _RevocableConnection(ssl.SSLObject):
+    def write(self, data: Any) -> int:
+        if self in _untrusted_connections:
+            raise ConnectionAbortedError("the certificate of the peer is no longer trusted")
+        return super().write(data)
+
 
 class ReloadingContext(ssl.SSLContext):
     """Each connection uses a context that was loaded from the current files."""
@@ -27,13 +36,14 @@ class ReloadingContext(ssl.SSLContext):
 
     def wrap_bio(self, incoming: ssl.MemoryBIO, *arguments: Any, **options: Any) -> ssl.SSLObject:
         context, bundle = self._current.get_value()
+        context.sslobject_class = _RevocableConnection
         connection = context.wrap_bio(incoming, *arguments, **options)
         self._connections[connection] = incoming, bundle
         self._timer = self._timer or asyncio.get_running_loop().call_later(0, self._end_untrusted_connections)
         return connection
 
     def _end_untrusted_connections(self) -> None:
-        """A connection whose input has ended fails at the next bytes that its peer sends."""
+        """Such a connection fails at the next bytes in either direction."""
         _, bundle = self._current.get_value()
         for connection, (incoming, accepting_bundle) in list(self._connections.items()):
             # A connection has no version before its handshake ends.
@@ -42,6 +52,7 @@ class ReloadingContext(ssl.SSLContext):
             certificate = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"")
             if bundle.has_withdrawn_trust(certificate, accepting_bundle):
                 incoming.write_eof()
+                _untrusted_connections.add(connection)
             self._connections[connection] = incoming, bundle
         loop = asyncio.get_running_loop()
         self._timer = (

@@ -22,6 +22,7 @@ from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.log_directories import LogDirectories
 from ackctl.agent.storage.position_file import LogPosition, PositionFile
 from ackctl.agent.storage.state_file import StateFile
+from ackctl.agent.supervision.reported_texts import append_notice, mask_control_characters
 from ackctl.agent.supervision.start_tracker import StartTracker
 from ackctl.agent.timing import RATE_WINDOW, wait_for_event
 from ackctl.agent.transfer.bases import BasisStore
@@ -38,14 +39,12 @@ from ackctl.protocol.observation import (
     STATISTIC_FIELDS,
     Exposure,
     InstanceState,
-    Notice,
     Observation,
 )
 from ackctl.transport.addresses import format_address
 
 OPERATION_TIMEOUT = 10.0
 OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
-MAX_NOTICE_COUNT = 8
 PROGRESS_REPORT_INTERVAL = RATE_WINDOW
 STATISTICS_REPORT_INTERVAL = 5.0
 MIN_URGENT_LAG_CHANGE = 0.5
@@ -255,6 +254,9 @@ class Instance:
             self.record_exposure("the engine began a shutdown that the agent did not order")
 
     def record_exposure(self, cause: str, gtid_set: GtidSet = EMPTY_GTID_SET) -> None:
+        # A controller that has recorded an exposure issues a new version.
+        if (previous := self.state_file.current.exposure) and previous.version == self.configuration.version:
+            gtid_set |= previous.gtid_set
         # The barrier of the accepted version may already be written, so only a later one is evidence.
         exposure = Exposure(self.configuration.version, cause, gtid_set)
         self.state_file.update(exposure=exposure, guarantee=None, semi_sync_period=None)
@@ -263,10 +265,7 @@ class Instance:
 
     def add_notice(self, kind: str, message: str) -> None:
         self.log.warning(kind, detail=message)
-        notices = self.state_file.current.notices
-        # The wall clock keeps the sequence rising when a notice was reported but not stored.
-        sequence = max(notices[-1].sequence + 1 if notices else 1, int(time.time() * 1000))
-        self.state_file.update(notices=(*notices, Notice(sequence, kind, message))[-MAX_NOTICE_COUNT:])
+        self.state_file.update(notices=append_notice(self.state_file.current.notices, kind, message))
 
     def publish_observation(self, state: InstanceState, *, is_urgent: bool = False, **fields: Any) -> None:
         """Replace the observation. A change of only progress or statistics is pushed at a limited rate."""
@@ -297,8 +296,8 @@ class Instance:
             compressed_share=self._compression_sampler.get_share(self.engine, fields.get("data_size", 0)),
             **fields,
         )
-        self.observation = self.start_tracker.annotate_observation(
-            self.observation, self.engine, time.monotonic()
+        self.observation = mask_control_characters(
+            self.start_tracker.annotate_observation(self.observation, self.engine, time.monotonic())
         )
         self._advance_clone_timer(self.observation)
         self.is_observed.set()

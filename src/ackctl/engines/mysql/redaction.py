@@ -10,18 +10,21 @@ _TOKEN_PATTERN = re.compile(
     r"""
     (?P<identifier>`[^`]*+`)
     | (?P<comment>/\*.*?(?:\*/|\Z) | (?:\#|--\s)[^\n]*+)
-    | (?P<quote>['"])(?:\\.|(?!(?P=quote)).)*+(?P=quote)?
+    | (?P<quote>['"])(?:\\(?P=quote).*|\\.|(?!(?P=quote)).)*+(?P=quote)?
     | (?<![\w$])\d[\w$]*+(?:\.\d\w*+)?
     """,
     re.DOTALL | re.VERBOSE,
 )
-"""Identifiers and comments are tokens, because a quote in them begins no string."""
+"""Identifiers and comments are tokens, because a quote in them begins no string.
+
+Whether a quote after a backslash ends its string depends on `sql_mode`, so that string takes the rest."""
 
 _APPLIER_ERROR_PATTERN = re.compile(
-    r"(Could not execute \w+ event on table [^']*+|\bError |Query caused different errors[^']*+)'.*",
+    r"(Could not execute \w+ event on table [^;]*+; ?|row application failed\. "
+    r"|(?:\bError | near |Query caused different errors[^']*+)(?=')).*",
     re.DOTALL,
 )
-"""The server does not escape the values that it quotes, so the end of one cannot be found."""
+"""These embed any other error. The server neither escapes its values nor quotes all of them."""
 _ERROR_CODE_PATTERN = re.compile(r"Error_code: (?:MY-)?\d{4,6}\b")
 
 

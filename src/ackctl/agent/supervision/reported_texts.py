@@ -1,0 +1,44 @@
+"""The notices and texts of an observation. They can quote names that a client has chosen."""
+
+import re
+import time
+
+from msgspec.structs import replace
+
+from ackctl.protocol.observation import Notice, Observation
+
+RECENT_NOTICE_COUNT = 8
+_CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+
+
+def append_notice(notices: tuple[Notice, ...], kind: str, message: str) -> tuple[Notice, ...]:
+    """Keep the last notice of every kind too, since no controller may have recorded it yet."""
+    # The wall clock keeps the sequence rising when a notice was reported but not stored.
+    sequence = max(notices[-1].sequence + 1 if notices else 1, int(time.time() * 1000))
+    notices += (Notice(sequence, kind, _mask_text(message)),)
+    last_notices = {notice.kind: notice for notice in notices}
+    older_notices = (item for item in notices[:-RECENT_NOTICE_COUNT] if item is last_notices[item.kind])
+    return (*older_notices, *notices[-RECENT_NOTICE_COUNT:])
+
+
+def _mask_text(text: str) -> str:
+    return _CONTROL_CHARACTER_PATTERN.sub("?", text)
+
+
+def mask_control_characters(observation: Observation) -> Observation:
+    """Replace the characters that an operator's terminal would execute."""
+    clone = observation.clone
+    return replace(
+        observation,
+        warnings=tuple(map(_mask_text, observation.warnings)),
+        clone=replace(clone, error=_mask_text(clone.error)) if clone and clone.error else clone,
+        activities={
+            kind: replace(activity, detail=_mask_text(activity.detail)) if activity.detail else activity
+            for kind, activity in observation.activities.items()
+        },
+        **{
+            name: _mask_text(text)
+            for name in ("error", "storage_error", "preparation_blocker", "clone_precondition_error")
+            if (text := getattr(observation, name))
+        },
+    )
