@@ -92,7 +92,8 @@ def test_errant_set_is_outside_the_history_of_the_primary(checkpoint, primary_gt
         "db-1": primary_gtids and {"held_set": GtidSet.parse(primary_gtids)},
         "db-2": {"held_set": GtidSet.parse(replica_gtids)},
     }
-    view = create_evidence([set_durability(checkpoint=GtidSet.parse(checkpoint))], reports)
+    unattached = [steps.FenceInstance("db-2"), set_instance("db-2", has_followed_primary=False)]
+    view = create_evidence([*unattached, set_durability(checkpoint=GtidSet.parse(checkpoint))], reports)
     assert str(view.get_errant_set(view.observations["db-2"])) == expected
 
 

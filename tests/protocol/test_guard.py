@@ -20,7 +20,14 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.log.tail import CutTail
-from ackctl.protocol.record import Decommission, Failover, Recovering, ReplacementCause, RequestedRemoval
+from ackctl.protocol.record import (
+    Decommission,
+    Failover,
+    GtidDifference,
+    Recovering,
+    ReplacementCause,
+    RequestedRemoval,
+)
 from ackctl.protocol.safety import guard
 from ackctl.protocol.safety.guard import Command, StepSequence, check_transition, fields
 from ackctl.protocol.safety.invariant import Degradation, Member
@@ -182,6 +189,24 @@ PROMOTION_REFUSALS = [
     Refusal("does not end at the successor's checkpoint", [PROMOTE, CUT_ALL], FAILOVER),
     Refusal("has not confirmed its configuration", [PROMOTE], FAILOVER, {"db-2": UNCONFIRMED}),
     Refusal("db-2 is errant or defective", [PROMOTE], FAILOVER, {"db-2": {"held_set": HISTORY | ERRANT_SET}}),
+    Refusal(
+        "db-2 has skipped the transactions new-db-1:2",
+        [PROMOTE],
+        FAILOVER,
+        {"db-2": {"held_set": GtidSet.parse("new-db-1:1:3")}},
+    ),
+    Refusal(
+        "db-3 must have follows_primary=False",
+        [PROMOTE, set_instance("db-3", has_followed_primary=True)],
+        FAILOVER,
+    ),
+    Refusal(
+        "db-3 must have follows_primary=True", [set_instance("db-3", has_followed_primary=False)], FAILOVER
+    ),
+    Refusal(
+        "can precede the report of db-3",
+        [set_instance("db-3", gtid_difference=GtidDifference(ERRANT_SET, Version(1, 1), 0.0))],
+    ),
     Refusal("db-2 has not applied new-db-1:1", [PROMOTE], FAILOVER, {"db-2": UNAPPLIED}),
     Refusal("is not held_set=new-db-1:1", [replace(PROMOTE, held_set=LONGER_HISTORY)], FAILOVER),
     Refusal("must start with an empty allow list", [PROMOTE, steps.AllowReplica("db-3")], FAILOVER),

@@ -86,6 +86,23 @@ class GtidSet(Struct, frozen=True, array_like=True):
         """Return the transactions that other servers originated."""
         return GtidSet(tuple(entry for entry in self.entries if entry[0].partition(":")[0] != uuid))
 
+    def select_uuid(self, uuid: str) -> "GtidSet":
+        """Return the transactions that the server originated, with any tag."""
+        return GtidSet(tuple(entry for entry in self.entries if entry[0].partition(":")[0] == uuid))
+
+    def get_last_number(self, origin: str) -> int:
+        """Return 0 if the set has no transaction of `origin`."""
+        return next((intervals[-1][1] for name, intervals in self.entries if name == origin), 0)
+
+    def iterate_gaps(self) -> Iterator[tuple[str, int, int]]:
+        """Yield the numbers that the set lacks before each of its intervals."""
+        for origin, intervals in self.entries:
+            previous_last = 0
+            for first, last in intervals:
+                if first > 1:
+                    yield origin, previous_last + 1, first - 1
+                previous_last = last
+
     def __contains__(self, gtid: tuple[str, int]) -> bool:
         origin, number = gtid
         return any(first <= number <= last for first, last in dict(self.entries).get(origin, ()))

@@ -45,6 +45,7 @@ class ReplacementCause(StrEnum):
     WIPED = "wiped"
     LOG_PURGED = "log_purged"
     REUSE_FAILED = "reuse_failed"
+    INCOMPLETE = "incomplete"
 
 
 DEFECTS = frozenset(
@@ -53,6 +54,7 @@ DEFECTS = frozenset(
         ReplacementCause.WIPED,
         ReplacementCause.LOG_PURGED,
         ReplacementCause.REUSE_FAILED,
+        ReplacementCause.INCOMPLETE,
     }
 )
 """An instance with one of these causes is never again an acker, a donor or a candidate."""
@@ -83,6 +85,15 @@ class PartialCopy(Struct, frozen=True, forbid_unknown_fields=True):
 
     attempt: int
     copied_bytes: int
+
+
+class GtidDifference(Struct, frozen=True, forbid_unknown_fields=True):
+    """GTIDs of other UUIDs than the primary's, which either the primary or a replica has reported."""
+
+    gtid_set: GtidSet
+    version: Version
+    """The barrier of any later version has those that belong to the primary's history."""
+    observed_at: float
 
 
 class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -117,6 +128,9 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     is_timing_recorded: bool = False
     is_unsynced: bool = False
     """An earlier configuration had `skips_fsync`, and no flush is confirmed since."""
+    has_followed_primary: bool = False
+    """Since the last failover, it has had a source, or was cloned from the primary or such a replica."""
+    gtid_difference: GtidDifference | None = None
     required_barrier: Version | None = None
     """The lowest barrier version that counts as evidence for this instance's next step."""
     unhealthy_since: float | None = None
@@ -167,6 +181,12 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     @property
     def skips_fsync(self) -> bool:
         return isinstance(role := self.configuration.role, ReplicaRole) and role.skips_fsync
+
+    @property
+    def follows_primary(self) -> bool:
+        """It held no deposed primary's tail when it was attached, and has had no other source since."""
+        role = self.configuration.role
+        return self.has_followed_primary or (isinstance(role, ReplicaRole) and role.source is not None)
 
     @property
     def is_durable(self) -> bool:
@@ -394,6 +414,11 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     @property
     def primary_instance(self) -> InstanceRecord | None:
         return self.instances.get(self.primary.instance) if self.primary else None
+
+    def has_current_history(self, name: str) -> bool:
+        """Return whether all that the instance has not written itself comes from the primary's history."""
+        instance = self.instances.get(name)
+        return instance is not None and (instance is self.primary_instance or instance.follows_primary)
 
     def get_clone_sender(self, recipient: InstanceRecord) -> InstanceRecord | None:
         """Return the instance whose host sends the clone: the previous member of the chain, or the donor."""

@@ -26,9 +26,14 @@ def update_durability(record: ClusterRecord, **changes: Any) -> ClusterRecord:
 
 def configure_instance(record: ClusterRecord, name: str, **changes: Any) -> ClusterRecord:
     record = issue_version(record)
-    configuration = replace(record.instances[name].configuration, version=record.version, **changes)
-    is_unsynced = not record.instances[name].is_durable
-    return update_instance(record, name, configuration=configuration, is_unsynced=is_unsynced)
+    instance = record.instances[name]
+    return update_instance(
+        record,
+        name,
+        configuration=replace(instance.configuration, version=record.version, **changes),
+        is_unsynced=not instance.is_durable,
+        has_followed_primary=instance.follows_primary,
+    )
 
 
 def configure_primary(record: ClusterRecord, now: float, **role_changes: Any) -> ClusterRecord:

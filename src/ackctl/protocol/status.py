@@ -123,6 +123,8 @@ def get_instance_state(
     view = ClusterView(record, observations, now=0.0)
     if not observation.is_source_connected:
         return "catching_up" if view.get_health(instance).state is HealthState.CONNECTING else "disconnected"
+    if view.get_health(instance).state is HealthState.INCOMPLETE:
+        return str(ReplacementCause.INCOMPLETE)
     if instance.configuration.is_held:
         return "held"
     if instance.get_preparation(PreparationKind.STOP):

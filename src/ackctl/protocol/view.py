@@ -175,11 +175,16 @@ class ClusterView(ClusterEvidence):
             if not instance.is_leaving and not instance.replacement_cause
         ]
 
+    def has_wrong_data(self, instance: InstanceRecord) -> bool:
+        """Return whether an instance that may still ack is errant or incomplete."""
+        observation = self.get_live_observation(instance) if self.is_past_grace_period(instance) else None
+        return bool(observation and self.get_missing_set(observation)) or self.is_errant_acker(instance)
+
     def get_valid_copy(self, name: str) -> InstanceRecord | None:
         instance = self.record.instances.get(name)
         if instance is None or instance.is_defective or instance.is_removed:
             return None
-        return None if self.is_errant_acker(instance) else instance
+        return None if self.has_wrong_data(instance) else instance
 
     def get_donor_names(self) -> set[str]:
         return {order.donor.instance for instance in self.instances if (order := instance.clone_order)}

@@ -33,7 +33,7 @@ def get_pass_delay(
     """Return the seconds within which a pass must run, or None if the periodic pass suffices.
 
     `steady_primary` is None unless the cluster is steady. The planner then reads positions only to find
-    errant transactions, which never have the primary's UUID.
+    GTIDs of other UUIDs than the primary's, and gaps.
     """
     if (
         steady_primary is None
@@ -44,5 +44,6 @@ def get_pass_delay(
         return 0.0
     uuid = steady_primary.incarnation
     if previous.held_set.exclude_uuid(uuid) != observation.held_set.exclude_uuid(uuid):
-        return FOREIGN_TRANSACTION_DELAY
-    return None
+        return FOREIGN_TRANSACTION_DELAY if observation.purged_set <= previous.held_set else 0.0
+    has_same_gaps = list(previous.held_set.iterate_gaps()) == list(observation.held_set.iterate_gaps())
+    return None if has_same_gaps else 0.0

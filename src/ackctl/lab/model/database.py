@@ -65,9 +65,9 @@ def append_transactions(world: World, node: Node, transactions: int) -> None:
     world.received = {**world.received, node.incarnation: world.received.get(node.incarnation, 0) | node.held}
 
 
-def write_transaction(world: World, node: Node) -> int:
+def write_transaction(world: World, node: Node, origin: str | None = None) -> int:
     assert node.incarnation is not None
-    transaction, node.proven_commits = create_transaction(world, node.incarnation), node.applied
+    transaction, node.proven_commits = create_transaction(world, origin or node.incarnation), node.applied
     append_transactions(world, node, transaction)
     node.released |= transaction if isinstance(node.role, ReplicaRole) else 0
     return transaction
@@ -117,12 +117,13 @@ def commit_transactions(world: World, primary: Node, ack_count: int) -> None:
             primary.waiting_writes += (write,)
 
 
-def submit_write(world: World, name: str) -> bool:
+def submit_write(world: World, name: str, has_foreign_gtid: bool = False) -> bool:
     """A client writes to any server whose gate is open, also to a deposed primary."""
     node = world.nodes[name]
     if not (node.is_gate_open and isinstance(node.role, PrimaryRole) and can_log(node)):
         return False
-    node.waiting_writes += (Write(write_transaction(world, node), node.role.ack_count),)
+    origin = f"foreign{world.transaction_count}" if has_foreign_gtid else None
+    node.waiting_writes += (Write(write_transaction(world, node, origin), node.role.ack_count),)
     return True
 
 

@@ -17,6 +17,8 @@ REPLICA_COUNT_WEIGHTS = (12, 36, 28, 12, 5, 3, 2, 2)
 RESTORE_REPLICA_COUNT_WEIGHTS = (50, 40, 10, 0, 0, 0, 0, 0)
 FIRST_FULL_SIZE_SEED = 10**9
 """Schedules from this seed on have the durations in `model.durations`."""
+FOREIGN_GTID_SEEDS = range(9 * 10**8, FIRST_FULL_SIZE_SEED)
+"""In these schedules, half of the clients' writes have the GTID of another server."""
 PURGING_SEED_INTERVAL = 5
 """In the schedules whose seed is a multiple of this, agents purge their logs and disks fill up."""
 RELAY_LOG_SEED_INTERVAL = 7
@@ -65,6 +67,7 @@ class RandomSchedule:
                 (1, 3, 100)
             )
         self._has_relay_log_faults = seed % RELAY_LOG_SEED_INTERVAL == 0
+        self._has_foreign_gtids = seed in FOREIGN_GTID_SEEDS
         self._sent_holds: list[LogHold] = []
         self._stored_records: list[ClusterRecord] = []
         self._sent_observations: list[Observation] = []
@@ -154,7 +157,8 @@ class RandomSchedule:
             actions.sort(key=lambda _: draw())
         for name, node in world.nodes.items():
             if node.is_gate_open and draw() < self._write_probability:
-                actions.insert(int(draw() ** 2 * len(actions)), (database.submit_write, (name,)))
+                arguments = name, self._has_foreign_gtids and draw() < 0.5
+                actions.insert(int(draw() ** 2 * len(actions)), (database.submit_write, arguments))
         if self._has_relay_log_faults and world.record.instances and draw() < 0.3:
             fault = self._random.choice((relay_log.discard_relay_log, relay_log.damage_relay_log))
             actions.insert(int(draw() * len(actions)), (fault, (self._choose_name(),)))

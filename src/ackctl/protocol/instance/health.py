@@ -27,6 +27,7 @@ class HealthState(Enum):
     CONFIGURATION_FAILED = "its agent cannot apply its configuration"
     ACKS_FAILED = f"it has failed as an acker {len(ACK_RETRY_DELAYS) + 1} times; restart it to retry"
     ERRANT = "it has transactions that the primary lacks, and acks only until its replacement does"
+    INCOMPLETE = "it lacks transactions that the primary will not send"
     APPLIER_FAILED = "its applier makes no progress"
     CONNECTING = "it has not connected to the primary yet"
     """It reports no error, and is new or has not caught up since its start or the last failover."""
@@ -81,6 +82,8 @@ def _assess_replica(cluster: ClusterEvidence, replica: InstanceRecord, observati
         return Health(HealthState.ACKS_FAILED)
     if cluster.is_errant_acker(replica):
         return Health(HealthState.ERRANT)
+    if skipped_set := cluster.get_skipped_set(replica):
+        return Health(HealthState.INCOMPLETE, str(skipped_set))
     if observation.is_applier_failed:
         return Health(HealthState.APPLIER_FAILED, observation.error)
     if observation.is_source_connected or cluster.is_detached_for_restart(replica):

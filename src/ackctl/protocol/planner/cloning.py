@@ -336,7 +336,7 @@ def _rank_donors(
         if (observation := view.get_live_observation(replica))
         and observation.clone_precondition_error is None
         and not replica.reuse
-        and not view.get_errant_set(observation)
+        and not (view.get_errant_set(observation) or view.get_missing_set(observation))
         and can_replicate_from(get_applied_position(observation), primary_observation)
         and not view.is_past_grace_period(replica)
     ]

@@ -96,8 +96,12 @@ class _Election:
             if instance.name in self.fenced
             and not instance.is_defective
             and not self.fenced[instance.name].is_log_failed
-            and required_set <= self.fenced[instance.name].held_set
+            and self._has_history(self.fenced[instance.name], required_set)
         ]
+
+    def _has_history(self, evidence: Observation, required_set: GtidSet) -> bool:
+        is_complete = self.failover.accepts_data_loss or not self.view.get_missing_set(evidence)
+        return is_complete and required_set <= evidence.held_set
 
     def _get_primary_candidates(self, required_set: GtidSet) -> list[InstanceRecord]:
         """Return the primary's instance if it has restarted, holds `required_set` and can write."""
@@ -226,9 +230,8 @@ class _Election:
 
     def _can_apply(self, instance: InstanceRecord, required_set: GtidSet) -> bool:
         evidence = self.fenced[instance.name]
-        return (
-            not (evidence.is_applier_failed or evidence.is_log_failed) and required_set <= evidence.held_set
-        )
+        is_failed = evidence.is_applier_failed or evidence.is_log_failed
+        return not is_failed and self._has_history(evidence, required_set)
 
     def _choose_candidate(
         self, candidates: list[InstanceRecord], observations: dict[str, Observation] | None = None

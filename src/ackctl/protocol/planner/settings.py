@@ -32,7 +32,7 @@ def is_withheld_from_clients(view: ClusterView, replica: InstanceRecord) -> bool
 
 def may_serve_clients(view: ClusterView, replica: InstanceRecord) -> bool:
     is_unchecked = replica.needs_settings_check and view.get_live_observation(replica) is None
-    return not (is_unchecked or is_withheld_from_clients(view, replica) or view.is_errant_acker(replica))
+    return not (is_unchecked or is_withheld_from_clients(view, replica) or view.has_wrong_data(replica))
 
 
 def explain_withheld_replicas(view: ClusterView) -> Decisions:

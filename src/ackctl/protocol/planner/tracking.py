@@ -3,6 +3,7 @@
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.planner.history import plan_exposure, plan_history_checks
 from ackctl.protocol.planner.rejoin import plan_divergence, precedes_cut
 from ackctl.protocol.record import UNREPORTED_INCARNATION, InstanceRecord, ReplacementCause
 from ackctl.protocol.safety.invariant import Member
@@ -28,6 +29,7 @@ def plan_tracking(view: ClusterView) -> Decisions:
     for name, instance in view.record.instances.items():
         if observation := view.observations.get(name):
             yield from _plan_reports(view, instance, observation)
+    yield from plan_exposure(view)
     for instance in view.instances:
         if observation := view.get_current_observation(instance):
             yield from _plan_incarnation(instance, observation)
@@ -36,6 +38,8 @@ def plan_tracking(view: ClusterView) -> Decisions:
             yield UpdateHealth(instance.name, is_healthy)
         elif instance.unhealthy_since is not None and not view.is_past_grace_period(instance):
             yield Timer(instance.unhealthy_since + TIMEOUTS.failure_grace_period)
+    if view.primary and view.primary_observation and view.record.primary_role and not view.record.failover:
+        yield from plan_history_checks(view, view.primary, view.primary_observation)
 
 
 def plan_notices(instance: InstanceRecord, observation: Observation) -> Decisions:

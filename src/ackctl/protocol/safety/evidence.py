@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
@@ -151,25 +151,98 @@ class ClusterEvidence:
         primary = self.record.primary
         return observation.no_op_set.exclude_uuid(primary.incarnation) if primary else EMPTY_GTID_SET
 
-    def get_errant_set(self, observation: Observation) -> GtidSet:
-        """Return what the instance holds outside the primary's history.
+    def select_foreign(self, gtid_set: GtidSet) -> GtidSet:
+        """Return the GTIDs that neither the checkpoint nor their UUID assigns to the primary's history."""
+        primary = self.record.primary
+        foreign_set = gtid_set.exclude_uuid(primary.incarnation) if primary else EMPTY_GTID_SET
+        return foreign_set and foreign_set - self.record.durability.checkpoint
 
-        That history is the checkpoint, which includes all that the primary held at its promotion, plus all
-        GTIDs with the primary's UUID. The result is therefore independent of the order of observations.
+    def get_errant_set(self, observation: Observation) -> GtidSet:
+        """Return what the instance holds outside the primary's history (rule 19).
+
+        A client can commit under any UUID, so a replica may have received a foreign GTID after the primary's
+        last report. That counts as history until it is disproved.
         """
-        if self.record.primary is None:
-            return EMPTY_GTID_SET
         if self._is_history_unknown():
             return self.record.instances[observation.instance].configuration.errant_set
-        foreign_set = observation.held_set.exclude_uuid(self.record.primary.incarnation)
-        errant_set = foreign_set - self.record.durability.checkpoint if foreign_set else foreign_set
-        if errant_set and self.primary_observation:
-            return errant_set - self.primary_observation.held_set
-        return errant_set
+        unknown_set = self.select_foreign(observation.held_set)
+        if unknown_set and self.primary_observation:
+            unknown_set -= self.primary_observation.held_set
+        if not unknown_set or not self._may_exceed_known_history(observation):
+            return unknown_set
+        instance, durability = self.record.instances[observation.instance], self.record.durability
+        received_set = unknown_set - instance.configuration.errant_set
+        incarnations = {item.incarnation for item in durability.ack_set if item.instance == instance.name}
+        for incarnation in incarnations | {instance.configuration.incarnation, observation.incarnation}:
+            received_set = received_set.exclude_uuid(str(incarnation))
+        if (difference := instance.gtid_difference) and durability.passed_barrier > difference.version:
+            received_set -= difference.gtid_set
+        return unknown_set - received_set
+
+    def _may_exceed_known_history(self, observation: Observation) -> bool:
+        """Return whether it may have received more than the checkpoint and the primary's report show."""
+        position = self._get_log_position(observation.held_set)
+        # A recovery does not know which replicas were attached, but the primary's own GTIDs show it.
+        is_recovered = Member(observation.instance, UNKNOWN_INCARNATION) in self.record.durability.ack_set
+        if not (self.record.has_current_history(observation.instance) or (is_recovered and position)):
+            return False
+        known_set, role = self.record.durability.checkpoint, self.record.primary_role
+        if self.primary_observation:
+            if self.get_evidence(self.primary) and (role is None or role.write_mode is WriteMode.READ_ONLY):
+                return False
+            known_set |= self.primary_observation.applied_set
+        return position >= self._get_log_position(known_set)
+
+    def _get_log_position(self, gtid_set: GtidSet) -> int:
+        """The primary numbers its own transactions in the order of its log."""
+        return gtid_set.get_last_number(self.record.primary.incarnation) if self.record.primary else 0
+
+    def _get_gap_set(self, observation: Observation) -> GtidSet:
+        """Return the gaps in the primary's GTIDs, except those that the primary's own set has too."""
+        if (primary := self.record.primary) is None:
+            return EMPTY_GTID_SET
+        if not (gaps := list(observation.held_set.select_uuid(primary.incarnation).iterate_gaps())):
+            return EMPTY_GTID_SET
+        report = self.observations.get(primary.instance)
+        known_sets = self.record.durability.checkpoint, report.held_set if report else EMPTY_GTID_SET
+        unused = {(origin, last) for item in known_sets for origin, _, last in item.iterate_gaps()}
+        return GtidSet.from_intervals(gap for gap in gaps if (gap[0], gap[2]) not in unused)
+
+    def get_unlogged_set(self, primary: Observation) -> GtidSet:
+        """Return the foreign GTIDs that the primary cannot send, such as those of an imported dump."""
+        return self.select_foreign(primary.purged_set) - self.record.no_op_set
+
+    def get_missing_set(self, observation: Observation) -> GtidSet:
+        """Return the history that the instance lacks, and that does not follow its position (rule 19)."""
+        missing_set, position = self._get_gap_set(observation), self._get_log_position(observation.held_set)
+        prefixes = [self.record.durability.checkpoint]
+        if primary := self.primary_observation:
+            prefixes.append(primary.barrier_set or EMPTY_GTID_SET)
+            missing_set |= self.get_unlogged_set(primary) - observation.held_set
+        for prefix in prefixes:
+            if self._get_log_position(prefix) < position:
+                missing_set |= prefix - observation.held_set
+        return missing_set
+
+    def get_skipped_set(self, replica: InstanceRecord) -> GtidSet:
+        """Return the missing set of a replica that is connected, and so will not request it again.
+
+        An unsynced copy applies out of order, so only what the primary cannot send counts for it.
+        """
+        observation, primary = self.get_live_observation(replica), self.primary_observation
+        if observation is None or not observation.is_source_connected:
+            return EMPTY_GTID_SET
+        missing_set = self.get_missing_set(observation)
+        if replica.is_durable:
+            return missing_set
+        return missing_set & primary.purged_set if primary else EMPTY_GTID_SET
 
     def get_valid_set(self, observation: Observation) -> GtidSet:
-        """Return what the instance holds of the primary's history. An errant acker keeps what it acked."""
-        return observation.held_set - self.get_errant_set(observation)
+        """Return the history that the instance may have acknowledged.
+
+        An errant acker keeps what it acked. An ack names a log position, so it also covers what was skipped.
+        """
+        return (observation.held_set - self.get_errant_set(observation)) | self.get_missing_set(observation)
 
     def has_deposed_history(self, instance: InstanceRecord) -> bool:
         """Return whether the fenced instance is errant only by the tail of the primary that was just deposed.

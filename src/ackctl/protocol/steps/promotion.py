@@ -163,7 +163,12 @@ class Promote(Step, frozen=True):
         for name, instance in record.instances.items():
             is_caught_up = instance.is_caught_up and not record.failover and name != self.member.instance
             record = record_updates.update_instance(
-                record, name, is_caught_up=is_caught_up, required_barrier=None
+                record,
+                name,
+                is_caught_up=is_caught_up,
+                required_barrier=None,
+                has_followed_primary=instance.has_followed_primary and not record.failover,
+                gtid_difference=None,
             )
             record = record_updates.clear_ack_failures(record, name)
         record = record_updates.update_instance(

@@ -9,7 +9,7 @@ from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import FindMarkers
 from ackctl.protocol.observation import Notice
-from ackctl.protocol.record import CRASH_LOOP_RESTART_COUNT, ClusterRecord, ReplacementCause
+from ackctl.protocol.record import CRASH_LOOP_RESTART_COUNT, ClusterRecord, GtidDifference, ReplacementCause
 from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps.base import Step
 
@@ -100,6 +100,20 @@ class ExamineTransactions(Step, frozen=True):
 
     def describe(self) -> str:
         return f"fence {self.instance} and check whether {self.gtid_set} are markers"
+
+
+class RecordGtidDifference(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    gtid_set: GtidSet
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        difference = GtidDifference(self.gtid_set, record.version, now)
+        return record_updates.update_instance(record, self.instance, gtid_difference=difference)
+
+    def describe(self) -> str:
+        return f"the reports of {self.instance} and the primary differ by {self.gtid_set}"
 
 
 class AcceptNoOps(Step, frozen=True):

@@ -10,6 +10,7 @@ from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
+from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption.monitor import ENCRYPTION_FLAG
@@ -29,6 +30,16 @@ _PRECONDITION_QUERIES = f"""
     SELECT name AS name FROM information_schema.innodb_tablespaces_brief
         WHERE CAST(flag AS UNSIGNED) & {ENCRYPTION_FLAG} LIMIT 1
 """
+_IMPORT_QUERY = f"""
+    SELECT processlist_id FROM performance_schema.threads
+        JOIN performance_schema.variables_by_thread USING (thread_id)
+        JOIN information_schema.processlist ON id = processlist_id
+    WHERE variable_name = 'sql_log_bin' AND variable_value = 'OFF' AND NOT {IS_OWN_USER} LIMIT 1
+"""
+_HAS_IMPORTED_GTIDS_QUERY = """
+    SELECT set_time IS NOT NULL AND NOT @@global.read_only FROM performance_schema.variables_info
+    WHERE variable_name = 'gtid_purged'
+"""
 _DONOR_OPTIONS = {"innodb_redo_log_capacity", "clone_donor_timeout_after_network_failure"}
 
 
@@ -46,6 +57,15 @@ async def find_clone_precondition_error(session: Session, *, has_shared_keyring:
             f"tablespace {encrypted[0]['name']} is encrypted, and a new instance has no keyring; "
             "set mysql.encryption = true"
         )
+    return None
+
+
+async def find_import_error(session: Session) -> str | None:
+    """A dump sets its GTIDs first, so a clone during its import has those without all of their rows."""
+    if await session.read_value(_HAS_IMPORTED_GTIDS_QUERY) and (
+        session_id := await session.read_value(_IMPORT_QUERY)
+    ):
+        return f"gtid_purged was set, and session {session_id} still has sql_log_bin=OFF; let it end"
     return None
 
 
@@ -81,6 +101,7 @@ class DonorMonitor:
         self._pending_defaults = {
             name: int(default_options[name]) for name in _DONOR_OPTIONS & default_options.keys()
         }
+        self._scan_error: str | None = None
         self._next_scan_at = 0.0
         self._deadlock_breaker = DeadlockBreaker()
         self._redo_capacity = RedoCapacity(
@@ -115,9 +136,12 @@ class DonorMonitor:
 
     async def _check_preconditions(self, session: Session) -> None:
         if (started_at := time.monotonic()) >= self._next_scan_at:
-            self.precondition_error = await find_clone_precondition_error(
+            self._scan_error = await find_clone_precondition_error(
                 session, has_shared_keyring=self._has_shared_keyring()
             )
             self._next_scan_at = started_at + min(
                 (time.monotonic() - started_at) / MAX_SCAN_SHARE, MAX_SCAN_INTERVAL
             )
+        if import_error := await find_import_error(session):
+            await abort_clones(session)
+        self.precondition_error = import_error or self._scan_error

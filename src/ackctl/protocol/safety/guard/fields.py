@@ -98,6 +98,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "has_caught_up_unsynced": STEP,  # Policy
         "is_timing_recorded": STEP,  # Policy
         "is_unsynced": STEP,  # Rule 14
+        "has_followed_primary": STEP,  # Rule 19
+        "gtid_difference": STEP,  # Rule 19
         "required_barrier": STEP,  # Rule 2
         "unhealthy_since": STEP,  # Policy
         "restart_times": STEP,  # Policy

@@ -21,6 +21,7 @@ def check_instances(view: ClusterEvidence, after: ClusterRecord) -> None:
         elif instance is not previous:
             _check_incarnation(view, after, previous, instance)
             _check_replica(view, after, previous, instance)
+            _check_history(view, after, previous, instance)
             _check_tail_order(before, after, previous, instance)
             _check_lifecycle(view, previous, instance)
     for name in before.instances.keys() - after.instances.keys():
@@ -99,6 +100,25 @@ def _check_replica(
         require(
             failover and (is_only_behind or is_promoted),
             f"rule 9: {name} loses its defect={old.detected_cause} without a promotion",
+        )
+
+
+def _check_history(
+    view: ClusterEvidence, after: ClusterRecord, old: InstanceRecord, new: InstanceRecord
+) -> None:
+    """Rule 19: what a replica may have received counts until a later barrier or a failover excludes it."""
+    before, order = view.record, new.clone_order
+    if before.failover and after.primary != before.primary:
+        expected = False
+    elif order and not old.clone_order:
+        expected = before.has_current_history(order.donor.instance)
+    else:
+        expected = old.follows_primary or (new.follows_primary and not new.has_followed_primary)
+    require(new.follows_primary == expected, f"rule 19: {new.name} must have follows_primary={expected}")
+    if (difference := new.gtid_difference) and difference != old.gtid_difference:
+        require(
+            difference.version >= before.version,
+            f"rule 19: a barrier after version={difference.version} can precede the report of {new.name}",
         )
 
 

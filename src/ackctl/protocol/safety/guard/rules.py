@@ -336,6 +336,10 @@ def _check_promotion(view: ClusterEvidence, after: ClusterRecord) -> None:
         accepts_data_loss or not is_errant or (before.failover and view.has_deposed_history(candidate)),
         f"rule 9: {name} is errant or defective",
     )
+    missing_set = view.get_missing_set(evidence)
+    require(
+        accepts_data_loss or not missing_set, f"rule 19: {name} has skipped the transactions {missing_set}"
+    )
     require(
         not durability.unacknowledged_set or (before.failover and not accepts_data_loss),
         f"rule 9: no quorum proves unacknowledged_set={durability.unacknowledged_set}",
