@@ -56,3 +56,9 @@ def test_foreign_gtid_that_a_replica_has_written_itself_is_errant_after_a_barrie
 def test_random_schedules_with_foreign_writes():
     result = campaign.run_random_campaign(FOREIGN_GTID_SEEDS[:300], job_count=1)
     assert not result.failures, result.failures[0].replay_command
+
+
+@pytest.mark.parametrize("seed", [900001238, 900001365, 900001581, 900001836])
+def test_recovery_during_a_failover_keeps_foreign_writes(seed):
+    trace, is_passed = campaign.replay_seed(seed, favors_restores=True)
+    assert is_passed, trace[-1]
