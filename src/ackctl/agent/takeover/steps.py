@@ -29,7 +29,7 @@ from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.primary.remote_gate import FENCE_USER
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.server.imported import ImportedServer, load_imported_server
-from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.engines.mysql.server.read_only import open_local_writer
 from ackctl.engines.mysql.takeover import directory as takeover
 from ackctl.engines.mysql.takeover.inspection import read_variables
 from ackctl.engines.mysql.takeover.messages import StepRequest
@@ -50,8 +50,8 @@ async def _drop_released_accounts(session: Session) -> None:
         (ADMIN_USER, MARKER_USER, CLONE_USER, FENCE_USER),
     )
     for row in rows:
-        async with suspend_super_read_only(session):
-            await session.execute("DROP USER %s@%s", row["user"], row["host"])
+        async with open_local_writer(session) as writer:
+            await writer.execute("DROP USER %s@%s", row["user"], row["host"])
 
 
 class ServerTakeover:
@@ -104,12 +104,12 @@ class ServerTakeover:
         if load_imported_server(context.runtime_directory) is None:
             await _drop_released_accounts(session)
         await asyncio.to_thread(takeover.link_server_files, context, self._plan, variables)
-        async with suspend_super_read_only(session):
+        async with open_local_writer(session) as writer:
             plugins = await session.execute("SELECT plugin_name AS name FROM information_schema.plugins")
             for name in files.PLUGIN_LIBRARIES.keys() - {row["name"] for row in plugins}:
-                await session.execute(f"INSTALL PLUGIN {name} SONAME %s", files.PLUGIN_LIBRARIES[name])
+                await writer.execute(f"INSTALL PLUGIN {name} SONAME %s", files.PLUGIN_LIBRARIES[name])
             for statement in (*files.list_account_statements(context), *files.MARKER_TABLE_STATEMENTS):
-                await session.execute(statement)
+                await writer.execute(statement)
             if self._plan.replaces_certificate:
                 await session.execute(
                     "SET GLOBAL ssl_ca = NULL, GLOBAL ssl_cert = %s, GLOBAL ssl_key = %s; "
@@ -196,13 +196,11 @@ class ServerTakeover:
                 await asyncio.gather(*markers, return_exceptions=True)
 
     async def _lock_accounts(self) -> None:
-        async with suspend_super_read_only(self._session):
-            for account in self._load_server().locked_accounts:
-                await self._session.execute(
-                    "ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", account.user, account.host
-                )
-                thread_ids = await self._session.list_threads(f"user = %s AND {IS_DUMP_THREAD}", account.user)
-                await ack_receiver.disconnect_sessions(self._session, thread_ids, server_pid=None)
+        for account in self._load_server().locked_accounts:
+            async with open_local_writer(self._session) as writer:
+                await writer.execute("ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", account.user, account.host)
+            thread_ids = await self._session.list_threads(f"user = %s AND {IS_DUMP_THREAD}", account.user)
+            await ack_receiver.disconnect_sessions(self._session, thread_ids, server_pid=None)
         async with self._connect_engine() as engine:
             await engine.set_allowed_replicas(self._allowed_replicas)
             while not (await engine.read_status()).connected_replicas <= self._allowed_replicas:

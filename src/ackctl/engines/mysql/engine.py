@@ -53,6 +53,7 @@ from ackctl.engines.mysql.server import initialization, log_directories, passwor
 from ackctl.engines.mysql.server.imported import load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.server.maintenance import Maintenance
 from ackctl.engines.mysql.server.process import ServerProcess
+from ackctl.engines.mysql.server.read_only import remove_statement_channel
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
@@ -173,6 +174,7 @@ class MysqlEngine(Engine):
                     password_rotation.LOG_ROTATION_STATEMENT,
                 )
             )
+            await remove_statement_channel(session)
             await cloned_keys.wait_for_checkpoint(session, self.context)
             if self.context.unsynced_marker_path.exists() or await needs_branch_recovery(session):
                 await finish_batches(session, self.context)
@@ -378,8 +380,7 @@ class MysqlEngine(Engine):
         users = {get_replica_user(self.context, instance) for instance in replicas}
         async with self._connection.control.acquire() as session:
             await replication.rotate_log_for_promotion(session)
-            async with replication.pause_applier(session):
-                await allow_list.create_locked_accounts(session, self.context, users)
+            await allow_list.create_locked_accounts(session, self.context, users)
         for user in users:
             password = derive_password(self.context, user)
             await self._connection.connector.cache_password(user, password)

@@ -13,7 +13,7 @@ from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption.monitor import ENCRYPTION_FLAG
-from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.engines.mysql.server.read_only import open_local_writer
 
 POLL_INTERVAL = 2.0
 DONOR_POLL_INTERVAL = 0.5
@@ -56,8 +56,8 @@ async def ensure_relay_privilege(session: Session) -> None:
         "WHERE user = %s AND host = 'localhost' AND priv = 'BACKUP_ADMIN')"
     )
     if not await session.read_value(query, CLONE_USER) and not await list_backup_lock_holders(session):
-        async with suspend_super_read_only(session):
-            await session.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
+        async with open_local_writer(session) as writer:
+            await writer.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
 
 
 async def abort_clones(session: Session) -> None:

@@ -13,7 +13,7 @@ from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption import keyring_file
 from ackctl.engines.mysql.encryption.installation import FILE_COMPONENT
 from ackctl.engines.mysql.encryption.keyring import ensure_keyring_directory
-from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.engines.mysql.server.read_only import open_local_writer
 from ackctl.transport.files import sync_directory
 
 MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL = 2.0, 60.0
@@ -135,6 +135,6 @@ async def _rewrite_keyring(session: Session, path: Path) -> None:
     with contextlib.suppress(keyring_file.DamagedKeyringError):
         other_entries = await asyncio.to_thread(keyring_file.read_entries, path)
     await require_no_backup_lock(session)
-    async with suspend_super_read_only(session):
-        await session.execute("ALTER INSTANCE ROTATE INNODB MASTER KEY")
+    async with open_local_writer(session) as writer:
+        await writer.execute("ALTER INSTANCE ROTATE INNODB MASTER KEY")
     await asyncio.to_thread(keyring_file.add_entries, path, other_entries)

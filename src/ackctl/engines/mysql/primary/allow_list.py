@@ -7,11 +7,11 @@ from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER, REPLICA_USER_PREFIX, UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.connection.credentials import derive_password
-from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_replica_threads
 from ackctl.engines.mysql.server.password_rotation import add_second_password
-from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.engines.mysql.server.read_only import StatementWriter, open_local_writer
 from ackctl.engines.mysql.takeover.messages import DumpThread
 
 LOGIN_TIMEOUT = 0.5
@@ -53,40 +53,48 @@ async def update_accounts(session: Session, context: InstanceContext, users: Set
     new_users = users - {row["user"] for row in rows if row not in obsolete_rows}
     if not obsolete_rows and not new_users:
         return False
-    async with suspend_super_read_only(session):
-        if obsolete_rows:
-            await session.execute(
-                f"DROP USER {', '.join(['%s@%s'] * len(obsolete_rows))}",
-                *(row[column] for row in obsolete_rows for column in ("user", "host")),
-            )
+    async with open_local_writer(session) as writer:
+        await _drop_accounts(writer, obsolete_rows)
         if new_users:
-            await _create_accounts(session, context, new_users)
-            await unlock_accounts(session, new_users)
+            await _create_accounts(writer, context, new_users)
+            await _unlock_accounts(writer, new_users)
     return True
 
 
-async def _create_accounts(session: Session, context: InstanceContext, users: Collection[str]) -> None:
+async def _drop_accounts(writer: StatementWriter, rows: list[Row]) -> None:
+    if rows:
+        await writer.execute(
+            f"DROP USER {', '.join(['%s@%s'] * len(rows))}",
+            *(row[column] for row in rows for column in ("user", "host")),
+        )
+
+
+async def _create_accounts(writer: StatementWriter, context: InstanceContext, users: Collection[str]) -> None:
     names = ", ".join(["%s"] * len(users))
-    await session.execute(
+    await writer.execute(
         f"CREATE USER {', '.join(['%s IDENTIFIED BY %s'] * len(users))} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
         "PASSWORD EXPIRE NEVER ACCOUNT LOCK",
         *(value for user in users for value in (user, derive_password(context, user))),
     )
     for user in users:
-        await add_second_password(session, context, user)
+        await add_second_password(writer, context, user)
     # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
-    await session.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {names}", *users)
+    await writer.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {names}", *users)
 
 
 async def create_locked_accounts(session: Session, context: InstanceContext, users: Set[str]) -> None:
-    async with suspend_super_read_only(session):
-        await update_accounts(session, context, set())
-        await _create_accounts(session, context, users)
+    async with open_local_writer(session) as writer:
+        await _drop_accounts(writer, await session.execute(_ACCOUNT_QUERY))
+        await _create_accounts(writer, context, users)
 
 
 async def unlock_accounts(session: Session, users: Collection[str]) -> None:
-    async with suspend_super_read_only(session):
-        await session.execute(f"ALTER USER {', '.join(['%s'] * len(users))} ACCOUNT UNLOCK", *users)
+    async with open_local_writer(session) as writer:
+        await _unlock_accounts(writer, users)
+
+
+async def _unlock_accounts(writer: StatementWriter, users: Collection[str]) -> None:
+    await writer.execute(f"ALTER USER {', '.join(['%s'] * len(users))} ACCOUNT UNLOCK", *users)
 
 
 async def _end_pending_logins(session: Session) -> None:

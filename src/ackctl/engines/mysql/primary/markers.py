@@ -10,7 +10,7 @@ from ackctl.protocol.gtid import GtidSet
 
 IDLE_SESSION_COUNT = 2
 
-# The condition holds the marker back while an account statement has lifted super_read_only on a replica.
+# The condition holds the marker back on a replica whose super_read_only is OFF.
 _INSERT_MARKER = (
     "INSERT INTO ackctl.markers (written_at) SELECT UTC_TIMESTAMP(6) FROM DUAL "
     "WHERE %s OR NOT @@global.read_only; SELECT ROW_COUNT()"

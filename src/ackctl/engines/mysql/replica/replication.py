@@ -173,21 +173,6 @@ async def is_receiver_without_password(session: Session) -> bool:
     )
 
 
-@contextlib.asynccontextmanager
-async def pause_applier(session: Session) -> AsyncIterator[None]:
-    """Enabling super_read_only deadlocks with workers that commit in order, which then sleep for 1 s."""
-    channel = await read_channel(session)
-    if channel is None or channel["Replica_SQL_Running"] != "Yes":
-        yield
-        return
-    await session.execute("STOP REPLICA SQL_THREAD")
-    try:
-        yield
-    finally:
-        if session.is_open:
-            await session.execute("START REPLICA SQL_THREAD")
-
-
 async def prepare_channel(session: Session, context: InstanceContext) -> None:
     """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
     if await read_channel(session) is None:

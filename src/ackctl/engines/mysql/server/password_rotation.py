@@ -16,7 +16,7 @@ from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, d
 from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica import replication
-from ackctl.engines.mysql.server.read_only import suspend_super_read_only
+from ackctl.engines.mysql.server.read_only import StatementWriter, open_local_writer
 from ackctl.protocol.node.engine_status import EngineWarning
 
 RETRY_INTERVAL = 5.0
@@ -44,7 +44,7 @@ def _get_label(secrets: tuple[str, ...]) -> str:
     return hashlib.sha256(f"label/{sorted(secrets)}".encode()).hexdigest()[:16]
 
 
-async def set_passwords(session: Session, context: InstanceContext, user: str, host: str) -> None:
+async def set_passwords(session: StatementWriter, context: InstanceContext, user: str, host: str) -> None:
     """The password in use stays valid throughout. The last statement labels the account as updated."""
     secrets = secret_file.read_secrets(context).accepted
     used_password, *other_passwords = (derive_password(context, user, secret) for secret in secrets)
@@ -60,7 +60,7 @@ async def set_passwords(session: Session, context: InstanceContext, user: str, h
     await session.execute(f"ALTER USER %s@%s {change} ATTRIBUTE %s", user, host, *other_passwords, label)
 
 
-async def add_second_password(session: Session, context: InstanceContext, user: str) -> None:
+async def add_second_password(session: StatementWriter, context: InstanceContext, user: str) -> None:
     """Call for a new account. During a rotation, its peer may use either password."""
     if len(secret_file.read_secrets(context).accepted) > 1:
         await set_passwords(session, context, user, "%")
@@ -134,9 +134,9 @@ async def _update_server(
             or await session.read_value(_LONG_TRANSACTION_QUERY)
         ):
             return False
-        async with replication.pause_applier(session), suspend_super_read_only(session):
+        async with open_local_writer(session) as writer:
             for account in accounts:
-                await set_passwords(session, context, account["user"], account["host"])
+                await set_passwords(writer, context, account["user"], account["host"])
     await asyncio.to_thread(files.write_credential_files, context)
     await session.execute("ALTER INSTANCE RELOAD TLS")
     return True
