@@ -14,8 +14,8 @@ from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
     IS_OWN_USER,
+    IS_REPLICA_USER,
     MAX_CONNECTION_COUNT,
-    REPLICA_USER_PREFIX,
     REPLICATION_OPTIONS,
     SERVER_ID_OFFSET,
     UNLIMITED_CONNECTIONS,
@@ -125,7 +125,7 @@ MARKER_TABLE_STATEMENTS = (
 
 _FENCING_SCRIPT = f"""\
 SET sql_log_bin = 0;
-UPDATE mysql.user SET account_locked = 'Y' WHERE user LIKE '{REPLICA_USER_PREFIX}%';
+UPDATE mysql.user SET account_locked = 'Y' WHERE {IS_REPLICA_USER};
 UPDATE mysql.user SET max_user_connections = {MAX_CONNECTION_COUNT} WHERE {IS_OWN_USER};
 FLUSH PRIVILEGES;
 """

@@ -50,7 +50,12 @@ SERVER_ID_OFFSET = 2**31
 
 REPLICA_USER_PREFIX = "ackctl_replica_"
 
-IS_OWN_USER = "LEFT(user, 7) = 'ackctl_'"
+IS_REPLICA_USER = f"REGEXP_LIKE(user, '^{REPLICA_USER_PREFIX}[0-9]+$', 'c')"
+IS_OWN_USER = (
+    f"(user IN ('ackctl_admin', 'ackctl_clone', 'ackctl_fence', 'ackctl_gate', 'ackctl_marker') "
+    f"OR {IS_REPLICA_USER})"
+)
+"""By exact name, because a DBA's account can have the same prefix."""
 MAX_CONNECTION_COUNT = 100_000
 UNLIMITED_CONNECTIONS = f"WITH MAX_USER_CONNECTIONS {MAX_CONNECTION_COUNT}"
 """An account's own limit exempts it from max_user_connections."""

@@ -24,8 +24,6 @@ Row = dict[str, Any]
 
 POLL_INTERVAL = 0.002
 NO_SUCH_THREAD_ERROR = 1094
-_LOGIN_REFUSAL_ERRORS = (ER.ACCESS_DENIED_ERROR, 1698, 1862, 2059, 3118)
-"""A wrong password, socket authentication, an expired password, another plugin, and a locked account."""
 _MAX_WAIT_TIMEOUT = 365 * 86400
 _SESSION_SETTINGS = (
     f"SET SESSION wait_timeout = {_MAX_WAIT_TIMEOUT}, sql_mode = 'STRICT_ALL_TABLES', sql_notes = OFF, "
@@ -188,15 +186,6 @@ class Connector:
             if failure.code != ER.ACCESS_DENIED_ERROR:
                 break
         raise failure
-
-    async def can_log_in(self, user: str) -> bool:
-        try:
-            (await self._log_in(user)).close()
-        except StatementError as error:
-            if error.code not in _LOGIN_REFUSAL_ERRORS:
-                raise
-            return False
-        return True
 
     async def open_session(self, user: str) -> Session:
         session = await self._log_in(user)

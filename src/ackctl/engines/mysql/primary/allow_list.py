@@ -5,7 +5,11 @@ from collections.abc import Collection, Set
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.configuration.options import IS_OWN_USER, REPLICA_USER_PREFIX, UNLIMITED_CONNECTIONS
+from ackctl.engines.mysql.configuration.options import (
+    IS_OWN_USER,
+    IS_REPLICA_USER,
+    UNLIMITED_CONNECTIONS,
+)
 from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
@@ -17,14 +21,11 @@ from ackctl.engines.mysql.takeover.messages import DumpThread
 LOGIN_TIMEOUT = 0.5
 """How long a login that began before an account was locked may take before it is killed."""
 
-_IS_REPLICA_USER = f"LEFT(user, {len(REPLICA_USER_PREFIX)}) = '{REPLICA_USER_PREFIX}'"
-UNLOCKED_USERS_QUERY = (
-    f"SELECT user AS user FROM mysql.user WHERE {_IS_REPLICA_USER} AND account_locked = 'N'"
-)
+UNLOCKED_USERS_QUERY = f"SELECT user AS user FROM mysql.user WHERE {IS_REPLICA_USER} AND account_locked = 'N'"
 """A start locks every replica account."""
 _ACCOUNT_QUERY = f"""
     SELECT user AS user, host AS host, account_locked = 'Y' AS is_locked
-        FROM mysql.user WHERE {_IS_REPLICA_USER}
+        FROM mysql.user WHERE {IS_REPLICA_USER}
 """
 
 
@@ -117,7 +118,7 @@ async def disconnect_other_replicas(
         # A receiver reconnects at once, and a session keeps the privileges that it had at its login.
         await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
     await _end_pending_logins(session)
-    denied_ids = await session.list_threads(f"{_IS_REPLICA_USER} AND user NOT IN %s", ("", *allowed_users))
+    denied_ids = await session.list_threads(f"{IS_REPLICA_USER} AND user NOT IN %s", ("", *allowed_users))
     await disconnect_sessions(session, denied_ids | foreign_ackers.keys(), server_pid)
     thread_cache.retained_ackers.clear()
 

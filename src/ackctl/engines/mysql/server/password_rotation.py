@@ -13,6 +13,7 @@ from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
+from ackctl.engines.mysql.connection.password_hash import matches_hash
 from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica import replication
@@ -24,13 +25,9 @@ LOG_ROTATION_TIMEOUT = 0.5
 LOG_ROTATION_STATEMENT = "FLUSH LOCAL BINARY LOGS"
 """It waits for every commit that waits for acks, and KILL does not end it. Nothing may wait for its end."""
 
-_MAY_BE_OWN_ROOT = (
-    f"(user, host) = ('{ROOT_USER}', 'localhost') AND user_attributes -> '$.Password_locking' IS NULL"
-)
-"""The test of a password must not lock the account."""
 _OUTDATED_ACCOUNT_QUERY = f"""
-    SELECT user AS user, host AS host FROM mysql.user
-        WHERE ({IS_OWN_USER} OR ({_MAY_BE_OWN_ROOT})) AND authentication_string != ''
+    SELECT user AS user, host AS host, HEX(authentication_string) AS hash FROM mysql.user
+        WHERE ({IS_OWN_USER} OR (user, host) = ('{ROOT_USER}', 'localhost')) AND authentication_string != ''
         AND NOT user_attributes ->> '$.metadata.ackctl_secrets' <=> %s
 """
 _LONG_TRANSACTION_QUERY = f"""
@@ -85,7 +82,7 @@ class PasswordUpdater:
         try:
             async with self._control.acquire() as session:
                 if self._updated_secrets != secrets.accepted:
-                    if not await _update_server(session, self._connector, self._context, secrets):
+                    if not await _update_server(session, self._context, secrets):
                         return
                     await self._reconnect_replication(session, secrets)
                     self._updated_secrets = secrets.accepted
@@ -123,11 +120,9 @@ class PasswordUpdater:
         return True
 
 
-async def _update_server(
-    session: Session, connector: Connector, context: InstanceContext, secrets: secret_file.SecretFile
-) -> bool:
+async def _update_server(session: Session, context: InstanceContext, secrets: secret_file.SecretFile) -> bool:
     """Return False, with no change, if a statement would wait for a backup or for the applier."""
-    if accounts := await _list_outdated_accounts(session, connector, secrets.accepted):
+    if accounts := await _list_outdated_accounts(session, context, secrets):
         if (
             context.unsynced_marker_path.exists()
             or await list_backup_lock_holders(session)
@@ -143,11 +138,20 @@ async def _update_server(
 
 
 async def _list_outdated_accounts(
-    session: Session, connector: Connector, secrets: tuple[str, ...]
+    session: Session, context: InstanceContext, secrets: secret_file.SecretFile
 ) -> list[Row]:
     """An imported server's root, or one whose password a DBA has changed, is not the agent's."""
-    accounts = await session.execute(_OUTDATED_ACCOUNT_QUERY, _get_label(secrets))
-    return [row for row in accounts if row["user"] != ROOT_USER or await connector.can_log_in(ROOT_USER)]
+    accounts = await session.execute(_OUTDATED_ACCOUNT_QUERY, _get_label(secrets.accepted))
+
+    def has_derived_password(row: Row) -> bool:
+        passwords = (derive_password(context, ROOT_USER, secret) for secret in secrets.list_candidates())
+        return any(matches_hash(password, bytes.fromhex(row["hash"])) for password in passwords)
+
+    return [
+        row
+        for row in accounts
+        if row["user"] != ROOT_USER or await asyncio.to_thread(has_derived_password, row)
+    ]
 
 
 async def rotate_log(connector: Connector) -> None:

@@ -15,7 +15,7 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.effective_settings import NATIVE_PASSWORD_QUERY
 from ackctl.engines.mysql.configuration.files import PLUGIN_LIBRARIES
 from ackctl.engines.mysql.configuration.option_check import find_option_error, read_extension_variables
-from ackctl.engines.mysql.configuration.options import normalize_option_name
+from ackctl.engines.mysql.configuration.options import IS_OWN_USER, normalize_option_name
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.dump_threads import read_dump_threads
 from ackctl.engines.mysql.replica.replication import get_unapplied_set
@@ -51,10 +51,10 @@ _FACT_QUERIES = """
     SELECT @@global.gtid_executed AS gtid_set
 """
 _X_SESSION_QUERY = "SHOW GLOBAL STATUS LIKE 'Mysqlx_sessions'"
-_PRIVILEGE_QUERIES = """
+_PRIVILEGE_QUERIES = f"""
     SELECT user AS user, host AS host, ssl_type IN ('X509', 'SPECIFIED') AS requires_certificate
         FROM mysql.user
-        WHERE account_locked = 'N' AND LEFT(user, 7) != 'ackctl_' ORDER BY user, host;
+        WHERE account_locked = 'N' AND NOT {IS_OWN_USER} ORDER BY user, host;
     SELECT grantee AS grantee, privilege_type AS privilege FROM information_schema.user_privileges
         UNION SELECT grantee, 'GRANT OPTION' FROM information_schema.user_privileges
             WHERE is_grantable = 'YES'
