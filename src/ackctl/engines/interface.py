@@ -1,6 +1,7 @@
 """The agent's interface to one database instance. It offers only what MySQL can do."""
 
 import asyncio
+import contextlib
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
@@ -296,6 +297,13 @@ class Engine(ABC):
     async def set_gate(self, *, is_open: bool) -> None:
         """Closing refuses clients, and returns only when no waiting commit can report success any more."""
 
+    def exclude_clients(self) -> contextlib.AbstractAsyncContextManager[bool]:
+        """Enclose `set_ack_count(None)` behind a closed gate, so that no client gets a success from it.
+
+        The value tells whether a write that no status shows may still commit. The engine can end read-only.
+        """
+        return contextlib.nullcontext(False)
+
     async def set_draining(self, *, is_draining: bool) -> None:
         """Refuse readers, also on open connections. Running statements and backups continue.
 
@@ -380,7 +388,7 @@ class Engine(ABC):
     async def set_ack_count(self, ack_count: int | None) -> None:
         """Make commits wait for `ack_count` acks, without a timeout.
 
-        None disables semi-sync, which releases waiting commits as successes: close the gate first.
+        None disables semi-sync, which releases waiting commits as successes: see `exclude_clients`.
         """
 
     @abstractmethod

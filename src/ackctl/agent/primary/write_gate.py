@@ -161,6 +161,7 @@ class WriteGate:
                 purpose = _RELEASE_MESSAGES[release_cause].format(marker_count=len(self._markers))
                 await disable_semi_sync(instance, await close_gate(instance), purpose)
                 await instance.engine.set_ack_count(role.ack_count)
+                await instance.engine.set_read_only(is_read_only=False)
             case WriteMarker():
                 self._current_markers.add(marker := self._start_marker())
                 marker.add_done_callback(self._current_markers.discard)

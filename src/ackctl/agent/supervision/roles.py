@@ -141,10 +141,25 @@ async def close_gate(instance: Instance) -> EngineStatus:
 
 
 async def disable_semi_sync(instance: Instance, status: EngineStatus, purpose: str) -> None:
-    """Release every waiting commit. `status` must show a closed gate, or that no commit can wait."""
-    assert not status.is_gate_open or is_quiescent(status)
+    """Release every waiting commit, with no success for its client. The engine can end read-only.
+
+    `status` must show a closed gate, or that no commit can wait.
+    """
+    engine = instance.engine
+    if status.is_gate_open:
+        assert is_quiescent(status)
+        await _release_commits(instance, status, purpose, has_running_writes=False)
+        return
+    async with engine.exclude_clients() as has_running_writes:
+        status = await engine.read_status()
+        await _release_commits(instance, status, purpose, has_running_writes=has_running_writes)
+
+
+async def _release_commits(
+    instance: Instance, status: EngineStatus, purpose: str, *, has_running_writes: bool
+) -> None:
     _end_guarantee(instance, status)
-    if status.has_waiting_commits:
+    if status.has_waiting_commits or has_running_writes:
         instance.state_file.update(released_at=instance.configuration.version)
         instance.add_notice("commits_released", f"released waiting commits behind the closed gate {purpose}")
     # A full disk must not prevent a demotion. If this state is lost, the next agent reports an exposure.
@@ -208,7 +223,9 @@ async def _make_read_only(instance: Instance, status: EngineStatus) -> EngineSta
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(READ_ONLY_TIMEOUT):
                 await instance.engine.set_read_only(is_read_only=True)
-            return await instance.engine.read_status()
+            # The closure now also ends the privileged sessions that could commit although it is read-only.
+            if not (status := await close_gate(instance)).has_waiting_commits:
+                return status
     await disable_semi_sync(instance, status, "to become read-only")
     await instance.engine.set_read_only(is_read_only=True)
     return await instance.engine.read_status()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import shlex
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -69,6 +69,7 @@ class _Connection:
     connector: Connector
     control: SerialSession
     gate: SerialSession
+    read_only: SerialSession
     status: SerialSession
     logs: SerialSession
     status_reader: StatusReader
@@ -200,6 +201,7 @@ class MysqlEngine(Engine):
                 control=control,
                 password_updater=password_rotation.PasswordUpdater(self.context, connector, control),
                 gate=await open_serial_session(),
+                read_only=await open_serial_session(),
                 status=await open_serial_session(),
                 logs=await open_serial_session(),
                 status_reader=StatusReader(self.context),
@@ -341,6 +343,17 @@ class MysqlEngine(Engine):
             self._connection.maintenance.handle_gate_change(is_open=is_open)
             if not is_open:
                 await gate.end_spared_sessions(session)
+
+    @contextlib.asynccontextmanager
+    async def exclude_clients(self) -> AsyncIterator[bool]:
+        async with (
+            self._connection.read_only.acquire() as session,
+            gate.exclude_clients(self._connection.gate, session, self._kill_server) as has_running_writes,
+        ):
+            yield has_running_writes
+
+    def _kill_server(self) -> None:
+        self._process.send_signal(signal.SIGKILL)
 
     async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
         await remote_gate.close_remote_gate(self.context, address, incarnation)

@@ -11,6 +11,7 @@ from pathlib import Path
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.mysql.clients import xa
 from ackctl.engines.mysql.cloning.write_volume import WriteVolume
 from ackctl.engines.mysql.configuration.files import read_earlier_uuids
 from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
@@ -135,15 +136,6 @@ def _list_unsafe_settings(variables: Row, *, skips_fsync: bool) -> tuple[str, ..
     )
 
 
-async def _has_used_xa(session: Session) -> bool:
-    """XA PREPARE and XA COMMIT ignore super_read_only, and any session can commit a prepared transaction."""
-    prepared, counters = await session.execute_batch(
-        "XA RECOVER CONVERT XID; SHOW GLOBAL STATUS "
-        "WHERE variable_name IN ('Com_xa_start', 'Com_xa_commit', 'Com_xa_rollback') AND value != '0'"
-    )
-    return bool(prepared or counters)
-
-
 class StatusReader:
     """Valid for one run of the server."""
 
@@ -181,6 +173,11 @@ class StatusReader:
         channel = await add_worker_error(session, redact_channel(channels[0])) if channels else {}
         is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
         is_semi_sync = variables["rpl_semi_sync_source_enabled"] and counters["source_status"] == "ON"
+        may_commit_read_only = bool(variables["read_only"] and is_semi_sync and await xa.has_used_xa(session))
+        has_waiting_commits = int(counters["source_wait_sessions"]) > 0
+        if may_commit_read_only:
+            has_waiting_commits |= bool(await xa.list_running_statements(session))
+            variables["gtid_executed"] = await session.read_value("SELECT @@global.gtid_executed")
         applied_set = GtidSet.parse(variables["gtid_executed"])
         purged_set = GtidSet.parse(variables["gtid_purged"])
         received_set = GtidSet.parse(channel.get("Retrieved_Gtid_Set", ""))
@@ -194,7 +191,7 @@ class StatusReader:
             commit_count=len(applied_set),
             log_position=self._measure_log_position(variables),
             is_committing=bool(owned["is_committing"]) and not variables["read_only"],
-            has_waiting_commits=int(counters["source_wait_sessions"]) > 0,
+            has_waiting_commits=has_waiting_commits,
             is_source_connected=channel.get("Replica_IO_Running") == "Yes",
             received_position=channel.get("Read_Source_Log_Pos", 0),
             heartbeat_count=owned["heartbeat_count"] or 0,
@@ -233,9 +230,7 @@ class StatusReader:
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
             keeps_readers=keeps_readers,
-            may_commit_read_only=bool(
-                variables["read_only"] and is_semi_sync and await _has_used_xa(session)
-            ),
+            may_commit_read_only=may_commit_read_only,
             is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=(
                 *_list_unsafe_settings(variables, skips_fsync=skips_fsync),

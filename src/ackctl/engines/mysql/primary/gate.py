@@ -1,8 +1,28 @@
 """The write gate: offline_mode, and the end of the sessions that it spares."""
 
-from ackctl.engines.mysql.connection.credentials import ADMIN_USER, MARKER_USER
-from ackctl.engines.mysql.connection.sessions import Session
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
 
+from ackctl.engines.mysql.clients import xa
+from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, CLONE_USER, MARKER_USER
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, SerialSession, Session
+from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
+
+RUNNING_WRITE_TIMEOUT = 0.05
+"""Seconds for which a write may delay super_read_only before its session is killed, and again afterward."""
+
+_SET_READ_ONLY = (
+    f"SET SESSION lock_wait_timeout = {365 * 86400}; "
+    "FLUSH TABLES WITH READ LOCK; SET GLOBAL super_read_only = ON; UNLOCK TABLES"
+)
+"""The assignment alone would release its lock between read_only and super_read_only."""
+_READ_ONLY_WAIT_STATES = (
+    "Waiting for global read lock",
+    "Waiting for table flush",
+    "Waiting for commit lock",
+)
 _COMMIT_STATES = (
     "Waiting for semi-sync ACK from replica",
     "Waiting for semi-sync ACK from slave",
@@ -32,3 +52,57 @@ async def end_spared_sessions(session: Session) -> None:
             _COMMIT_STATES,
         )
     )
+    query = "SELECT @@global.read_only AND @@global.rpl_semi_sync_source_enabled"
+    if await session.read_value(query) and await xa.has_used_xa(session):
+        await _end_client_sessions(session)
+
+
+async def _end_client_sessions(session: Session) -> None:
+    """KILL closes the socket before it returns, so a statement that still commits gets no answer."""
+    await session.kill_threads(
+        await session.list_threads(
+            f"command != 'Killed' AND NOT {IS_DUMP_THREAD} AND user NOT IN %s AND user NOT REGEXP %s",
+            (ADMIN_USER, MARKER_USER, CLONE_USER, *_INTERNAL_USERS),
+            f"^{REPLICA_USER_PREFIX}[0-9]+$",
+        )
+    )
+
+
+@contextlib.asynccontextmanager
+async def exclude_clients(
+    gate_session: SerialSession, locking_session: Session, kill_server: Callable[[], None]
+) -> AsyncIterator[bool]:
+    """Implement `Engine.exclude_clients`. offline_mode neither ends nor refuses a privileged session.
+
+    The global read lock waits for the commits that wait for acks, but its request already blocks every new
+    write, which super_read_only then refuses. Only the sessions that precede the request need to be killed.
+    """
+    is_read_only = await locking_session.read_value("SELECT @@global.read_only AND @@global.super_read_only")
+    request = asyncio.create_task(locking_session.execute("DO 0" if is_read_only else _SET_READ_ONLY))
+    try:
+        await asyncio.wait([request], timeout=RUNNING_WRITE_TIMEOUT)
+        async with gate_session.acquire() as session:
+            while not request.done():
+                if await session.list_threads(
+                    "id = %s AND state IN %s", locking_session.thread_id, _READ_ONLY_WAIT_STATES
+                ):
+                    await _end_client_sessions(session)
+                    await asyncio.wait([request], timeout=RUNNING_WRITE_TIMEOUT)
+                    break
+                await asyncio.wait([request], timeout=POLL_INTERVAL)
+            await end_spared_sessions(session)
+        if request.done():
+            request.result()
+        try:
+            yield not request.done()
+            await asyncio.shield(request)
+        finally:
+            if not request.done() or request.exception():
+                # Semi-sync may be off, and the end of the request would admit the writes behind it.
+                kill_server()
+    finally:
+        request.cancel()
+        await asyncio.wait([request])
+    async with gate_session.acquire() as session:
+        killed_ids = await session.list_threads("command = 'Killed'")
+        await session.wait_for_exit(killed_ids and killed_ids & await xa.list_running_statements(session))

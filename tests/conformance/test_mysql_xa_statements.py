@@ -1,0 +1,36 @@
+"""XA statements pass super_read_only."""
+
+import pytest
+
+from ackctl.engines.interface import EngineError
+from tests.support.engine_cluster import wait_until
+
+BEGIN_BRANCH = "XA START 'a'; INSERT INTO app.items VALUES ('key', ''); XA END 'a'"
+
+
+async def test_read_only_primary_is_not_quiescent_while_it_logs_an_xa_statement(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    async with primary.open_app_session() as session, primary.open_root_session() as root:
+        await session.execute(BEGIN_BRANCH)
+        await primary.engine.set_read_only(is_read_only=True)
+        held_count = len((await primary.engine.read_status()).held_set)
+        await root.execute("SET GLOBAL binlog_group_commit_sync_delay = 1000000")
+        statement = primary.start_task(session.execute("XA PREPARE 'a'"))
+        await wait_until(
+            lambda: root.read_value("SELECT @@global.gtid_owned"), lambda owned: owned or statement.done()
+        )
+        await primary.engine.set_gate(is_open=False)
+        status = await primary.wait_for_status(lambda status: not status.has_waiting_commits)
+    assert len(status.held_set) == held_count + 1
+
+
+async def test_gate_of_a_read_only_primary_ends_the_xa_transaction_of_root(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    async with primary.open_root_session() as root:
+        await root.execute(BEGIN_BRANCH)
+        await primary.engine.set_read_only(is_read_only=True)
+        await primary.engine.set_gate(is_open=False)
+        with pytest.raises(EngineError):
+            await root.execute("XA PREPARE 'a'")
