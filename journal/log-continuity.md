@@ -13,7 +13,7 @@ unnoticed: a snapshot that was rolled back in place while the agent was down, an
 | | In the state file | Not built. It changes with every poll, so each would need an fsync, and a rollback can include that file. |
 | | In the service's runtime directory, without fsync | Chosen. A reboot loses it, but a reboot ends the continuity anyway. |
 | A process that ended while its agent was down | Never count it | Tried in 0.3.0 and dropped: it blocked every failover after a crash of an agent with its server. |
-| | Count it if the last poll is at most 30 s old | Chosen. |
+| | Count it if the last poll is at most 30 s old | Chosen for 0.4.0, and [withdrawn](unobserved-exit.md). |
 | A discard of unobserved transactions | Compare the held set | It does not shrink if the replica has applied all that the agent saw. |
 | | Compare `Retrieved_Gtid_Set` | Chosen. It only grows until the relay log is discarded, also through a purge or a restart. |
 | When such a replica counts again | After a restart and a catch-up | Not built. It would cost an acker for a loss that the next reconnect repairs. |

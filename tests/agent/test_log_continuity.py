@@ -55,18 +55,23 @@ def add_lost_transaction(agent):
     file.save(continuity=replace(continuity, logged_set=continuity.logged_set | LOST_SET))
 
 
-async def test_successor_continues_the_log_under_the_same_agent_and_under_a_new_one(agent):
+async def test_successor_continues_the_log_only_if_an_agent_has_seen_the_exit(agent):
     await agent.create_cluster(REPLICA)
     first = agent.observations[REPLICA].incarnation
     agent.signal_process(REPLICA, signal.SIGKILL)
     second = await wait_for_successor(agent, first)
     assert second.continued_incarnations == (first,)
 
+    await agent.restart_agent()
+    await agent.host.instances[REPLICA].is_observed.wait()
+    agent.signal_process(REPLICA, signal.SIGKILL)
+    third = await wait_for_successor(agent, second.incarnation)
+    assert third.continued_incarnations == (first, second.incarnation)
+
     await agent.stop_agent()
     agent.signal_process(REPLICA, signal.SIGKILL)
     await agent.start_agent()
-    third = await wait_for_successor(agent, second.incarnation)
-    assert third.continued_incarnations == (first, second.incarnation)
+    assert (await wait_for_successor(agent, third.incarnation)).continued_incarnations == ()
 
 
 @pytest.mark.parametrize("has_new_agent", [False, True])

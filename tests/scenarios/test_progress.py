@@ -201,7 +201,7 @@ def test_last_report_of_a_paused_primary_does_not_lower_ack_count(start_scenario
         assert all(event.sequence > promotion.sequence for event in scenario.get_events("degrade_ack_count"))
 
 
-def test_failover_counts_restarted_ackers_unless_they_lost_power(start_scenario):
+def test_failover_counts_no_acker_that_lost_power_or_exited_without_its_agent(start_scenario):
     with start_scenario() as scenario:
         with scenario.inject(faults.Pause(f"host:{scenario.primary}")):
             scenario.inject(faults.PowerLoss(scenario.replicas))
@@ -216,8 +216,10 @@ def test_failover_counts_restarted_ackers_unless_they_lost_power(start_scenario)
         scenario.wait_for_writes(100)
         with scenario.inject(faults.Kill(tuple(f"host:{name}" for name in scenario.replicas))):
             stall.heal()
-            scenario.inject(faults.Destroy(scenario.primary))
-        scenario.wait_for_events("promote")
+            outage = scenario.inject(faults.Kill(f"host:{scenario.primary}"))
+        scenario.wait_for_status(lambda status: status.state == "blocked" and explanation in status.reason)
+        outage.heal()
+        assert scenario.wait_until_ready().primary == scenario.primary
         scenario.wait_for_writes()
 
 

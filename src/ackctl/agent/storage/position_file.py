@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.log.continuity import LogContinuity, expire_continuity
+from ackctl.protocol.log.continuity import LogContinuity, expire_continuity, interrupt_continuity
 
 RUNTIME_DIRECTORY_VARIABLE = "RUNTIME_DIRECTORY"
 FILE_NAME = "position.json"
@@ -46,10 +46,13 @@ class PositionFile:
             content = self._path.read_bytes()
             self._size = len(content)
             self.current = msgspec.json.decode(content, type=LogPosition)
-        self.expire_continuity()
+        self.interrupt_continuity()
+
+    def interrupt_continuity(self) -> None:
+        if continuity := self.current.continuity:
+            self.current = replace(self.current, continuity=interrupt_continuity(continuity))
 
     def expire_continuity(self) -> None:
-        """A later agent reaches the same result from the file."""
         if continuity := self.current.continuity:
             self.current = replace(self.current, continuity=expire_continuity(continuity, read_uptime()))
 

@@ -84,6 +84,7 @@ class Supervisor:
         elif not instance.state_file.current.provisioning.has_had_data:
             await provision_instance(instance)
         elif not instance.engine.has_data_files():
+            instance.position_file.interrupt_continuity()
             await instance.stop_process()
             context = instance.engine.context
             error = find_volume_error(context) or f"data_directory={context.data_directory} has no data"

@@ -12,6 +12,7 @@ from ackctl.lab.model.state import (
     convert_to_gtid_set,
 )
 from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
+from ackctl.protocol.log.continuity import interrupt_continuity
 from ackctl.protocol.observation import Exposure
 
 
@@ -24,6 +25,7 @@ def add_condition(world: World, name: str, condition: str) -> bool:
     if condition == AGENT_DOWN:
         # The next agent confirms the configuration again and writes a new barrier for the same version.
         node.confirmed_version, node.barrier, node.log_hold = None, 0, None
+        node.continuity = node.continuity and interrupt_continuity(node.continuity)
     world.has_faults = True
     node.has_had_fault = True
     return True

@@ -155,6 +155,7 @@ def _has_lost_too_many_copies(world: World) -> bool:
     is_protected = record.established_ack_count > 0 and not is_exposed
     is_damaged = (
         world.has_errant_write
+        or world.has_unobserved_exit
         or any(node.lost or node.is_destroyed or node.permanent_conditions for node in world.nodes.values())
         or any(instance.is_defective for instance in record.instances.values())
     )

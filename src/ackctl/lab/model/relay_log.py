@@ -40,6 +40,7 @@ def _read_status(world: World, node: Node) -> EngineStatus:
 def continue_log(world: World, node: Node) -> None:
     """Call when an incarnation starts."""
     status = _read_status(world, node)
+    world.has_unobserved_exit |= node.continuity is not None and node.continuity.is_outdated
     predecessors = continuity.find_predecessors(
         node.continuity, TOKEN_IDENTITY * node.has_token, status.held_set, status.relay_log_set
     )

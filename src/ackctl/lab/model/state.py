@@ -223,6 +223,8 @@ class World(Struct):
     has_ended_hold: bool = False
     """A hold was computed while a member was lost or defective."""
     has_errant_write: bool = False
+    has_unobserved_exit: bool = False
+    """A process has ended without its agent, which then cannot exclude a rollback of its files."""
     is_recovered: bool = False
     has_chosen_history: bool = False
     has_accepted_data_loss: bool = False

@@ -3,7 +3,8 @@
 An ack follows the write to the operating system, so it survives the process. It does not survive a reboot, a
 restore or a discarded relay log. The agent's *token*, a file whose identity no reboot or copy preserves,
 reveals the first two. A snapshot that is rolled back in place keeps the token, and only the last observed
-position reveals it, unless the snapshot is newer than that observation.
+position reveals it, unless the snapshot is newer than that observation. A log is therefore continued only
+if its agent has seen the process exit, and has had its files until the next start.
 """
 
 from msgspec import Struct
@@ -34,7 +35,7 @@ class LogContinuity(Struct, frozen=True):
     observed_at: float = 0.0
     """The time of that observation, in seconds since the boot."""
     is_outdated: bool = False
-    """The process may have received much more than `logged_set`."""
+    """The process may have received more than `logged_set`, and its files may have changed unnoticed."""
 
     @property
     def has_loss(self) -> bool:
@@ -87,10 +88,15 @@ def bound_unknown_loss(continuity: LogContinuity, source_set: GtidSet) -> LogCon
     return replace(continuity, discarded_set=discarded_set, has_unknown_loss=False)
 
 
+def interrupt_continuity(continuity: LogContinuity) -> LogContinuity:
+    """Call when the agent starts, or finds no files. Only a status of the same process undoes this."""
+    return replace(continuity, is_outdated=True)
+
+
 def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
-    """Call when the agent starts, and when it finds that the process has ended."""
+    """Call when the agent finds that the process has ended."""
     is_outdated = now - continuity.observed_at > TIMEOUTS.max_unobserved_duration
-    return replace(continuity, is_outdated=True) if is_outdated else continuity
+    return interrupt_continuity(continuity) if is_outdated else continuity
 
 
 def needs_restart(continuity: LogContinuity, role: Role) -> bool:

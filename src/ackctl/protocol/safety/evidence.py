@@ -373,7 +373,10 @@ class ClusterEvidence:
         """Return whether the clone has not failed, and its donor may have restarted with an older disk."""
         observation = self.observations.get(recipient.name)
         if (order := recipient.clone_order) is None:
-            return recipient.may_have_unknown_clone and observation is None
+            if recipient.may_have_unknown_clone and observation is None:
+                return True
+            donor = self.record.instances.get(recipient.cloned_from or "")
+            return self.may_have_usable_clone(recipient) and not (donor and donor.is_caught_up)
         progress = observation.clone if observation else None
         donor = self.record.instances.get(order.donor.instance)
         has_failed = progress is not None and progress.attempt == order.attempt and progress.error is not None

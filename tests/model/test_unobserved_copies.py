@@ -1,0 +1,46 @@
+"""After more than K failures, a failover blocks unless it has evidence of every possible copy."""
+
+import pytest
+
+from ackctl.lab.model import commands, controller, faults, liveness
+from ackctl.lab.model.state import AGENT_DOWN
+from ackctl.protocol.reasons import FailoverUnsafe
+from tests.support.model_schedules import run_until, run_until_idle, send_write
+
+UNDETECTABLE = pytest.mark.xfail(
+    strict=True, reason="a rollback between two polls of a running agent looks like a crash"
+)
+
+
+@pytest.mark.parametrize("is_agent_down", [True, pytest.param(False, marks=UNDETECTABLE)])
+def test_acker_that_is_rolled_back_past_the_last_poll_does_not_count(is_agent_down):
+    world = liveness.create_ready_world(1, 1, 1)
+    if is_agent_down:
+        faults.add_condition(world, "db-2", AGENT_DOWN)
+    for _ in range(2):
+        send_write(world, "db-2")
+    assert faults.roll_back_log(world, "db-2")
+    faults.destroy_host(world, "db-1")
+    faults.heal_node(world, "db-2")
+    run_until_idle(world)
+    assert isinstance(world.controllers[0].outcome.reason, FailoverUnsafe)
+
+
+def test_primary_with_an_old_disk_awaits_a_clone_whose_order_was_withdrawn():
+    world = liveness.create_ready_world(1, 1, 1)
+    send_write(world, "db-2")
+    writes, term = world.acknowledged_writes, world.record.term
+    commands.resize_cluster(world, 2, 1, 1)
+    run_until(world, lambda: "db-3" in world.nodes and world.nodes["db-3"].has_had_data)
+    faults.add_condition(world, "db-3", AGENT_DOWN)
+    faults.wipe_disk(world, "db-2")
+    for name in ("db-2", "db-3"):
+        controller.send_report(world, name, 0)
+    world.has_capacity = False
+    controller.run_planner(world, 0)
+    assert world.record.instances["db-3"].clone_order is None
+    assert faults.restore_old_disk(world, "db-1", 1)
+    run_until_idle(world)
+    faults.heal_node(world, "db-3")
+    run_until_idle(world)
+    assert (world.record.term, world.acknowledged_writes) == (term, writes)
