@@ -34,3 +34,16 @@ async def test_gate_of_a_read_only_primary_ends_the_xa_transaction_of_root(mysql
         await primary.engine.set_gate(is_open=False)
         with pytest.raises(EngineError):
             await root.execute("XA PREPARE 'a'")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="MySQL has no privilege or setting that refuses XA COMMIT on a replica"
+)
+async def test_serving_replica_refuses_xa_commit(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
+    await replica.wait_until_applied(primary)
+    async with replica.open_app_session() as session:
+        with pytest.raises(EngineError):
+            await session.execute("XA COMMIT 'a'")

@@ -102,6 +102,8 @@ class ClientSession(Struct, frozen=True, kw_only=True):
     may_run_schema_change: bool = False
     """Its user has begun an online schema change of short transactions, which a demotion would abort."""
     was_write_refused: bool = False
+    may_commit_read_only: bool = False
+    """The cluster's clients use transactions that a read-only engine would commit."""
 
 
 class CloneStatus(Struct, frozen=True, kw_only=True):

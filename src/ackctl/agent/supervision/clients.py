@@ -38,6 +38,25 @@ def _describe_sessions(sessions: list[ClientSession]) -> str | None:
     return f"session {oldest.session_id} of user {oldest.user} ({oldest.activity}){others}"
 
 
+def get_branch_warnings(status: EngineStatus) -> tuple[str, ...]:
+    message = (
+        f"refuses clients until {status.own_branch_count} XA transactions from its time as the primary are "
+        "resolved; run XA RECOVER on the primary, and commit or roll them back there"
+    )
+    return (message,) if status.own_branch_count else ()
+
+
+def record_replica_commits(instance: Instance, status: EngineStatus) -> None:
+    """`lost_set` keeps the copy and blocks the cluster until an operator has seen it."""
+    lost_set = instance.state_file.current.lost_set
+    if new_set := status.replica_commit_set - lost_set:
+        instance.state_file.update(lost_set=lost_set | new_set)
+        instance.add_notice(
+            "xa_commit_on_replica",
+            f"XA COMMIT succeeded here without acks, as {new_set}; repeat it on the primary",
+        )
+
+
 class ClientMonitor:
     """Valid for one incarnation."""
 
@@ -102,6 +121,7 @@ class ClientMonitor:
                 for session in sessions
                 # An open write transaction cannot commit, and its locks block the applier.
                 if session.was_write_refused
+                or session.may_commit_read_only
                 or ((session.is_idle or session.is_writing) and elapsed_seconds >= timeout)
             }
         )

@@ -22,7 +22,12 @@ from ackctl.agent.storage.log_tail import (
 )
 from ackctl.agent.storage.state_flusher import StateFlusher
 from ackctl.agent.supervision.activities import ActivityTracker, select_reported_activities
-from ackctl.agent.supervision.clients import PREPARATION_POLL_INTERVAL, ClientMonitor
+from ackctl.agent.supervision.clients import (
+    PREPARATION_POLL_INTERVAL,
+    ClientMonitor,
+    get_branch_warnings,
+    record_replica_commits,
+)
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.supervision.provisioning import abort_abandoned_clones
 from ackctl.agent.supervision.roles import (
@@ -189,6 +194,7 @@ class IncarnationMonitor:
             self._role = FENCED_ROLE
             state_file.update(incarnation=status.incarnation, released_at=None)
         track_commits(self._instance, status)
+        record_replica_commits(self._instance, status)
         await track_received_log(self._instance, status)
         return self._repair.add_pause_error(self._role, status)
 
@@ -221,6 +227,8 @@ class IncarnationMonitor:
             self._withdraw_confirmation()
             await self._relay_log_repair.discard_log(status)
             status = await self._read_status()
+        if self._status and self._status.own_branch_count and not status.own_branch_count:
+            self._withdraw_confirmation()
         if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
             self._withdraw_confirmation()
@@ -398,6 +406,7 @@ class IncarnationMonitor:
         instance.is_serving_reads = (
             isinstance(self._role, ReplicaRole)
             and self._role.serving
+            and status.is_gate_open
             and not self._replica_monitor.is_drained_for_lag(self._role)
             and not self._replica_monitor.refuses_readers
             and self._is_source_leased()
@@ -419,7 +428,11 @@ class IncarnationMonitor:
             clone_precondition_error=status.omitted_data_error
             or instance.engine.get_clone_precondition_error(),
             may_omit_data=status.omitted_data_error is not None,
-            warnings=(*(item.message for item in status.warnings), *self._backup_wait.get_warnings()),
+            warnings=(
+                *(item.message for item in status.warnings),
+                *self._backup_wait.get_warnings(),
+                *get_branch_warnings(status),
+            ),
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,

@@ -119,8 +119,11 @@ async def _run_action(
             await _fence_predecessor(instance, predecessor)
         case RoleAction.ADMIT_MARKERS, _:
             await engine.admit_markers()
-        case RoleAction.SET_WRITABLE | RoleAction.SET_READ_ONLY, _:
-            await engine.set_read_only(is_read_only=action is RoleAction.SET_READ_ONLY)
+        case RoleAction.SET_WRITABLE, _:
+            await engine.set_read_only(is_read_only=False)
+        case RoleAction.SET_READ_ONLY, _:
+            await engine.set_read_only(is_read_only=True)
+            return await engine.read_status()
         case RoleAction.SET_SOURCE, ReplicaRole(acking=acking):
             await engine.set_source(source_address, acking=acking)
         case RoleAction.SWITCH_SOURCE, ReplicaRole(source=Peer() as source, acking=acking) if source_address:

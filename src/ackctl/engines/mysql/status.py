@@ -153,6 +153,7 @@ class StatusReader:
         self._filter_removals = create_removal_tracker(context)
         self.thread_cache = ReplicaThreadCache()
         self._stuck_read_detector = StuckReadDetector()
+        self._branch_monitor = xa.BranchMonitor(context)
         self._applier_reader = ApplierReader()
         self._no_op_reader = NoOpReader(
             read_earlier_uuids(context), context.runtime_directory, context.keyring_path
@@ -203,6 +204,11 @@ class StatusReader:
         apply_sample, lag_seconds = await self._applier_reader.read_progress(
             session, channel, len(applied_set), has_backlog=not received_set <= applied_set
         )
+        if is_semi_sync or not variables["read_only"]:
+            await self._branch_monitor.track_primary()
+        else:
+            own_set = applied_set - purged_set - applied_set.exclude_uuid(variables["server_uuid"])
+            await self._branch_monitor.track_replica(session, own_set, Path(variables["log_bin_index"]))
         skips_fsync = self._context.unsynced_marker_path.exists()
         if is_semi_sync and await self._semi_sync_changes.has_change(session):
             await self._semi_sync_changes.accept_changes(session)
@@ -231,6 +237,8 @@ class StatusReader:
             is_read_only=bool(variables["read_only"]),
             keeps_readers=keeps_readers,
             may_commit_read_only=may_commit_read_only,
+            own_branch_count=self._branch_monitor.own_branch_count,
+            replica_commit_set=self._branch_monitor.committed_set,
             is_log_failed=self._is_disk_full() or log_number_error is not None,
             unsafe_settings=(
                 *_list_unsafe_settings(variables, skips_fsync=skips_fsync),

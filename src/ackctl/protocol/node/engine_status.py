@@ -43,6 +43,10 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     """`admit_markers` has closed the gate, so clients still read. None if the process cannot do that."""
     may_commit_read_only: bool = False
     """On a read-only primary: its clients use transactions that only a closed gate keeps from committing."""
+    own_branch_count: int = 0
+    """On a replica: the prepared XA branches from its time as a primary, which any client can commit."""
+    replica_commit_set: GtidSet = EMPTY_GTID_SET
+    """The XA commits that clients have run on a read-only replica. They succeeded without acks."""
     is_log_failed: bool
     unsafe_settings: tuple[str, ...]
     """Fixed settings that have drifted, such as the ack timeout, each as `name=value`."""

@@ -11,10 +11,11 @@ from ackctl.protocol.node.engine_status import EngineStatus
 
 
 class RoleAction(Enum):
-    """The values of the settings come from the role. The first three actions end with a new status."""
+    """The values of the settings come from the role. The first four actions end with a new status."""
 
     CLOSE_GATE = auto()
     STOP_RECEIVER = auto()
+    SET_READ_ONLY = auto()
     DRAIN_COMMITS = auto()
     """Become read-only behind the closed gate. Commits that get no acks in time are released."""
     OPEN_GATE = auto()
@@ -33,7 +34,6 @@ class RoleAction(Enum):
     ADMIT_MARKERS = auto()
     """Become writable behind a closed gate, and keep the readers."""
     SET_WRITABLE = auto()
-    SET_READ_ONLY = auto()
     SET_SOURCE = auto()
     SWITCH_SOURCE = auto()
     """After a switchover, a replica gets its new source while that source is still being promoted."""
@@ -50,6 +50,11 @@ def skips_fsync(role: Role) -> bool:
 
 def _has_clients(role: Role) -> bool:
     return isinstance(role, PrimaryRole) or role.serving
+
+
+def may_open_gate(role: ReplicaRole, status: EngineStatus) -> bool:
+    """A transaction manager repeats a commit where it has prepared, and must reach the successor."""
+    return role.serving and not status.own_branch_count
 
 
 def get_allowed_replicas(role: Role) -> frozenset[str]:
@@ -87,7 +92,7 @@ def find_role_differences(role: Role, source_address: str | None, status: Engine
         # With semi-sync enabled, a replica's applier would wait for acks.
         values["ack_count"] = (status.ack_count, None)
         values["read_only"] = (status.is_read_only, True)
-        values["gate_open"] = (status.is_gate_open, role.serving)
+        values["gate_open"] = (status.is_gate_open, may_open_gate(role, status))
         values["waiting_commits"] = (status.has_waiting_commits, False)
         if status.source_address is not None:
             values["acking"] = (status.is_acking, role.acking)
@@ -173,12 +178,13 @@ def _plan_primary_role(role: PrimaryRole, status: EngineStatus, is_demotion_prep
 
 def _plan_replica_role(role: ReplicaRole, source_address: str | None, status: EngineStatus) -> Transition:
     is_demotion = not _is_replica(status) or status.has_waiting_commits
-    keeps_sessions = role.serving and (not is_demotion or is_quiescent(status))
+    keeps_sessions = may_open_gate(role, status) and (not is_demotion or is_quiescent(status))
     if (status.is_gate_open or status.keeps_readers) and not keeps_sessions:
         status = yield RoleAction.CLOSE_GATE
+    has_xa_clients = status.may_commit_read_only
     if is_demotion:
         yield RoleAction.DISABLE_SEMI_SYNC
-        yield RoleAction.SET_READ_ONLY
+        status = yield RoleAction.SET_READ_ONLY
     if not _has_allow_list(role, status):
         yield RoleAction.SET_ALLOW_LIST
     is_new_source = status.source_address != source_address
@@ -186,8 +192,8 @@ def _plan_replica_role(role: ReplicaRole, source_address: str | None, status: En
         yield RoleAction.SWITCH_SOURCE
     elif is_new_source or (source_address and status.is_acking != role.acking):
         yield RoleAction.SET_SOURCE
-    if role.serving and not status.is_gate_open:
-        if status.may_commit_read_only:
+    if may_open_gate(role, status) and not status.is_gate_open:
+        if has_xa_clients:
             # A transaction manager reconnects at once to repeat its commit, and must reach the successor.
             yield RoleAction.AWAIT_ROUTING
         yield RoleAction.OPEN_GATE

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from ackctl.engines.interface import ClientSession
 from ackctl.engines.mysql.clients.locks import list_explicit_lock_holders
+from ackctl.engines.mysql.clients.xa import has_used_xa
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Row, Session
@@ -41,6 +42,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
     )
     altered_tables_by_user = {row["definer"].rpartition("@")[0]: row["table_name"] for row in triggers}
     lock_holder_ids = await list_explicit_lock_holders(session) if threads else set()
+    may_commit_read_only = bool(threads) and await has_used_xa(session)
     transaction_seconds = {row["thread_id"]: row["seconds"] or 0.0 for row in transactions}
     writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
     backup_threads = {row["thread_id"] for row in locks if row["is_backup"]}
@@ -78,6 +80,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             holds_backup_lock=holds_lock,
             may_run_schema_change=altered_table is not None,
             was_write_refused=thread_id in refused_threads,
+            may_commit_read_only=may_commit_read_only,
         )
 
     return list(map(create_session, threads))

@@ -1,0 +1,27 @@
+# XA COMMIT succeeded on a former primary
+
+**Found by** independent tests of the clients' history, of failovers and of clients (models).
+
+**Symptom.** A transaction manager repeated `XA COMMIT` where it had prepared the branch, or a pool used a session that a switchover had kept.
+The commit succeeded without an ack. The copy was rebuilt as errant, and the branch stayed prepared everywhere else.
+
+**Cause.** `XA COMMIT` needs no privilege and ignores `super_read_only`. The former primary kept its gate closed for only 1 s after a switchover,
+and not at all after a restart.
+
+**Fix.**
+
+- A file marks a server that has been a primary. As a replica it keeps its gate closed until the branches that it then holds are resolved.
+  It acks meanwhile, and its status has a warning.
+- The sessions that a switchover has kept end when the first XA transaction arrives.
+- An `XA COMMIT` that a replica logs under its own UUID enters `lost_set`, which keeps the copy and blocks the cluster.
+
+**What stays.** A client can still commit a branch on a replica that serves reads: at any replica's address, as an administrator behind the closed
+gate, or on a kept session within one poll of the cluster's first XA transaction. I found no way to refuse it. The only lock that the
+statement takes is the commit lock, which the applier needs too, and closing each replica while any branch is prepared would end all reads
+under XA load. The commit goes unreported if the server restarts before the next poll.
+
+For the same reason, a switchover still ends all sessions once XA has been used, even if no branch is open. Keeping them would allow this loss.
+
+**Cost.** An abandoned branch keeps a former primary from serving reads.
+
+**Test.** `tests/scenarios/test_mysql_xa_commits.py`. What stays is an expected failure in `tests/conformance/test_mysql_xa_statements.py`.
