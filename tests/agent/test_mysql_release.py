@@ -5,9 +5,11 @@ import contextlib
 
 import pytest
 from asyncmy.errors import MySQLError
+from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError, ProcessState
-from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
+from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, WriteMode
+from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.mysql_agent import open_root_session, run_mysql_agent
@@ -110,3 +112,15 @@ async def test_interrupted_release_kills_the_server(agent):
             raise TimeoutError
     await get_result(engine.wait_for_exit())
     assert engine.get_process_state() is ProcessState.EXITED and not await write
+
+
+async def test_old_state_file_does_not_shut_a_live_primary_down_gracefully(agent):
+    state_file = agent.host.instances[PRIMARY].state_file
+    await agent.stop_agent()
+    write = await start_statement(agent, WRITE, "Waiting for semi-sync ACK%")
+    stopped = replace(agent.configurations[PRIMARY], lifecycle=Lifecycle.STOPPED, is_reusable=True)
+    await state_file.save(configuration=stopped, guarantee=None, semi_sync_period=None)
+    await agent.start_agent()
+    assert not await get_result(write)
+    await agent.wait_for_state(PRIMARY, InstanceState.STOPPED)
+    assert agent.host.instances[PRIMARY].engine.get_process_state() is ProcessState.EXITED

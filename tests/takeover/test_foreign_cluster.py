@@ -117,6 +117,10 @@ def test_adopted_cluster_resizes_restarts_and_fails_over(fleet, start_servers):
 
         kill_processes([fleet.find_process("host-1")])
         primary.kill()
+        # Without its agent, nothing tells this crash from a shutdown that has released commits.
+        status = fleet.wait_for_status("payments", lambda status: "--accept-data-loss" in str(status))
+        assert status.primary == "payments-1" and "it has no shutdown guard" in read_event_text(fleet)
+        fleet.run_command("failover", "payments", "--accept-data-loss")
         fleet.wait_for_status(
             "payments", lambda status: status.primary != "payments-1" and status.is_gate_open
         )

@@ -138,6 +138,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Bytes per second of recovery log, and of data pages. A clone copies what is written while it runs."""
     clone_precondition_error: str | None = field(default=None, name="clone_obstacle")
     """Why no clone of this instance can succeed."""
+    lacks_shutdown_guard: bool = False
+    """A signal can shut the process down, which reports success for the commits that wait for acks."""
     may_omit_data: bool = False
     """It has data that a clone omits, so its sets prove nothing. The previous field names it."""
     error: str | None = None

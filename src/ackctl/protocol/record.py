@@ -157,6 +157,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     lost_set: GtidSet = EMPTY_GTID_SET
     """Transactions that it committed with acks and the cluster lacks. The copy is kept for an operator."""
     is_loss_accepted: bool = False
+    lacks_shutdown_guard: bool = False
+    """As last observed. It decides a failover for which no agent reports."""
     notice_sequence: int = 0
 
     @property

@@ -424,6 +424,7 @@ class IncarnationMonitor:
             if self._refused_demotion
             else self._clients.blocker,
             settings=status.settings,
+            lacks_shutdown_guard=status.lacks_shutdown_guard,
             has_pending_passwords=instance.engine.has_pending_passwords(),
             clone_precondition_error=status.omitted_data_error
             or instance.engine.get_clone_precondition_error(),

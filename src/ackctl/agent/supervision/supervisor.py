@@ -237,7 +237,11 @@ class Supervisor:
             async with asyncio.timeout(OPERATION_TIMEOUT):
                 await instance.engine.disconnect()
                 await instance.engine.connect()
-                await instance.engine.prepare_shutdown()
+                if (await instance.engine.read_status()).ack_count is None:
+                    await instance.engine.prepare_shutdown()
+                else:
+                    # The state file is older than the promotion of this process.
+                    await instance.engine.stop()
         except OPERATION_ERRORS as error:
             instance.log.warning("shutdown_not_prepared", error=describe_error(error))
 
@@ -251,7 +255,7 @@ class Supervisor:
         if not (instance.observation and instance.observation.state is InstanceState.UNRESPONSIVE):
             await self._prepare_shutdown()
         await instance.engine.disconnect()
-        if not instance.engine.begin_shutdown():
+        if not instance.has_process() or not instance.engine.begin_shutdown():
             return
         deadline = time.monotonic() + SHUTDOWN_START_TIMEOUT
         while instance.has_process() and is_needed():

@@ -308,6 +308,7 @@ class MysqlEngine(Engine):
         return msgspec.structs.replace(
             status,
             settings=settings,
+            lacks_shutdown_guard=self._process.guard.read_guarded_pid() is None,
             commit_histogram=commit_reader.histogram,
             warnings=connection.maintenance.get_warnings() + connection.password_updater.warnings,
             omitted_data_error=connection.maintenance.omitted_data.error,

@@ -37,6 +37,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     warnings: tuple[EngineWarning, ...] = ()
     omitted_data_error: str | None = None
     """Names data that a clone leaves out, although it copies the GTIDs that wrote it."""
+    lacks_shutdown_guard: bool = False
+    """A signal can shut the process down, which reports success for the commits that wait for acks."""
     is_gate_open: bool
     is_read_only: bool
     keeps_readers: bool | None = None

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.observation import Exposure
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.election import elect_primary
 from ackctl.protocol.planner.failure_detection import has_stuck_backlog
@@ -17,6 +18,7 @@ from ackctl.protocol.steps import (
     AbortFailover,
     CancelReplacement,
     FenceInstance,
+    MarkExposed,
     Promote,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -54,6 +56,14 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
         yield AbortFailover(primary.name, "no replica could be promoted in time")
     if isinstance(decision, Promote) and view.may_primary_hold_lease():
         decision = Wait(AwaitingLeaseExpiry(primary.name))
+    elif (
+        isinstance(decision, Promote)
+        and view.may_primary_shut_down_unobserved()
+        and not view.record.durability.is_exposed
+    ):
+        cause = "it has no shutdown guard, and no agent confirms its fence or exit"
+        yield MarkExposed(primary.name, Exposure(primary.configuration.version, cause))
+        return
     elif isinstance(decision, Promote) and primary.member == view.record.primary:
         decision = replace(decision, may_primary_serve=view.may_primary_serve())
     yield decision

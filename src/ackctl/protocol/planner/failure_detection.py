@@ -82,6 +82,7 @@ def can_failover_restore_writes(view: ClusterView) -> bool:
     replicas = [replica for replica in view.get_attachable_replicas() if view.get_live_observation(replica)]
     return (
         not durability.is_exposed
+        and (view.primary_observation is not None or not view.may_primary_shut_down_unobserved())
         and durability.is_quorum(replica.member for replica in replicas)
         and len(replicas) > view.record.spec.ack_floor
     )

@@ -14,6 +14,7 @@ from ackctl.protocol.steps import (
     MarkExposed,
     RecordCloneTiming,
     RecordNotice,
+    RecordShutdownGuard,
     RegisterIncarnation,
     ScheduleReplacement,
     UpdateHealth,
@@ -58,6 +59,12 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
         follows_barrier = view.record.primary_role and exposure.version >= instance.configuration.version
         if follows_barrier or not durability.is_exposed:
             yield MarkExposed(instance.name, exposure)
+    if (
+        observation.state is InstanceState.RUNNING
+        and observation.lacks_shutdown_guard != instance.lacks_shutdown_guard
+        and observation.incarnation == instance.configuration.incarnation
+    ):
+        yield RecordShutdownGuard(instance.name, observation.lacks_shutdown_guard)
     is_serving_primary = instance.member is not None and instance.member == view.record.primary
     if (
         instance.has_data

@@ -89,6 +89,10 @@ class ClusterEvidence:
         observation = self.get_current_observation(self.primary)
         return observation is None or observation.state not in (InstanceState.DOWN, InstanceState.WIPED)
 
+    def may_primary_shut_down_unobserved(self) -> bool:
+        """Return whether a signal may have released the primary's waiting commits, with no report of it."""
+        return self.primary is not None and self.primary.lacks_shutdown_guard and self.may_primary_serve()
+
     def may_primary_hold_lease(self) -> bool:
         """Return whether the primary may serve, and a fenced acker's grant still runs."""
         return self.may_primary_serve() and any(

@@ -158,6 +158,21 @@ class PassBarrier(Step, frozen=True):
         return f"barrier {self.gtid_set} passed"
 
 
+class RecordShutdownGuard(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    lacks_shutdown_guard: bool
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(
+            record, self.instance, lacks_shutdown_guard=self.lacks_shutdown_guard
+        )
+
+    def describe(self) -> str:
+        return f"{self.instance} has {'no' if self.lacks_shutdown_guard else 'a'} shutdown guard"
+
+
 class MarkExposed(Step, frozen=True):
     instance: str
     exposure: Exposure

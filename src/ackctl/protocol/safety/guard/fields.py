@@ -115,6 +115,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "pending_fence": STEP,  # Rule 13
         "lost_set": STEP,  # Rule 15
         "is_loss_accepted": COMMAND,
+        "lacks_shutdown_guard": STEP,  # Rule 9
         "notice_sequence": STEP,  # Policy
     },
     Configuration: {

@@ -402,7 +402,7 @@ def _check_failover(view: ClusterEvidence, candidate: InstanceRecord, successor:
 
     missing_set = durability.required_set - required_set
     require(not missing_set, f"rule 9: {candidate.name} lacks {missing_set} of the checkpoint")
-    if durability.is_exposed:
+    if durability.is_exposed or view.may_primary_shut_down_unobserved():
         require(
             view.primary and is_covered(view.primary),
             "rule 9: an exposed cluster fails over without the primary's log",
