@@ -180,4 +180,5 @@ def test_unlisted_instance_that_is_newer_than_the_record_blocks_the_cluster():
     instances = Inventory(
         PLACEMENTS, create_primary(4, [2], version=RECORD.version.number + 1)
     ).list_instances()
-    assert review_host(replace(RECORD, mode=Managed()), "a4", instances) == RECORD
+    expected = replace(RECORD, mode=Recovering(needs_fleet_file=True))
+    assert review_host(replace(RECORD, mode=Managed()), "a4", instances) == expected

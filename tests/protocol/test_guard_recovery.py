@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.protocol.commands import create_record
-from ackctl.protocol.configuration import Disposition, Lifecycle, Version
+from ackctl.protocol.configuration import FENCED_ROLE, Disposition, Lifecycle, Version
 from ackctl.protocol.record import CreationDeferred, Decommission, Importing, Managed, Orphan, Recovering
 from ackctl.protocol.recovery.identity import attach_manifest
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
@@ -108,6 +108,12 @@ REFUSALS = [
     ),
     create_rebuild_refusal(
         "not what the manifests", set_record(decommission=Decommission(Disposition.DELETION))
+    ),
+    create_rebuild_refusal(
+        "the fenced ack_count=1 is below ack_floor=2",
+        configure_instance("db-1", role=FENCED_ROLE),
+        set_record(ack_count=1, spec=replace(RECORD.spec, ack_floor=2)),
+        inventory=replace(INVENTORY, lost_hosts=("other",)),
     ),
     create_rebuild_refusal("is_exposed=False", set_durability(is_exposed=False)),
     create_rebuild_refusal("min_ack_count=2", set_durability(min_ack_count=2)),

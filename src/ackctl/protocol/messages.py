@@ -7,6 +7,7 @@ from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.recovery.summary import RecordSummary
 
 PROTOCOL_VERSION = 4
 """A controller ignores an agent with a lower version, which would confirm fields that it does not apply."""
@@ -25,6 +26,13 @@ class Configure(Struct, frozen=True, tag=True):
     """Idempotent. The agent answers with an observation, also when it rejects the configuration."""
 
     configuration: Configuration
+
+
+class StoreSummary(Struct, frozen=True, tag=True):
+    """Idempotent. The agent reports `Observation.summary_version` once it has fsynced the summary."""
+
+    instance: str
+    summary: RecordSummary
 
 
 class Watch(Struct, frozen=True, tag=True):
@@ -55,4 +63,4 @@ class Report(Struct, frozen=True, tag=True):
     """None if it is unchanged."""
 
 
-ControllerMessage = Subscribe | Configure | Watch | LogHold
+ControllerMessage = Subscribe | Configure | StoreSummary | Watch | LogHold

@@ -109,6 +109,10 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The highest version that the agent has fsynced."""
     confirmed_version: Version | None = None
     """The version whose effect was read back. None after a restart, or while a setting has drifted."""
+    summary_version: Version = INITIAL_VERSION
+    """The version of the `RecordSummary` that the agent has fsynced."""
+    closed_epoch: int | None = None
+    """A recovery has read the instance in this epoch, so the agent accepts no promotion in it."""
     incarnation: str | None = None
     """Set in the states `running` and `unresponsive`. It is the UUID of the GTIDs that this run writes."""
     engine_version: str = ""

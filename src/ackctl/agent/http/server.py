@@ -25,6 +25,8 @@ from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.headers import AGENT_ID_HEADER
 from ackctl.transport.server import create_application, start_server
 
+_closed_epochs_decoder = msgspec.json.Decoder(dict[str, int] | frozenset[str])
+
 
 class AgentRoutes:
     def __init__(self, host: Host) -> None:
@@ -42,9 +44,18 @@ class AgentRoutes:
     async def read_inventory(self, request: web.Request) -> web.Response:
         """A POST route, because configurations hold secrets that the read-only role must not get."""
         if body := await request.read():
-            self._host.close_epochs(msgspec.json.decode(body, type=frozenset[str]))
+            epochs = _closed_epochs_decoder.decode(body)
+            try:
+                if isinstance(epochs, dict):
+                    await self._host.store_closed_epochs(epochs)
+                else:
+                    self._host.close_epochs(epochs)
+            except OSError as error:
+                return web.json_response({"error": f"cannot store closed_epoch: {error}"}, status=503)
         entries = [
-            InventoryEntry(instance.configuration, instance.observation)
+            InventoryEntry(
+                instance.configuration, instance.observation, instance.state_file.durable.record_summary
+            )
             for instance in self._host.instances.values()
             if instance.observation and instance.state_file.durable
         ]

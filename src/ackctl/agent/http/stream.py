@@ -19,6 +19,7 @@ from ackctl.protocol.messages import (
     Configure,
     ControllerMessage,
     Report,
+    StoreSummary,
     Subscribe,
 )
 from ackctl.protocol.observation import Observation
@@ -95,6 +96,8 @@ class ControllerStream:
             if message.configuration.cluster not in self._clusters:
                 self._configured_instances.add(message.configuration.instance)
             self._host.configure_instance(message.configuration)
+        elif isinstance(message, StoreSummary):
+            self._host.accept_summary(message)
         elif isinstance(message, LogHold):
             self._host.disk.set_log_hold(message)
         else:

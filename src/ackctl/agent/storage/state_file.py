@@ -16,6 +16,7 @@ from ackctl.protocol.log.continuity import LogContinuity
 from ackctl.protocol.log.tail import SemiSyncPeriod
 from ackctl.protocol.node.guarantee import AckGuarantee
 from ackctl.protocol.observation import CloneTiming, Exposure, Notice
+from ackctl.protocol.recovery.summary import RecordSummary
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 
@@ -26,6 +27,8 @@ STATE_FILE_NAME = "state.json"
 class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = STATE_FORMAT_VERSION
     configuration: Configuration
+    record_summary: RecordSummary | None = None
+    closed_epoch: int | None = None
     port: int = 0
     provisioning: ProvisioningState = ProvisioningState()
     clones_aborted_at: Version = INITIAL_VERSION

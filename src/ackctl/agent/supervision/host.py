@@ -6,7 +6,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Collection, Coroutine
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
@@ -31,7 +31,7 @@ from ackctl.agent.transfer.start_pacer import pace_first_start
 from ackctl.engines.interface import Engine, InstanceContext
 from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration, Lifecycle
-from ackctl.protocol.messages import Watch
+from ackctl.protocol.messages import StoreSummary, Watch
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.recovery.identity import find_identity_conflict, is_promotion_in_epoch
 from ackctl.transport.client import create_session
@@ -160,8 +160,27 @@ class Host:
         elif instance.observation and instance.observation.accepted_version >= configuration.version:
             instance.push_observation()
 
+    def accept_summary(self, message: StoreSummary) -> None:
+        if instance := self.instances.get(message.instance):
+            state = instance.state_file.current
+            if message.summary.supersedes(state.record_summary, state.configuration):
+                instance.state_file.update(record_summary=message.summary)
+                self._start_task(_store_summary(instance))
+
+    async def store_closed_epochs(self, epochs: Mapping[str, int]) -> None:
+        """Keep a recovery's reading true until its configurations arrive. `epochs` is by instance name."""
+        instances = [
+            instance
+            for name, instance in self.instances.items()
+            if epochs.get(name) == instance.state_file.current.configuration.version.epoch
+        ]
+        for instance in instances:
+            instance.state_file.update(closed_epoch=epochs[instance.name])
+            instance.amend_observation(closed_epoch=epochs[instance.name])
+        await asyncio.gather(*(instance.state_file.flush() for instance in instances))
+
     def close_epochs(self, clusters: Collection[str]) -> None:
-        """Keep a recovery's reading true until its configurations arrive."""
+        """Like `store_closed_epochs`, for a controller of ackctl 0.4, which names no epoch."""
         for instance in self.instances.values():
             if instance.cluster in clusters:
                 instance.close_epoch()
@@ -236,6 +255,17 @@ def _ensure_agent_id(path: Path) -> str:
         return path.read_text().strip()
     except OSError as error:
         raise SettingsError(f"{path}: cannot store the agent's ID: {error.strerror}") from error
+
+
+async def _store_summary(instance: Instance) -> None:
+    state_file = instance.state_file
+    try:
+        await state_file.flush()
+    except OSError:
+        # An unsaved state would fail an instance that needs no other write. The controller sends it again.
+        state_file.update(record_summary=state_file.durable and state_file.durable.record_summary)
+    if (durable := state_file.durable) and durable.record_summary:
+        instance.amend_observation(summary_version=durable.record_summary.version)
 
 
 async def _close_gate_and_stop(instance: Instance) -> None:

@@ -49,7 +49,7 @@ PROGRESS_REPORT_INTERVAL = RATE_WINDOW
 STATISTICS_REPORT_INTERVAL = 5.0
 MIN_URGENT_LAG_CHANGE = 0.5
 CLOSED_EPOCH_DURATION = 30.0
-"""It is bounded because a duplicate `adopt` can close the epoch that the first one has just opened."""
+"""For a controller of ackctl 0.4, whose duplicate `adopt` can close the epoch that the first has opened."""
 
 _get_progress_fields = operator.attrgetter(*POSITION_FIELDS, "clone")
 _get_other_fields = operator.attrgetter(
@@ -130,7 +130,7 @@ class Instance:
     def get_closed_epoch(self) -> int | None:
         """Return the epoch in which a promotion is rejected, because a recovery has read this instance."""
         is_expired = time.monotonic() - self._epoch_closed_at >= CLOSED_EPOCH_DURATION
-        return None if is_expired else self._closed_epoch
+        return self.state_file.current.closed_epoch if is_expired else self._closed_epoch
 
     def accept_configuration(self, configuration: Configuration) -> bool:
         """Make `configuration` the next one to fsync, unless its version is not higher."""
@@ -284,6 +284,10 @@ class Instance:
             instance_id=stored.configuration.instance_id,
             state=state,
             accepted_version=durable.configuration.version if durable else INITIAL_VERSION,
+            summary_version=durable.record_summary.version
+            if durable and durable.record_summary
+            else INITIAL_VERSION,
+            closed_epoch=stored.closed_epoch,
             client_address=address if stored.port else "",
             peer_address=address if stored.port else "",
             notices=stored.notices,

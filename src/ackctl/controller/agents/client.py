@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import NamedTuple, TypeVar
 
 import aiohttp
@@ -25,6 +25,8 @@ INSTANCE_START_TIMEOUT = 30.0
 INSTANCE_START_POLL_INTERVAL = 0.25
 
 ResponseT = TypeVar("ResponseT")
+EpochSelector = Callable[[list[InventoryEntry]], Awaitable[dict[str, int]]]
+"""Returns, by instance name, the epochs to close among the entries of one host."""
 
 
 class HostInventory(NamedTuple):
@@ -111,13 +113,17 @@ class AgentClient:
         )
 
     async def read_inventory(
-        self, hosts: Mapping[str, StoredHost], timeout: float, recovered_clusters: Collection[str] = ()
+        self, hosts: Mapping[str, StoredHost], timeout: float, select_epochs: EpochSelector | None = None
     ) -> FleetInventory:
-        """From their answer on, the agents reject a promotion in the old epoch of `recovered_clusters`."""
-        body = msgspec.json.encode(list(recovered_clusters))
-        answers = await asyncio.gather(
-            *(self._read_host_inventory(host.spec.address, body, timeout) for host in hosts.values())
-        )
+        """From their answer on, the agents reject a promotion in the epochs that `select_epochs` returns."""
+
+        async def read_host(address: str) -> HostInventory | None:
+            answer = await self._read_host_inventory(address, b"", timeout)
+            if answer and select_epochs and (epochs := await select_epochs(answer.entries)):
+                return await self._read_host_inventory(address, msgspec.json.encode(epochs), timeout)
+            return answer
+
+        answers = await asyncio.gather(*(read_host(host.spec.address) for host in hosts.values()))
         return FleetInventory(
             hosts, {name: answer for name, answer in zip(hosts, answers, strict=True) if answer}
         )
@@ -127,12 +133,12 @@ class AgentClient:
         hosts: Mapping[str, StoredHost],
         clusters: Collection[str],
         lost_hosts: Collection[str],
-        recovered_clusters: Collection[str] = (),
+        select_epochs: EpochSelector | None = None,
     ) -> FleetInventory:
         """Give instances without a manifest time to start, because a recovery needs their GTID sets."""
         deadline = time.monotonic() + INSTANCE_START_TIMEOUT
         while True:
-            inventory = await self.read_inventory(hosts, INVENTORY_TIMEOUT, recovered_clusters)
+            inventory = await self.read_inventory(hosts, INVENTORY_TIMEOUT, select_epochs)
             if time.monotonic() >= deadline or not inventory.has_starting_instance(clusters, lost_hosts):
                 return inventory
             await asyncio.sleep(INSTANCE_START_POLL_INTERVAL)

@@ -4,12 +4,13 @@ import time
 from collections.abc import Mapping
 
 from ackctl.controller.agents.host_stream import HostStream
-from ackctl.protocol.configuration import INITIAL_VERSION
+from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.log.retention import create_log_hold
-from ackctl.protocol.messages import Configure, Watch
+from ackctl.protocol.messages import Configure, StoreSummary, Watch
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.identity import attach_manifest, is_same_instance
+from ackctl.protocol.recovery.summary import create_summary
 from ackctl.protocol.view import ClusterView
 
 RESEND_INTERVAL = 1.0
@@ -22,6 +23,7 @@ class ClusterLink:
         self._streams: dict[str, HostStream] = {}
         self._sent_configurations: dict[str, tuple[object, float]] = {}
         self._sent_watches: dict[str, object] = {}
+        self._sent_summaries: dict[str, tuple[Version, float]] = {}
 
     def update_subscriptions(self, record: ClusterRecord | None) -> None:
         """Subscribe at the hosts of `record`."""
@@ -87,6 +89,22 @@ class ClusterLink:
                 sent_watches[name] = identity
         self._sent_configurations, self._sent_watches = sent_configurations, sent_watches
         return bool(sent_configurations)
+
+    def send_summaries(
+        self, record: ClusterRecord, version: Version, observations: Mapping[str, Observation]
+    ) -> bool:
+        """Send the summary of the stored `record`. Return whether a reachable member has yet to store it."""
+        now, previous, self._sent_summaries = time.monotonic(), self._sent_summaries, {}
+        for name, observation in observations.items():
+            instance = record.instances[name]
+            is_member = not instance.is_removed and observation.accepted_version.epoch == version.epoch
+            if is_member and observation.summary_version < version:
+                sent_version, sent_at = previous.get(name, (None, now))
+                if sent_version != version or now - sent_at >= RESEND_INTERVAL:
+                    message, sent_at = StoreSummary(name, create_summary(record, version)), now
+                    self._streams[instance.placement.host].send_message(name, message)
+                self._sent_summaries[name] = version, sent_at
+        return bool(self._sent_summaries)
 
     def send_log_policies(self, view: ClusterView) -> bool:
         """Answer the instances that await a log hold or have another size limit. Return whether any did."""

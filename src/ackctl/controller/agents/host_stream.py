@@ -19,6 +19,7 @@ from ackctl.protocol.messages import (
     Configure,
     ControllerMessage,
     Report,
+    StoreSummary,
     Subscribe,
     Watch,
 )
@@ -79,7 +80,7 @@ class HostStream:
         self._last_report_at = self._connecting_at = clock.now
         self._agent_clusters: set[str] = set()
         self._has_subscription_change = False
-        self._outbox: dict[tuple[type, str], Configure | Watch | LogHold] = {}
+        self._outbox: dict[tuple[type, str], Configure | StoreSummary | Watch | LogHold] = {}
         self._has_output = asyncio.Event()
         self._connection: asyncio.Task[None] | None = None
         self._last_error = "no report"
@@ -118,7 +119,7 @@ class HostStream:
             if observations[name].state is InstanceState.DELETED:
                 del observations[name]
 
-    def send_message(self, instance: str, message: Configure | Watch | LogHold) -> None:
+    def send_message(self, instance: str, message: Configure | StoreSummary | Watch | LogHold) -> None:
         """Queue `message`, replacing an unsent one of its type. A lost connection drops the queue."""
         self._outbox[type(message), instance] = message
         self._has_output.set()

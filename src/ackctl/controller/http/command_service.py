@@ -18,6 +18,7 @@ from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.rollouts.submission import RolloutSubmission, create_no_op_edit, list_drained_clusters
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredCluster, StoredHost, StoredLimits
+from ackctl.protocol.safety.guard.recovery import Rebuild
 
 STORE_TIMEOUT = 5.0
 
@@ -89,6 +90,14 @@ class ChangeService:
             if isinstance(value, StoredCluster):
                 records.append(value.record)
                 observations.setdefault(edit.name, {})
+                if isinstance(edit.transition, Rebuild):
+                    # The controllers observe only the instances of the outdated record.
+                    observations[edit.name] = {
+                        found.name: found.observation
+                        for found in edit.transition.inventory.list_instances()
+                        if (member := value.record.instances.get(found.name))
+                        and member.placement == found.placement
+                    }
         plan = await preview_in_subprocess(records, observations, self._predict_resources(edits), time.time())
         return api.ChangeResponse(results=tuple(results), plan=plan)
 

@@ -30,12 +30,14 @@ from ackctl.controller.notifier import Notifier
 from ackctl.controller.reconcile.report_filter import is_steady
 from ackctl.controller.reconcile.scheduler import PassScheduler
 from ackctl.controller.state.cache import StoreCache
-from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
+from ackctl.controller.state.schema import NewEvent, StoredCluster
 from ackctl.controller.state.writer import commit_cluster
-from ackctl.protocol.configuration import INITIAL_VERSION
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import Progress, advance_record
 from ackctl.protocol.reasons import AgentOutdated, AwaitingHosts, Blocked
+from ackctl.protocol.record import Recovering
+from ackctl.protocol.recovery.modes import proves_record_outdated
+from ackctl.protocol.safety.guard.recovery import Suspension
 from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps import CompleteResize, Step
 from ackctl.protocol.view import ClusterView
@@ -80,7 +82,8 @@ class Reconciler:
         self._failure: str | None = None
         self._committed_at = -math.inf
         self._is_expedited = False
-        self._verified_version = INITIAL_VERSION
+        self._newer_observation: Observation | None = None
+        """It is kept because its host can fail before the store answers."""
         self.steady_primary: Member | None = None
         """The primary, if the last pass found the cluster steady."""
         self.max_replica_lag = 0.0
@@ -139,7 +142,7 @@ class Reconciler:
             return Assessment("blocked", self._failure, "planner_failed", next_action)
         if self._assessment is None:
             observations = self.get_observations()
-            if self._has_unverified_version(observations):
+            if record.is_managed and self._find_newer_observation(observations):
                 return assess_unobserved(record, "reading a newer record from the store")
             try:
                 progress = advance_record(record, observations, time.time(), self._context.resources)
@@ -198,18 +201,19 @@ class Reconciler:
         if context.clock.is_stalled:
             return self.schedule_pass(RETRY_INTERVAL)
         observations = self.link.get_observations(record)
-        if record.is_managed and self.link.send_orders(record, observations):
-            self.schedule_pass(RESEND_INTERVAL)
+        if record.is_managed:
+            self._newer_observation = self._find_newer_observation(observations)
+            if self._newer_observation:
+                return await self._suspend_cluster(cluster, self._newer_observation.instance)
+            if self.link.send_orders(record, observations):
+                self.schedule_pass(RESEND_INTERVAL)
+            if self.link.send_summaries(record, cluster.summary_version, observations):
+                self.schedule_pass(RESEND_INTERVAL)
         if self.link.get_pending_hosts():
             return None
         if self.link.get_outdated_hosts() and not self._is_urgent():
             # The instances of an outdated agent are unobserved, and the planner would rebuild them.
             return self.schedule_pass(RESEND_INTERVAL)
-        if self._has_unverified_version(observations):
-            observed_version = max(observation.accepted_version for observation in observations.values())
-            await context.cache.refresh_key(CLUSTER_PREFIX + self.name)
-            self._verified_version = observed_version
-            return self.schedule_pass()
 
         now = time.time()
         view = ClusterView(record, observations, now)
@@ -264,10 +268,27 @@ class Reconciler:
             self.schedule_pass(CONFLICT_RETRY_INTERVAL * random.uniform(0.5, 1.5))
         return None
 
-    def _has_unverified_version(self, observations: Mapping[str, Observation]) -> bool:
-        """Whether an agent is ahead of the cached record, which the planner would take for a restore."""
-        known_version = max(self._get_cluster().record.version, self._verified_version)
-        return any(observation.accepted_version > known_version for observation in observations.values())
+    async def _suspend_cluster(self, cluster: StoredCluster, instance: str) -> None:
+        """If only the cache is outdated, the compare-and-swap fails and refreshes it."""
+        context, mode = self._context, Recovering(needs_fleet_file=True)
+        message = f"the agent of {instance} knows a change or a recovery that the record lacks"
+        await commit_cluster(
+            context.cache,
+            context.resources,
+            replace(cluster, record=replace(cluster.record, mode=mode)),
+            Suspension(),
+            context.controller_name,
+            [NewEvent("record_outdated", message, {"instance": instance})],
+        )
+        self.schedule_pass(CONFLICT_RETRY_INTERVAL)
+
+    def _find_newer_observation(self, observations: Mapping[str, Observation]) -> Observation | None:
+        """Return a report that is ahead of the cached record."""
+        cluster = self._get_cluster()
+        for item in filter(None, (self._newer_observation, *observations.values())):
+            if proves_record_outdated(cluster.record, cluster.summary_version, item):
+                return item
+        return None
 
 
 def _create_step_event(step: Step, report: ResizeReport | None) -> NewEvent:

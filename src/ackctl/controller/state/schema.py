@@ -12,6 +12,7 @@ from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import HostSpec
 from ackctl.controller.monitoring.measurement import ResizeMeasurement
 from ackctl.controller.rollouts.state import Rollout
+from ackctl.protocol.configuration import Version
 from ackctl.protocol.messages import PROTOCOL_VERSION
 from ackctl.protocol.migrations import Document, migrate_record_v1
 from ackctl.protocol.record import ClusterRecord
@@ -78,6 +79,12 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     discard_count: int = 0
     """Failed clones, and copies that became unusable."""
     failed_over_at: float | None = None
+    summary_number: int = 0
+    """The writer raises it for each change that `needs_new_summary`."""
+
+    @property
+    def summary_version(self) -> Version:
+        return Version(self.record.version.epoch, self.summary_number)
 
     def declare_record(self, record: ClusterRecord, *, is_resize: bool) -> "StoredCluster":
         """Replace the record by the result of a command."""

@@ -10,6 +10,7 @@ from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
+from ackctl.protocol.recovery.summary import needs_new_summary
 from ackctl.protocol.safety.guard import Transition, check_transition
 from ackctl.store.interface import ABSENT, Delete, Put
 
@@ -43,6 +44,9 @@ async def commit_cluster(
     expected_revisions = dict.fromkeys(new_values, ABSENT) | dict(other_revisions or {})
     expected_revisions[CLUSTER_PREFIX + name] = cache.clusters.get_revision(name)
     previous = cache.clusters.values.get(name)
+    if previous:
+        number = previous.summary_number + needs_new_summary(previous.record, cluster.record)
+        cluster = replace(cluster, summary_number=number)
     writes: list[Put | Delete] = [create_cluster_put(previous, replace(cluster, claims=claims), transition)]
     writes += (Put(key, value) for key, value in new_values.items())
     writes += map(Delete, held_claims - claims)

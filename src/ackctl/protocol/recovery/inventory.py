@@ -7,6 +7,7 @@ from msgspec import Struct
 from ackctl.protocol.configuration import Configuration, Disposition, Manifest, ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import CreationDeferred, Mode, Placement
+from ackctl.protocol.recovery.summary import RecordSummary
 
 
 class InventoryEntry(Struct, frozen=True):
@@ -14,6 +15,7 @@ class InventoryEntry(Struct, frozen=True):
 
     configuration: Configuration
     observation: Observation
+    summary: RecordSummary | None = None
 
     @property
     def is_running(self) -> bool:
@@ -39,7 +41,7 @@ class InventoryEntry(Struct, frozen=True):
         return role.source.instance if isinstance(role, ReplicaRole) and role.source else None
 
 
-class FoundInstance(InventoryEntry, frozen=True):
+class FoundInstance(InventoryEntry, frozen=True, kw_only=True):
     placement: Placement
 
     @property
@@ -93,7 +95,9 @@ class Inventory(Struct, frozen=True):
         """Omit the tombstones of deleted clusters."""
         deleted_ids = self.find_deleted_clusters()
         return [
-            FoundInstance(entry.configuration, entry.observation, self.placements[host])
+            FoundInstance(
+                entry.configuration, entry.observation, entry.summary, placement=self.placements[host]
+            )
             for host, entries in self.entries.items()
             for entry in entries
             if not (entry.configuration.is_final and entry.configuration.cluster_id in deleted_ids)

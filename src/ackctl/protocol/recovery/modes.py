@@ -113,3 +113,12 @@ def find_unmanaged_reason(record: ClusterRecord, observations: Iterable[Observat
 def is_newer_than_record(record: ClusterRecord, observation: Observation) -> bool:
     instance = record.instances.get(observation.instance)
     return observation.accepted_version > (instance.configuration if instance else record).version
+
+
+def proves_record_outdated(record: ClusterRecord, summary_version: Version, observation: Observation) -> bool:
+    """Rule R5. The proof holds if `record` is still the stored one after `observation` was made."""
+    return (
+        is_newer_than_record(record, observation)
+        or observation.summary_version > summary_version
+        or observation.closed_epoch == record.version.epoch
+    )

@@ -41,7 +41,11 @@ def review_host(record: ClusterRecord, host: str, instances: list[FoundInstance]
     if not record.is_managed:
         return record
     if any(contradicts_record(record, instance) for instance in instances):
-        return replace(record, mode=Recovering())
+        is_store_outdated = any(
+            item.configuration.cluster_id == record.cluster_id and item.configuration.version > record.version
+            for item in instances
+        )
+        return replace(record, mode=Recovering(needs_fleet_file=is_store_outdated))
     names = {instance.name for instance in instances if _is_orphan(record, instance)}
     orphans = [orphan for orphan in record.orphans if orphan.host != host or orphan.instance in names]
     names -= {orphan.instance for orphan in orphans if orphan.host == host}

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from ackctl.config.spec import ClusterSpec
 from ackctl.protocol import record_updates
-from ackctl.protocol.commands import CommandError
+from ackctl.protocol.commands import CommandError, raise_counts
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     INITIAL_VERSION,
@@ -47,6 +47,7 @@ from ackctl.protocol.recovery.identity import is_same_instance
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
 from ackctl.protocol.recovery.modes import find_awaited_hosts, is_newer_than_record
 from ackctl.protocol.recovery.orphans import contradicts_record
+from ackctl.protocol.recovery.summary import RecordSummary
 from ackctl.protocol.safety.invariant import Durability, Member
 
 SKIPPED_NAME_COUNT = 1000
@@ -135,6 +136,23 @@ def _raise_spec(spec: ClusterSpec, manifest: Manifest, ack_count: int) -> Cluste
     return replace(spec, replicas=max(spec.replicas, manifest.replica_count, ack_count))
 
 
+def _restore_intent(record: ClusterRecord, summary: RecordSummary) -> ClusterRecord:
+    """Weaken nothing that `summary` shows in effect. Only a later command does that."""
+    is_undeclared = isinstance(record.mode, Recovering) and record.mode.needs_fleet_file
+    is_older = (record.version.epoch, record.generation) < (summary.version.epoch, summary.generation)
+    spec, other = (summary.spec, record.spec) if is_undeclared and is_older else (record.spec, summary.spec)
+    spec = replace(
+        raise_counts(spec, replicas=other.replicas, ack_count=other.ack_count, ack_floor=other.ack_floor),
+        cross_zone_acks=spec.cross_zone_acks or summary.spec.cross_zone_acks,
+        removal_retention=max(spec.removal_retention, summary.spec.removal_retention),
+        mysql=replace(spec.mysql, encryption=summary.spec.mysql.encryption or spec.mysql.encryption),
+    )
+    holds = {name: max(until, record.holds.get(name, until)) for name, until in summary.holds.items()}
+    return replace(
+        record, spec=spec, is_paused=record.is_paused or summary.is_paused, holds=record.holds | holds
+    )
+
+
 class _Recovery:
     def __init__(
         self, record: ClusterRecord, inventory: Inventory, history: History, manifest: Manifest, now: float
@@ -160,6 +178,8 @@ class _Recovery:
             and (found.name, found.configuration.incarnation) == self.primary
         )
         self.acting_primary = found if is_acting else None
+        summaries = (instance.summary for instance in self._list_followers() if instance.summary)
+        self.summary = max(summaries, key=lambda summary: summary.version, default=None)
 
     def _match_member(self, instance: FoundInstance) -> None:
         """IDs identify a member, so a host may have another name than it had in the lost store."""
@@ -223,8 +243,9 @@ class _Recovery:
             for item in self.found_members.values()
             if (rotation := item.configuration.account_secrets)
         ]
+        intent = _restore_intent(self.record, self.summary) if self.summary else self.record
         record = replace(
-            self.record,
+            intent,
             account_secrets=max(rotations, key=lambda rotation: rotation.number) if rotations else UNSET,
             mode=Managed(),
             orphans=(),
@@ -232,7 +253,7 @@ class _Recovery:
             generation=self.record.generation + 1,
             previous_spec=None,
             # The lost store may have had a `pause` or a `cancel` of the deletion that reached no agent.
-            is_paused=self.record.is_paused
+            is_paused=intent.is_paused
             or (self.manifest.disposition is Disposition.DELETION and not self.manifest.is_ended),
             cluster_secret=secret,
             last_instance_number=self._choose_last_instance_number(),
@@ -241,9 +262,9 @@ class _Recovery:
             },
             primary=self.primary,
             term=self.manifest.term,
-            ack_count=self.record.spec.ack_count,
+            ack_count=intent.spec.ack_count,
             established_ack_count=0,
-            durability=Durability(min_ack_count=self.record.spec.ack_count),
+            durability=Durability(min_ack_count=intent.spec.ack_count),
             no_op_set=self.record.no_op_set | self.manifest.no_op_set,
             barrier_requested_at=self.now,
             failover=None,
@@ -352,6 +373,8 @@ class _Recovery:
             record = record_updates.configure_instance(record, primary.instance, role=role)
             ack_count, passed_barrier = role.ack_count, role.passed_barrier
         else:
+            # Only the primary's manifest may have had a raise. Rule 12 decides when commits start.
+            ack_count = max(ack_count, record.spec.ack_floor)
             cause = "the recovered cluster has no serving primary"
             record = replace(record, failover=Failover(started_at=self.now, cause=cause))
         retiring = frozenset(

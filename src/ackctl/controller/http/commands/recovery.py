@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from ackctl.api import types as api
-from ackctl.controller.agents.client import FleetInventory
+from ackctl.controller.agents.client import INVENTORY_TIMEOUT, FleetInventory
 from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts, select_clusters
@@ -15,7 +15,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.derived_manifest import UNKNOWN_HOST_PREFIX
 from ackctl.protocol.recovery.identity import create_manifest
-from ackctl.protocol.recovery.inventory import Inventory
+from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.protocol.recovery.orphans import request_orphan_deletion
 from ackctl.protocol.recovery.rebuild import is_recovery_required, recover_cluster
 from ackctl.protocol.safety.guard.recovery import Rebuild
@@ -25,9 +25,20 @@ async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> li
     """A lost host need not be registered, because a manifest can name one that was retired."""
     cache = context.cache
     names = select_clusters(cache.clusters.values, request.clusters, request.labels)
-    recovered_names = [name for name in names if not cache.clusters.values[name].record.is_managed]
+
+    async def select_epochs(entries: list[InventoryEntry]) -> dict[str, int]:
+        """A record that is unmanaged after `entries` were read has not opened any of their epochs anew."""
+        configurations = [entry.configuration for entry in entries if entry.configuration.cluster in names]
+        if configurations:
+            await cache.catch_up(INVENTORY_TIMEOUT)
+        return {
+            item.instance: item.version.epoch
+            for item in configurations
+            if not (item.is_final or cache.clusters.values[item.cluster].record.is_managed)
+        }
+
     inventory = await context.agents.wait_for_inventory(
-        dict(cache.hosts.values), names, request.lost_hosts, recovered_names
+        dict(cache.hosts.values), names, request.lost_hosts, None if request.dry_run else select_epochs
     )
     _require_known_lost_hosts(cache, inventory, request.lost_hosts)
 

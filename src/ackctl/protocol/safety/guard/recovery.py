@@ -163,6 +163,10 @@ class Rebuild(Struct, frozen=True):
 
     def _check_durability(self, after: ClusterRecord) -> None:
         durability = after.durability
+        require(
+            after.primary_role or after.ack_count >= after.spec.ack_floor,
+            f"rule 7: the fenced ack_count={after.ack_count} is below ack_floor={after.spec.ack_floor}",
+        )
         has_had_primary = after.primary or any(
             instance.configuration.role != FENCED_ROLE
             and instance.configuration.cluster_id == after.cluster_id
