@@ -13,6 +13,9 @@ GTID numbers show the order within one origin. Across origins, the `Previous_gti
 repair of a damaged relay log does, would have delayed batches after every failover. The other resets of a replica's own channel now share `reset_channel`, which
 keeps temporary tables by deleting the relay log with `CHANGE REPLICATION SOURCE`.
 
+That first fix left the copy with the gap in place for good: each heartbeat counted as progress and restarted `replace_after`. The status now
+reports an applier that has skipped transactions as failed.
+
 **Cost.** No batches while such a session has a temporary table. A copy that has skipped transactions is cloned again.
 
 **Limit.** A restart of `mysqld` still drops the applier's temporary tables, as on any MySQL replica.

@@ -7,6 +7,7 @@ import pytest
 
 from ackctl.engines.interface import ApplierMode
 from ackctl.lab.faults.engine_hooks import read_relay_header_size
+from ackctl.protocol.instance.activity import ActivityKind
 from tests.conformance.test_mysql_batches import read_worker_report
 from tests.conformance.test_mysql_damaged_relay_log import stop_with_backlog
 from tests.support.batches import start_backlog
@@ -76,3 +77,8 @@ async def test_no_batches_start_after_the_applier_has_skipped_transactions(mysql
         await replica.engine.set_applier_mode(ApplierMode.BATCHES)
     status = await replica.engine.read_status()
     assert status.is_applier_ordered and len(status.held_set - status.applied_set) == 6
+    await primary.engine.set_ack_count(None)
+    await primary.engine.write_marker()
+    await replica.wait_for_status(
+        lambda status: "skipped" in (status.activities[ActivityKind.APPLY].error or "")
+    )

@@ -44,7 +44,12 @@ class ReplicationRepair:
         if self._repeated_error is None:
             return status
         activities = status.activities | {ActivityKind.APPLY: ActivitySample(error=self._repeated_error)}
-        return replace(status, activities=activities, replication_error=self._repeated_error)
+        status = replace(status, activities=activities, replication_error=self._repeated_error)
+        role = self._instance.configuration.role
+        if status.source_address or (isinstance(role, ReplicaRole) and role.source):
+            return status
+        # Receiving this backlog again would not help, but a failover with accepted data loss may abandon it.
+        return replace(status, is_relay_log_damaged=True)
 
     def add_pause_error(self, role: Role, status: EngineStatus) -> EngineStatus:
         """Return `status`, with a `replication_error` if the receiver is still paused."""

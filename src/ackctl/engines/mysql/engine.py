@@ -469,7 +469,7 @@ class MysqlEngine(Engine):
 
     async def try_start_applier(self) -> bool:
         async with self._connection.control.acquire() as session:
-            return await replication.try_start_applier(session)
+            return await replication.try_start_applier(session, self.context)
 
     async def set_log_retention(self, *, retains_logs: bool) -> None:
         async with self._connection.control.acquire() as session:

@@ -85,7 +85,7 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     """The running receiver acks, or will when it connects."""
     is_applier_running: bool
     is_relay_log_damaged: bool = False
-    """The applier cannot read it, and could continue after `discard_relay_log`."""
+    """The applier cannot read it, or keeps failing without a source. `discard_relay_log` would end that."""
     replication_error: str | None
     lag_seconds: float | None
     """This host's wall time minus the source's commit time of the oldest transaction that is not applied.

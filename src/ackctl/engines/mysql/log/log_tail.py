@@ -51,7 +51,7 @@ def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail
         header = log.read(_FILE_FLAGS_OFFSET + 1)
         if not header.startswith(_MAGIC):
             raise EngineError(f"{log_path} is damaged")
-        for offset, event_type, size in _iterate_events(log):
+        for offset, event_type, size in iterate_events(log):
             scan.add_event(log, offset, event_type, size)
     if scan.last_number < scan.first_number:
         return None
@@ -122,9 +122,9 @@ class _TailScan:
         return next(texts, "DDL or another logged statement")
 
 
-def _iterate_events(log: BinaryIO) -> Iterator[tuple[int, int, int]]:
+def iterate_events(log: BinaryIO, offset: int = len(_MAGIC)) -> Iterator[tuple[int, int, int]]:
     """Yield the offset, the type and the size of each complete event, with `log` positioned at its body."""
-    offset, log_size = len(_MAGIC), log.seek(0, os.SEEK_END)
+    log_size = log.seek(0, os.SEEK_END)
     while offset + _EVENT_HEADER.size <= log_size:
         log.seek(offset)
         event_type, size = _EVENT_HEADER.unpack(log.read(_EVENT_HEADER.size))

@@ -10,6 +10,7 @@ from ackctl.engines.mysql.clients.locks import list_applier_blockers
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.redaction import format_statement
+from ackctl.engines.mysql.replica.skipped_transactions import SkipDetector
 from ackctl.protocol.instance.activity import ActivitySample
 
 LONG_TRANSACTION_DURATION = 1.0
@@ -50,6 +51,7 @@ class ApplierReader:
     def __init__(self) -> None:
         self._idle_backlog: tuple[int, float] | None = None
         """The applied count at which a backlog had no transaction in progress, and since when."""
+        self._skip_detector = SkipDetector()
 
     async def read_progress(
         self, session: Session, channel: Row, applied_count: int, *, has_backlog: bool
@@ -69,6 +71,10 @@ class ApplierReader:
         sample = None
         if has_backlog and channel["Replica_SQL_Running"] != "Yes":
             sample = ActivitySample(error=channel["Last_SQL_Error"] or "the applier is stopped")
+        elif has_backlog and (skipped_set := await self._skip_detector.find_skipped_set(session, channel)):
+            sample = ActivitySample(
+                error=f"the applier has skipped {skipped_set}, which the relay log has lost"
+            )
         elif has_backlog and 0 < times["applying_since"] <= now - LONG_TRANSACTION_DURATION:
             sample = await _sample_long_transaction(session, applied_count)
         elif has_backlog:

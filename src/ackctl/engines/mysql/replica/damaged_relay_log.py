@@ -10,7 +10,7 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.log.export import list_log_files
 from ackctl.engines.mysql.replica.replication import get_unapplied_set, read_channel, reset_channel
-from ackctl.engines.mysql.replica.skipped_transactions import has_applied_later_number
+from ackctl.engines.mysql.replica.skipped_transactions import is_backlog_newest
 from ackctl.protocol.gtid import GtidSet
 
 COPY_DIRECTORY_NAME = ".ackctl-damaged-relay-logs"
@@ -37,9 +37,7 @@ def is_replaceable(channel: Row | None) -> bool:
     error_code, message = channel["Last_SQL_Errno"], channel["Last_SQL_Error"]
     if error_code != _READ_FAILURE_ERROR and not message.startswith(_DAMAGE_MESSAGES):
         return False
-    # GTIDs give no order between origins, so the skipped end of an earlier primary would look like a backlog.
-    has_one_origin = all(origin == channel["Source_UUID"] for origin, _ in get_unapplied_set(channel).entries)
-    return has_one_origin and not has_applied_later_number(channel)
+    return is_backlog_newest(channel)
 
 
 def _link_files(base_path: Path, incarnation: str) -> None:

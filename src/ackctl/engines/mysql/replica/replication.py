@@ -15,6 +15,7 @@ from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
+from ackctl.engines.mysql.replica.partial_xa import cut_partial_transaction
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import parse_address
@@ -96,6 +97,7 @@ async def configure_source(
         await _create_channel(session, context)
     elif channel["Replica_IO_Running"] != "No":
         await session.execute("STOP REPLICA IO_THREAD")
+    await cut_partial_transaction(session, context, channel)
     if channel and address is not None and await _permit_statement_events(session, context, channel):
         channel = await read_channel(session)
     # The receiver reads this variable only when it starts.
@@ -121,11 +123,12 @@ async def configure_source(
         await session.execute("CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = ''")
 
 
-async def try_start_applier(session: Session) -> bool:
+async def try_start_applier(session: Session, context: InstanceContext) -> bool:
     """A restart of the receiver would interrupt the acks at each retry of a failed applier."""
     channel = await read_channel(session)
     if channel is None or list_filters(channel) or await _needs_conversion(session, channel):
         return False
+    await cut_partial_transaction(session, context, channel)
     await session.execute("START REPLICA SQL_THREAD")
     return True
 
