@@ -1,9 +1,11 @@
 """After more than K failures, a failover blocks unless it has evidence of every possible copy."""
 
 import pytest
+from msgspec.structs import replace
 
-from ackctl.lab.model import commands, controller, faults, liveness
+from ackctl.lab.model import agent, commands, controller, faults, liveness
 from ackctl.lab.model.state import AGENT_DOWN
+from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.reasons import FailoverUnsafe
 from tests.support.model_schedules import run_until, run_until_idle, send_write
 
@@ -44,3 +46,27 @@ def test_primary_with_an_old_disk_awaits_a_clone_whose_order_was_withdrawn():
     faults.heal_node(world, "db-3")
     run_until_idle(world)
     assert (world.record.term, world.acknowledged_writes) == (term, writes)
+
+
+def test_copy_that_missed_an_accepted_loss_is_kept_until_an_operator_permits_its_deletion(monkeypatch):
+    def observe_after_reboot(world, node, observe_instance=agent.observe_instance):
+        observation = observe_instance(world, node)
+        return replace(observation, held_set=EMPTY_GTID_SET) if node.name == "db-2" else observation
+
+    world = liveness.create_ready_world(2, 1, 1)
+    send_write(world, "db-2")
+    faults.add_condition(world, "db-2", AGENT_DOWN)
+    faults.cut_power(world, "db-2")
+    faults.destroy_host(world, "db-1")
+    run_until_idle(world)
+    commands.order_failover(world, True)
+    run_until_idle(world)
+    assert world.record.instances["db-2"].is_removed
+
+    monkeypatch.setattr(agent, "observe_instance", observe_after_reboot)
+    faults.heal_node(world, "db-2")
+    run_until_idle(world)
+    assert world.nodes["db-2"].held and world.controllers[0].outcome.reason.code == "copy_unexamined"
+    commands.replace_instance(world, "db-2")
+    run_until_idle(world)
+    assert not world.nodes["db-2"].held

@@ -303,6 +303,11 @@ REMOVAL_REFUSALS = [
         [*REMOVAL, STOP],
         {"db-4": {"lost_set": ERRANT_SET}},
     ),
+    Refusal(
+        "rule 15: db-4 may be the last copy of lost writes",
+        [configure_instance("db-4", lifecycle=Lifecycle.DELETED)],
+        [*REMOVAL, STOP, set_instance("db-4", has_unread_log=True)],
+    ),
 ]
 REUSE, RETAINED, FINGERPRINTED = (
     steps.ReuseInstance("db-4", "test"),

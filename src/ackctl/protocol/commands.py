@@ -125,7 +125,7 @@ def request_removal(record: ClusterRecord, instance: str) -> ClusterRecord:
 
 
 def request_replacement(record: ClusterRecord, instance: str, to_host: str | None = None) -> ClusterRecord:
-    if (holder := record.instances.get(instance)) and holder.lost_set and not holder.is_loss_accepted:
+    if (holder := record.instances.get(instance)) and holder.needs_deletion_permit:
         require_managed(record)
         record = record_updates.update_instance(record, instance, is_loss_accepted=True)
         return start_generation(record, record.spec)

@@ -99,6 +99,19 @@ class CommittedWritesLost(Reason, frozen=True):
     lost_set: str
 
 
+class CopyUnexamined(Reason, frozen=True):
+    message_template = (
+        "{instance} has not run since a failover with accepted data loss, and may hold the lost writes"
+    )
+    action_template = (
+        "recover them from its files on host {host}, and then permit the deletion of the copy with "
+        "`ackctl replace {cluster} {instance}`"
+    )
+    cluster: str
+    instance: str
+    host: str
+
+
 class AgentOutdated(Reason, frozen=True):
     message_template = "the agents on {hosts} are older than the controller, which ignores their reports"
     action_template = "upgrade the agents on {hosts}"

@@ -156,6 +156,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """Set from a failover that deposes the instance without its agent, until that agent confirms a role."""
     lost_set: GtidSet = EMPTY_GTID_SET
     """Transactions that it committed with acks and the cluster lacks. The copy is kept for an operator."""
+    has_unread_log: bool = False
+    """A promotion with accepted data loss has missed the instance, which has reported no set since."""
     is_loss_accepted: bool = False
     lacks_shutdown_guard: bool = False
     """As last observed. It decides a failover for which no agent reports."""
@@ -197,6 +199,12 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     @property
     def is_removed(self) -> bool:
         return self.configuration.lifecycle is not Lifecycle.RUNNING
+
+    @property
+    def needs_deletion_permit(self) -> bool:
+        return (
+            bool(self.lost_set) or (self.has_unread_log and self.is_removed)
+        ) and not self.is_loss_accepted
 
     @property
     def is_defective(self) -> bool:

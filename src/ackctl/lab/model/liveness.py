@@ -87,7 +87,7 @@ def check_completion(execution: Execution) -> str:
         run_until_idle(execution)
         ending = "ready after accepted data loss"
     for name, instance in world.record.instances.items():
-        if instance.lost_set and not instance.is_loss_accepted:
+        if instance.needs_deletion_permit and name in world.controllers[0].observations:
             execution.run_action((commands.replace_instance, (name,)))
             run_until_idle(execution)
             ending = "ready after reported data loss"

@@ -11,6 +11,8 @@ from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.versions import is_older
 from ackctl.protocol.view import ClusterView
 
+MIN_CLONE_TIME = 5.0
+"""Seconds for the start of a recipient and its recovery, whatever the size of the data."""
 NEWER_SERIES_PENALTY = 2 * TIMEOUTS.rebuild_penalty
 """An older replica may be unable to follow a newer primary, and its host cannot clone one."""
 
@@ -18,6 +20,8 @@ NEWER_SERIES_PENALTY = 2 * TIMEOUTS.rebuild_penalty
 class Rank(NamedTuple):
     """The lowest rank wins."""
 
+    takes_no_writes: bool
+    """It needs an operator: its applier has failed, or too few instances are in other zones."""
     cost: float
     """Seconds without writes, and the penalties."""
     negated_held_count: int
@@ -40,8 +44,10 @@ def choose_candidate(
     def get_rank(candidate: InstanceRecord) -> Rank:
         observation = observations[candidate.name]
         is_newer = any(is_older(view, other, candidate) for other in view.get_retained_instances())
+        apply_time = _estimate_apply_time(observation, elapsed)
         return Rank(
-            cost=_estimate_apply_time(observation, elapsed)
+            takes_no_writes=lacks_cross_zone_replicas(view, candidate) or math.isinf(apply_time),
+            cost=apply_time
             + _estimate_rebuild_cost(view, candidate, observations)
             + NEWER_SERIES_PENALTY * is_newer,
             negated_held_count=-len(observation.held_set),
@@ -63,6 +69,10 @@ def meets_floor(view: ClusterView, primary: InstanceRecord, replicas: Iterable[I
     """Return whether `primary` could take writes with `replicas` alone."""
     spec, zone = view.record.spec, primary.placement.zone
     return sum(not spec.cross_zone_acks or item.placement.zone != zone for item in replicas) >= spec.ack_floor
+
+
+def lacks_cross_zone_replicas(view: ClusterView, candidate: InstanceRecord) -> bool:
+    return view.record.spec.cross_zone_acks and not meets_floor(view, candidate, view.instances)
 
 
 def _estimate_apply_time(evidence: Observation, elapsed: float) -> float:
@@ -93,5 +103,5 @@ def _estimate_rebuild_cost(
         other for other in others if any(can_follow(observations[other.name], source) for source in sources)
     )
     needs_clone = not meets_floor(view, candidate, usable_replicas)
-    clone_time = successor.data_size / view.record.spec.max_clone_rate if needs_clone else 0.0
-    return TIMEOUTS.rebuild_penalty * (len(others) - len(followers)) + clone_time
+    clone_time = MIN_CLONE_TIME + successor.data_size / view.record.spec.max_clone_rate
+    return TIMEOUTS.rebuild_penalty * (len(others) - len(followers)) + clone_time * needs_clone

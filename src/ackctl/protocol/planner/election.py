@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.planner.candidates import choose_candidate
+from ackctl.protocol.planner.candidates import choose_candidate, lacks_cross_zone_replicas
 from ackctl.protocol.reasons import (
     AwaitingApply,
     AwaitingConfirmation,
@@ -128,6 +128,9 @@ class _Election:
             return None
         candidates = self._get_holders(self.usable_replicas, required_set)
         fenced_count = sum(replica.name in self.fenced for replica in self.usable_replicas)
+        needs_primary = fenced_count - 1 < self.view.record.spec.ack_floor or all(
+            lacks_cross_zone_replicas(self.view, candidate) for candidate in candidates
+        )
         if not any(map(self._is_working, candidates)):
             candidates += self._get_primary_candidates(required_set)
             candidates += [
@@ -135,7 +138,7 @@ class _Election:
                 for replica in filter(self.view.has_deposed_history, self.view.replicas)
                 if self._can_apply(replica, required_set)
             ]
-        elif fenced_count - 1 < self.view.record.spec.ack_floor and not self.failover.is_ordered:
+        elif needs_primary and not self.failover.is_ordered:
             # The old primary may hold unacknowledged commits. As a replica it would then need a rebuild.
             if self._is_primary_expected():
                 return Wait(AwaitingPrimaryRestart(self.primary.name))

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.observation import Exposure
+from ackctl.protocol.planner.candidates import lacks_cross_zone_replicas
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.election import elect_primary
 from ackctl.protocol.planner.failure_detection import has_stuck_backlog
@@ -32,6 +33,9 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
     )
     if is_primary_healthy and not (failover.is_ordered or failover.target):
         yield AbortFailover(primary.name, "the same incarnation is healthy again")
+    is_needed = is_primary_healthy and not lacks_cross_zone_replicas(view, primary)
+    if is_needed and view.replicas and all(lacks_cross_zone_replicas(view, item) for item in view.replicas):
+        yield AbortFailover(primary.name, "no replica would have ack_floor replicas in other zones")
     # An unreachable primary keeps its role, so that it is undisturbed if it returns in time.
     if observation and primary.configuration.role != FENCED_ROLE:
         yield choose_primary_fence(view, observation)

@@ -9,11 +9,13 @@ from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.candidates import can_follow, choose_candidate, meets_floor
 from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.reasons import CatchingUp, Wait
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
 from ackctl.protocol.steps import ReplaceIsolatedPrimary
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
+SECOND_PROMOTION_TIMEOUT = 30.0
 BACKOFF_FACTOR = 4
 """If no primary works, the intervals soon exceed `replace_after`, so that broken replicas are replaced."""
 
@@ -66,6 +68,24 @@ def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observatio
         targets = [target for target in targets if target.isolation_count == lowest_count]
         target = choose_candidate(view, targets, live, elapsed=0.0)
         yield ReplaceIsolatedPrimary(primary.name, target.name, tuple(item.name for item in cut_off + behind))
+
+
+def defer_rebuilds(view: ClusterView, primary: Observation, decisions: Decisions) -> Decisions:
+    """Add no instance while a replica, whose log makes that needless, receives the primary's last writes."""
+    deadline = view.record.promoted_at + SECOND_PROMOTION_TIMEOUT
+    behind = [
+        observation
+        for replica in view.replicas
+        if replica.detected_cause is ReplacementCause.LOG_PURGED
+        and (observation := view.get_live_observation(replica))
+    ]
+    if behind and not primary.is_gate_open and view.now < deadline:
+        for source in filter(None, map(view.get_live_observation, view.get_attachable_replicas())):
+            is_catching_up = not (primary.held_set <= source.applied_set or source.is_applier_failed)
+            if is_catching_up and any(can_follow(replica, source) for replica in behind):
+                yield Wait(CatchingUp((source.instance,)), deadline)
+                return
+    yield from decisions
 
 
 def _is_disconnected(view: ClusterView, replica: InstanceRecord) -> bool:

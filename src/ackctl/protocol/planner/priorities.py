@@ -149,7 +149,7 @@ PRIORITIES = (
     ),
     Operation(
         "all new instances must exist before a clone starts, so that they share its stream",
-        lambda c: sizing.plan_additions(c.view, c.resources),
+        lambda c: isolation.defer_rebuilds(c.view, c.observation, sizing.plan_additions(c.view, c.resources)),
         is_pausable=True,
     ),
     Operation(

@@ -6,7 +6,14 @@ from ackctl.protocol.log.tail import CutTail, FindMarkers, KeepTail
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.failure_detection import can_failover_restore_writes
-from ackctl.protocol.reasons import AwaitingApply, AwaitingConfirmation, Blocked, CommittedWritesLost, Wait
+from ackctl.protocol.reasons import (
+    AwaitingApply,
+    AwaitingConfirmation,
+    Blocked,
+    CommittedWritesLost,
+    CopyUnexamined,
+    Wait,
+)
 from ackctl.protocol.record import InstanceRecord, ReplacementCause
 from ackctl.protocol.steps import (
     ExamineTransactions,
@@ -97,3 +104,5 @@ def plan_lost_commits(view: ClusterView) -> Decisions:
                 yield RecordLostCommits(name, lost_set)
         if instance.lost_set and not instance.is_loss_accepted:
             yield Blocked(CommittedWritesLost(view.record.name, name, str(instance.lost_set)))
+        elif instance.needs_deletion_permit and view.get_current_observation(instance):
+            yield Blocked(CopyUnexamined(view.record.name, name, instance.placement.host))

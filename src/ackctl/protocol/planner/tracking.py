@@ -1,6 +1,7 @@
 """Bring the record up to date with what the agents report. This runs in every phase."""
 
 from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.history import plan_exposure, plan_history_checks
@@ -12,6 +13,7 @@ from ackctl.protocol.steps import (
     FinishProvisioning,
     IdentifyIncarnation,
     MarkExposed,
+    MarkLogRead,
     RecordCloneTiming,
     RecordNotice,
     RecordShutdownGuard,
@@ -75,6 +77,11 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
         known_set = instance.configuration.errant_set
         if not (errant_set := view.get_errant_set(observation)) <= known_set:
             yield from plan_divergence(view, instance, known_set | errant_set)
+    is_empty = (
+        observation.state is InstanceState.WIPED or observation.provisioning_phase is ProvisioningPhase.EMPTY
+    )
+    if instance.has_unread_log and (observation.held_set or is_empty):
+        yield MarkLogRead(instance.name)
 
 
 def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Decisions:

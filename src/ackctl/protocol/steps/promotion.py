@@ -219,6 +219,9 @@ class PromoteWithDataLoss(Promote, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = super().apply(replace(record, forced_epoch=record.version.epoch), now)
+        for name in self.missing_instances:
+            if record.instances[name].has_data:
+                record = record_updates.update_instance(record, name, has_unread_log=True)
         if self.abandoned_set:
             record = record_updates.configure_primary(record, now, abandoned_set=self.abandoned_set)
         return record

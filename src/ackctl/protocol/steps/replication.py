@@ -102,6 +102,18 @@ class ExamineTransactions(Step, frozen=True):
         return f"fence {self.instance} and check whether {self.gtid_set} are markers"
 
 
+class MarkLogRead(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(record, self.instance, has_unread_log=False)
+
+    def describe(self) -> str:
+        return f"the transactions of {self.instance} are known"
+
+
 class RecordGtidDifference(Step, frozen=True):
     is_reported: ClassVar[bool] = False
 

@@ -114,6 +114,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "reuse": STEP,  # Policy
         "pending_fence": STEP,  # Rule 13
         "lost_set": STEP,  # Rule 15
+        "has_unread_log": STEP,  # Rule 15
         "is_loss_accepted": COMMAND,
         "lacks_shutdown_guard": STEP,  # Rule 9
         "notice_sequence": STEP,  # Policy

@@ -1,0 +1,15 @@
+# A copy that missed an accepted loss was deleted unread
+
+**Found by** an independent test (a model), once. The model reproduces it.
+
+**Symptom.** A replica was down during `failover --accept-data-loss`. It returned with the only copy of 800 writes, and was never reported as errant.
+
+**Cause.** It had been replaced meanwhile, so its agent never started it. A stopped copy reports the set that its agent last
+saw, which is empty after a reboot. The model's agents always reported the true set, which hid this.
+
+**Fix.** Such a promotion marks each instance that it misses. The mark ends with a reported set, which is then compared and
+exported as usual, or with an empty disk. A marked copy that returns stopped blocks the cluster (`copy_unexamined`), and the guard refuses its deletion.
+
+**Cost.** Writes continue, but an operator must permit that deletion, and gets the copy's files instead of an export.
+
+**Test.** `tests/model/test_unobserved_copies.py`.
