@@ -86,6 +86,12 @@ class PlannerFailed(Reason, frozen=True):
     error: str
 
 
+class PlanningRestricted(Reason, frozen=True):
+    message_template = "planning failed: {error}"
+    action_template = "keep the controller's log and report it; only failovers and changes of ackers continue"
+    error: str
+
+
 class CommittedWritesLost(Reason, frozen=True):
     message_template = (
         "a failover has lost writes: {instance} had committed at least {lost_set}, which the primary lacks"

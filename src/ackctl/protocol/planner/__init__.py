@@ -4,10 +4,12 @@ Each operation is a generator of decisions. The first step in the order of `prio
 no generator resumes after it. One operation that waits therefore does not hold back the others.
 """
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
+from ackctl.config.spec import MAX_REPLICA_COUNT
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import lag
 from ackctl.protocol.planner.decisions import Timer
@@ -19,26 +21,31 @@ from ackctl.protocol.reasons import (
     Blocked,
     Converged,
     PlannerFailed,
+    PlanningRestricted,
     Reason,
     Wait,
 )
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.safety.guard import StepSequence, UnsafeTransitionError
-from ackctl.protocol.steps import CompleteResize, DeleteInstance, MarkExposed, Step
+from ackctl.protocol.steps import CompleteResize, DeleteInstance, MarkExposed, RecordNotice, Step
 from ackctl.protocol.view import ClusterView
 
 __all__ = ["Blocked", "Progress", "Step", "Wait", "advance_record", "plan_next_step"]
 
-MAX_STEPS_PER_ADVANCE = 1000
+MAX_REPETITIONS_PER_INSTANCE = 8
+"""Of one type of step in one advance. More are a cycle."""
 
 
 class Refusal(Struct, frozen=True):
-    step: Step
-    error: UnsafeTransitionError
+    step: Step | None
+    """None if the planner has raised `error` or has a cycle. Only its essential operations then run."""
+    error: Exception
 
     @property
-    def reason(self) -> PlannerFailed:
+    def reason(self) -> Reason:
+        if self.step is None:
+            return PlanningRestricted(f"{type(self.error).__name__}: {self.error}")
         return PlannerFailed(self.step.describe(), str(self.error))
 
 
@@ -57,10 +64,25 @@ def advance_record(
     """Plan, guard and apply steps until the planner needs new evidence.
 
     The steps can share one compare-and-swap, because no observation confirms a version before it is stored.
-    A step that the guard refuses is skipped, so that it cannot hold up a failover.
+    A step that the guard refuses is skipped, so that it cannot hold up a failover. Nor can an exception
+    in a resize.
     """
+    try:
+        return _take_steps(record, observations, now, resources, [])
+    except Exception as error:
+        return _take_steps(record, observations, now, resources, [Refusal(None, error)])
+
+
+def _take_steps(
+    record: ClusterRecord,
+    observations: Mapping[str, Observation],
+    now: float,
+    resources: Resources,
+    refusals: list[Refusal],
+) -> Progress:
     steps: list[Step] = []
-    refusals: list[Refusal] = []
+    step_counts = Counter[type[Step]]()
+    max_step_count = MAX_REPETITIONS_PER_INSTANCE * (len(record.instances) + MAX_REPLICA_COUNT)
     transition = StepSequence(record, observations)
     while isinstance(decision := plan_next_step(record, observations, now, resources, refusals), Step):
         successor = decision.apply(record, now)
@@ -73,7 +95,8 @@ def advance_record(
         else:
             record = successor
             steps.append(decision)
-        if len(steps) + len(refusals) > MAX_STEPS_PER_ADVANCE:
+        step_counts[type(decision)] += not isinstance(decision, RecordNotice)
+        if step_counts[type(decision)] > max_step_count:
             raise UnsafeTransitionError(
                 f"{record.name}: the planner repeats {[step.kind for step in steps[-6:]]}"
             )
@@ -92,7 +115,8 @@ def plan_next_step(
     deadlines = []
     deletion: DeleteInstance | None = None
     view = ClusterView(record, observations, now)
-    for decision in iterate_decisions(view, resources):
+    is_restricted = any(refusal.step is None for refusal in refusals)
+    for decision in iterate_decisions(view, resources, is_restricted=is_restricted):
         if isinstance(decision, Step):
             if any(refusal.step == decision for refusal in refusals):
                 continue

@@ -62,6 +62,8 @@ class Operation(NamedTuple):
     """Why the operation has this priority."""
     plan: Callable[[Context], Decisions]
     is_pausable: bool = False
+    is_essential: bool = False
+    """Writes depend on it, so it also runs after another operation has failed."""
 
 
 def _explain_closed_gate(view: ClusterView) -> Wait:
@@ -111,14 +113,16 @@ def _explain_convergence(context: Context) -> Decisions:
 
 
 PRIORITIES = (
-    Operation("refused writes matter most, also in the status", _plan_write_start),
+    Operation("refused writes matter most, also in the status", _plan_write_start, is_essential=True),
     Operation(
         "another primary restores writes sooner than any repair below",
         lambda c: isolation.plan_isolated_primary(c.view, c.primary, c.observation),
+        is_essential=True,
     ),
     Operation(
         "a replica that cannot follow must not be attached or counted as an acker",
         lambda c: replication.plan_purged_replicas(c.view, c.observation),
+        is_essential=True,
     ),
     Operation(
         "a restart detaches its instance before the next two operations readmit it",
@@ -127,12 +131,14 @@ PRIORITIES = (
     Operation(
         "ackers restore writes, and one that joins first attaches only once",
         lambda c: switchover.defer_spare_admissions(c.view, acks.plan_ackers(c.view)),
+        is_essential=True,
     ),
     Operation(
         "an acker or a catch-up needs a source",
         lambda c: switchover.defer_spare_admissions(
             c.view, replication.plan_attachment(c.view, c.primary, c.role)
         ),
+        is_essential=True,
     ),
     Operation(
         "a hold must take effect before any step disturbs it", lambda c: preparation.plan_holds(c.view)
@@ -162,11 +168,20 @@ PRIORITIES = (
         "a clone takes longest, and its donor must be chosen before it stops syncing",
         lambda c: cloning.plan_clones(c.view, c.primary, c.observation, c.resources),
     ),
-    Operation("a flush precedes the end of a catch-up", lambda c: unsynced.plan_fsync_changes(c.view)),
-    Operation("K rises only after the catch-up", lambda c: replication.plan_catch_up(c.view, c.observation)),
+    Operation(
+        "a flush precedes the end of a catch-up",
+        lambda c: unsynced.plan_fsync_changes(c.view),
+        is_essential=True,
+    ),
+    Operation(
+        "K rises only after the catch-up",
+        lambda c: replication.plan_catch_up(c.view, c.observation),
+        is_essential=True,
+    ),
     Operation(
         "a declared K must be in effect before a switchover or a removal relies on it",
         lambda c: acks.plan_ack_count(c.view, c.primary),
+        is_essential=True,
     ),
     Operation("the primary can be removed only after its switchover", _plan_switchover),
     Operation("a pause explains why nothing is removed", lambda c: _explain_pause(c.view)),
@@ -183,6 +198,7 @@ PRIORITIES = (
     Operation(
         "the primary's settings follow from all the steps above",
         lambda c: replication.plan_settings(c.view, c.primary, c.role, c.observation),
+        is_essential=True,
     ),
     Operation(
         "a new password can wait for every repair",
@@ -207,7 +223,7 @@ PRIORITIES = (
 )
 
 
-def iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
+def iterate_decisions(view: ClusterView, resources: Resources, *, is_restricted: bool = False) -> Decisions:
     """Update the record from the reports, and then plan for the one phase that the cluster is in."""
     record, primary = view.record, view.primary
     if reason := find_unmanaged_reason(record, view.observations.values()):
@@ -236,11 +252,15 @@ def iterate_decisions(view: ClusterView, resources: Resources) -> Decisions:
             yield from switchover.plan_gated_switchover(view, primary, target, gated_at)
         else:
             context = Context(view, primary, record.primary_role, view.primary_observation, resources)
-            yield from window.confine_switchovers(view, _plan_operations(context))
+            yield from window.confine_switchovers(
+                view, _plan_operations(context, is_restricted=is_restricted)
+            )
 
 
-def _plan_operations(context: Context) -> Decisions:
+def _plan_operations(context: Context, *, is_restricted: bool) -> Decisions:
     for operation in PRIORITIES:
+        if is_restricted and not operation.is_essential:
+            continue
         if not (operation.is_pausable and context.view.record.is_paused):
             yield from operation.plan(context)
 

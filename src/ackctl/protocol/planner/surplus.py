@@ -14,8 +14,6 @@ from ackctl.protocol.view import ClusterView
 class RetentionRank(NamedTuple):
     """The replica with the lowest rank leaves. Each field breaks the ties of the earlier ones."""
 
-    is_on_requested_host: bool
-    """An operator has chosen its host for a successor, and its removal would start that replacement again."""
     has_data: bool
     """A copy costs hours, and an instance without one nothing."""
     is_in_first_recovery: bool
@@ -61,7 +59,6 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
         clone = observation.clone if observation and not replica.has_data else None
         is_ack_eligible = view.is_ack_eligible(replica)
         return RetentionRank(
-            is_on_requested_host=replica.placement.host in requested_hosts,
             has_data=replica.has_data,
             is_in_first_recovery=view.is_in_first_recovery(replica),
             is_cloning=replica.clone_order is not None,
@@ -78,4 +75,6 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             negated_zone_size=-zone_sizes[replica.placement.zone],
         )
 
-    return min(replicas, key=get_rank)
+    # The removal of a successor on a requested host would start that replacement again.
+    candidates = (replica for replica in replicas if replica.placement.host not in requested_hosts)
+    return min(candidates, key=get_rank, default=None)
