@@ -4,7 +4,7 @@ import pytest
 
 from ackctl.protocol import commands, steps
 from ackctl.protocol.observation import InstanceState
-from ackctl.protocol.planner import advance_record, sizing
+from ackctl.protocol.planner import advance_record, replication, sizing
 from tests.support.guard_refusals import NOW, create_ready_cluster, create_state
 from tests.support.planned_cluster import PlannedCluster
 
@@ -39,3 +39,11 @@ def test_ack_count_falls_although_another_operation_fails(defect, monkeypatch):
     monkeypatch.setattr(sizing, "plan_additions", defect)
     progress = advance_record(record, observations, NOW, create_ready_cluster().resources)
     assert (progress.record.ack_count, progress.outcome.reason.code) == (1, "planning_restricted")
+
+
+def test_promotion_is_stored_although_an_essential_operation_fails_after_it(monkeypatch):
+    fences = map(steps.FenceInstance, ("db-2", "db-3", "db-4"))
+    record, observations = create_state([steps.StartFailover("test"), *fences], {"db-1": None})
+    monkeypatch.setattr(replication, "plan_catch_up", raise_error)
+    progress = advance_record(record, observations, NOW, create_ready_cluster().resources)
+    assert progress.record.primary.instance == "db-2"

@@ -1,5 +1,6 @@
 """The order of the planner's operations. The first step is taken, and the first wait is the status."""
 
+import contextlib
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -262,7 +263,9 @@ def _plan_operations(context: Context, *, is_restricted: bool) -> Decisions:
         if is_restricted and not operation.is_essential:
             continue
         if not (operation.is_pausable and context.view.record.is_paused):
-            yield from operation.plan(context)
+            # The first error is reported. A second one must not drop a promotion of the same advance.
+            with contextlib.suppress(Exception) if is_restricted else contextlib.nullcontext():
+                yield from operation.plan(context)
 
 
 def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:
