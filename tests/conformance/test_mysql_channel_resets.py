@@ -1,17 +1,20 @@
 """No reset of the channel and no change of the source discards what only this copy has."""
 
+import contextlib
 import os
 import uuid
 
 import pytest
 
-from ackctl.engines.interface import ApplierMode
+from ackctl.engines.backlog_file import read_backlog
+from ackctl.engines.interface import ApplierMode, EngineError
+from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.lab.faults.engine_hooks import read_relay_header_size
 from ackctl.protocol.instance.activity import ActivityKind
 from tests.conformance.test_mysql_batches import read_worker_report
 from tests.conformance.test_mysql_damaged_relay_log import stop_with_backlog
 from tests.support.batches import start_backlog
-from tests.support.engine_cluster import wait_until
+from tests.support.engine_cluster import get_result, wait_until
 from tests.support.partial_transactions import receive_partial_transaction
 
 pytestmark = pytest.mark.mysql
@@ -82,3 +85,40 @@ async def test_no_batches_start_after_the_applier_has_skipped_transactions(mysql
     await replica.wait_for_status(
         lambda status: "skipped" in (status.activities[ActivityKind.APPLY].error or "")
     )
+
+
+async def test_source_change_that_queues_behind_a_stop_of_the_applier_keeps_the_relay_log(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    async with replica.open_root_session() as reader:
+        await reader.execute("BEGIN; SELECT * FROM app.items FOR SHARE")
+        assert await primary.write_row("first")
+        await wait_until(lambda: reader.execute("TABLE performance_schema.data_lock_waits"))
+        replica.start_task(replica.set_applier_stalled(is_stalled=True))
+        await wait_until(lambda: reader.list_threads("info = 'STOP REPLICA SQL_THREAD'"))
+        change = replica.start_task(replica.engine.store_source_password())
+        await wait_until(lambda: reader.list_threads("info REGEXP '^STOP REPLICA IO_THREAD'"))
+        assert await primary.write_row("second")
+        await primary.engine.stop()
+    await get_result(change)
+    await replica.wait_for_status(lambda status: status.held_set == status.applied_set)
+    assert await replica.read_row("second") == "value"
+
+
+async def test_applier_cannot_be_stopped_between_the_check_and_the_source_change(series_cluster, monkeypatch):
+    primary, replica = await series_cluster.start_members(1, ack_count=None)
+    await start_backlog(primary, replica)
+    assert await primary.write_row("key")
+    status, execute = await replica.wait_until_held(primary), Session.execute
+
+    async def execute_after_stop(session, statement, *parameters):
+        if statement.startswith("CHANGE REPLICATION SOURCE"):
+            with contextlib.suppress(EngineError):
+                await replica.set_applier_stalled(is_stalled=True)
+        return await execute(session, statement, *parameters)
+
+    monkeypatch.setattr(Session, "execute", execute_after_stop)
+    await replica.engine.set_source(replica.address, acking=False)
+    assert (await replica.engine.read_status()).held_set == status.held_set
+    assert read_backlog(replica.context) == status.held_set - status.applied_set
+    await replica.set_applier_stalled(is_stalled=True)

@@ -7,10 +7,12 @@ import contextlib
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME, continue_log
 from ackctl.agent.storage.position_file import read_uptime
 from ackctl.agent.supervision.instance import Instance
+from ackctl.engines.backlog_file import clear_backlog, read_backlog
 from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import list_instance_files, load_layout
 from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole, Role
@@ -33,9 +35,10 @@ SOURCE_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
 
 async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     """Call with each status. Stop the process and raise if it has a loss that no source can repair."""
-    previous = instance.position_file.current.continuity
+    previous, context = instance.position_file.current.continuity, instance.engine.context
+    if (backlog := read_backlog(context)) and previous:
+        previous = replace(previous, logged_set=previous.logged_set | backlog)
     if previous is None or previous.incarnation != status.incarnation:
-        context = instance.engine.context
         token_paths = list_instance_files(context, load_layout(context.runtime_directory), TOKEN_FILE_NAME)
         previous = continue_log(
             previous,
@@ -47,6 +50,8 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
         )
     continuity = update_continuity(previous, status, read_uptime())
     instance.position_file.save(continuity=continuity)
+    if backlog:
+        clear_backlog(context)
     if instance.state_file.current.log_continuity:
         instance.state_file.update(log_continuity=None)
     if lost_set := continuity.discarded_set - previous.discarded_set:

@@ -6,12 +6,13 @@ import re
 import time
 from collections.abc import AsyncIterator
 
+from ackctl.engines.backlog_file import add_backlog
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
-from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
@@ -34,6 +35,10 @@ _IDLE_APPLIER_STATE = "has read all relay log"
 _COORDINATOR_QUERY = (
     "SELECT processlist_id, processing_transaction FROM performance_schema.threads "
     "JOIN performance_schema.replication_applier_status_by_coordinator USING (thread_id)"
+)
+_IS_DDL_RUNNING_QUERY = (
+    "SELECT COUNT(*) FROM performance_schema.metadata_locks "
+    "WHERE object_type = 'BACKUP LOCK' AND lock_type = 'INTENTION_EXCLUSIVE'"
 )
 
 
@@ -109,7 +114,7 @@ async def configure_source(
         not channel
         or (channel["Source_Host"], channel["Source_Port"], channel["Source_SSL_CA_File"]) != source
     ):
-        async with _keep_relay_log(session):
+        async with _keep_relay_log(session, context):
             await session.execute(
                 "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
             )
@@ -120,7 +125,8 @@ async def configure_source(
     is_applier_stable = not channel or _is_applier_working(channel) or not get_unapplied_set(channel)
     # With an applier that is about to fail, the change would delete the relay log.
     if is_applier_stable and await has_stored_password(session):
-        await session.execute("CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = ''")
+        async with _keep_relay_log(session, context):
+            await session.execute("CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = ''")
 
 
 async def try_start_applier(session: Session, context: InstanceContext) -> bool:
@@ -151,11 +157,9 @@ async def store_password(session: Session, context: InstanceContext) -> None:
     if await read_channel(session) is None or await has_stored_password(session):
         return
     password = derive_password(context, get_replica_user(context, context.instance))
-    async with _keep_relay_log(session):
+    async with _keep_relay_log(session, context):
         await session.execute(
-            "STOP REPLICA IO_THREAD; CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s; "
-            "START REPLICA IO_THREAD",
-            password,
+            "CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = %s; START REPLICA IO_THREAD", password
         )
 
 
@@ -214,7 +218,7 @@ async def change_account(session: Session, context: InstanceContext) -> None:
 
     Its earlier TLS and bind options are reset, because the test of the new login does not use them.
     """
-    async with _keep_relay_log(session):
+    async with _keep_relay_log(session, context):
         await session.execute(
             f"CHANGE REPLICATION SOURCE TO {_LOGIN_OPTIONS}, SOURCE_SSL_VERIFY_SERVER_CERT = 0, "
             "SOURCE_SSL_CERT = '', SOURCE_SSL_KEY = '', SOURCE_SSL_CAPATH = '', SOURCE_SSL_CRL = '', "
@@ -230,22 +234,52 @@ def _is_applier_working(channel: Row) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def _keep_relay_log(session: Session) -> AsyncIterator[None]:
-    """Start the applier. CHANGE REPLICATION SOURCE deletes the relay log unless the applier is running.
-
-    A stopped applier could fail again at once, so it sleeps before its first event while this session holds
-    a lock. GET_LOCK itself never waits in an applier.
-    """
+async def _keep_relay_log(session: Session, context: InstanceContext) -> AsyncIterator[None]:
+    """Stop the receiver and start the applier, without which a change of the source deletes the relay log."""
+    # This waits for another session's STOP REPLICA, during which the receiver still acks.
+    await session.execute("STOP REPLICA IO_THREAD")
     channel = await read_channel(session)
-    is_working = channel is not None and _is_applier_working(channel)
-    if is_working or not (unapplied_set := get_unapplied_set(channel)):
-        if not is_working:
-            await session.execute("START REPLICA SQL_THREAD")
+    async with contextlib.AsyncExitStack() as stack:
+        if (unapplied_set := get_unapplied_set(channel)) and channel:
+            if channel["Replica_SQL_Running"] == "Yes" and not _is_applier_working(channel):
+                await session.execute("STOP REPLICA SQL_THREAD")
+            # No lock keeps an applier from failing just before the change.
+            add_backlog(context, unapplied_set)
+            await stack.enter_async_context(_refuse_applier_stops(session))
+            channel = await read_channel(session)
+        if channel is None or not _is_applier_working(channel):
+            if unapplied_set:
+                await stack.enter_async_context(_start_sleeping_applier(session, unapplied_set))
+            else:
+                await session.execute("START REPLICA SQL_THREAD")
         yield
-        return
+
+
+@contextlib.asynccontextmanager
+async def _refuse_applier_stops(session: Session) -> AsyncIterator[None]:
+    """Under the backup lock, STOP REPLICA fails in other sessions. Acks must not wait for DDL."""
+    if not await session.read_value(_IS_DDL_RUNNING_QUERY):
+        lock_timeout = await session.read_value("SELECT @@session.lock_wait_timeout")
+        with contextlib.suppress(StatementError):
+            await session.execute("SET SESSION lock_wait_timeout = 1; LOCK INSTANCE FOR BACKUP")
+        await session.execute("SET SESSION lock_wait_timeout = %s", lock_timeout)
+    try:
+        await session.execute("STOP REPLICA IO_THREAD")
+        yield
+    finally:
+        if session.is_open:
+            await session.execute("UNLOCK INSTANCE")
+
+
+@contextlib.asynccontextmanager
+async def _start_sleeping_applier(session: Session, unapplied_set: GtidSet) -> AsyncIterator[None]:
+    """A stopped applier could fail again at once, so it sleeps before its first event.
+
+    It does so while this session holds a lock. GET_LOCK itself never waits in an applier.
+    """
     lock_name = f"ackctl_applier_{session.thread_id}"
     await session.execute(
-        "STOP REPLICA SQL_THREAD; DO GET_LOCK(%s, 0); SET GLOBAL init_replica = %s",
+        "DO GET_LOCK(%s, 0); SET GLOBAL init_replica = %s",
         lock_name,
         f"DO BENCHMARK(6000, IS_FREE_LOCK('{lock_name}') OR SLEEP(0.01))",
     )
