@@ -52,9 +52,12 @@ async def test_whole_transaction_at_the_end_of_a_file_is_not_partial(mysql_clust
     assert not list(iterate_partial_transactions(paths, replica.context.keyring_path, 4, 100))
 
 
-async def test_promotion_releases_the_locks_of_a_partial_xa_transaction(mysql_cluster):
+@pytest.mark.parametrize("script", [LARGE_WRITE, XA_SCRIPTS[0]], ids=["plain", "xa"])
+@pytest.mark.parametrize("worker_count", [0, 4])
+async def test_promotion_releases_the_locks_of_a_partial_transaction(mysql_cluster, worker_count, script):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
-    await receive_partial_transaction(primary, replica, XA_SCRIPTS[0])
+    await replica.execute_as_root("SET GLOBAL replica_parallel_workers = %s", worker_count)
+    await receive_partial_transaction(primary, replica, script)
     await wait_until(lambda: replica.execute_as_root("SELECT COUNT(*) FROM performance_schema.data_locks"))
     await get_result(replica.promote(None))
     assert not await replica.execute_as_root("SELECT COUNT(*) FROM performance_schema.data_locks")

@@ -32,10 +32,14 @@ _CONVERSION_TIMEOUT = 0.2
 """Seconds for which a stopped receiver waits for the backlog, or else the conversion is left for later."""
 _IDLE_APPLIER_STATE = "has read all relay log"
 """The subject is `Replica` or `Slave`, depending on terminology_use_previous."""
-_COORDINATOR_QUERY = (
-    "SELECT processlist_id, processing_transaction FROM performance_schema.threads "
-    "JOIN performance_schema.replication_applier_status_by_coordinator USING (thread_id)"
-)
+_PARTIAL_TRANSACTION_QUERY = f"""
+    SELECT processlist_id AS id FROM performance_schema.threads JOIN (
+        SELECT thread_id FROM performance_schema.replication_applier_status_by_coordinator
+            WHERE processing_transaction != ''
+        UNION SELECT thread_id FROM {WORKER_TABLE} WHERE worker_id = 0 AND applying_transaction != ''
+    ) AS readers USING (thread_id)
+"""
+"""With replica_parallel_workers = 0 there is no coordinator, and the applier appears as worker 0."""
 _IS_DDL_RUNNING_QUERY = (
     "SELECT COUNT(*) FROM performance_schema.metadata_locks "
     "WHERE object_type = 'BACKUP LOCK' AND lock_type = 'INTENTION_EXCLUSIVE'"
@@ -314,10 +318,9 @@ async def discard_partial_transaction(session: Session) -> None:
         if _IDLE_APPLIER_STATE in (channel["Replica_SQL_Running_State"] or ""):
             break
         await asyncio.sleep(POLL_INTERVAL)
-    for coordinator in await session.execute(_COORDINATOR_QUERY):
-        if coordinator["processing_transaction"]:
-            await session.end_threads([coordinator["processlist_id"]])
-            await reset_channel(session)
+    if threads := await session.execute(_PARTIAL_TRANSACTION_QUERY):
+        await session.end_threads([thread["id"] for thread in threads])
+        await reset_channel(session)
 
 
 async def _needs_conversion(session: Session, channel: Row) -> bool:
