@@ -1,6 +1,7 @@
 """Connections over the Unix socket, each bound to one run of the server."""
 
 import asyncio
+import codecs
 import configparser
 import contextlib
 import math
@@ -31,6 +32,12 @@ _SESSION_SETTINGS = (
     f"completion_type = NO_CHAIN, sql_select_limit = {2**64 - 1}, sql_big_selects = ON"
 )
 """The server's global defaults, which belong to the user, must not change what a statement does."""
+
+_TEXT_CODEC = codecs.CodecInfo(
+    codecs.utf_8_encode, lambda data, _="": codecs.utf_8_decode(data, "replace", True), name="ackctl_utf8"
+)
+"""The server returns clients' statements unconverted, and asyncmy has no option for decoding errors."""
+codecs.register({_TEXT_CODEC.name: _TEXT_CODEC}.get)
 
 
 class StatementError(EngineError):
@@ -98,6 +105,7 @@ class Session:
 
     def __init__(self, connection: asyncmy.Connection) -> None:
         self._connection = connection
+        connection._encoding = _TEXT_CODEC.name  # type: ignore[attr-defined]
         self.thread_id = 0
 
     @property

@@ -8,6 +8,7 @@ import struct
 import uuid
 from pathlib import Path
 
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Row, Session
@@ -19,6 +20,8 @@ SEARCH_CHUNK_SIZE = 1024**2
 CACHE_FILE_NAME = "no-ops"
 """Each proof searches a log file, so repeating all of them would exceed the timeouts of a status read."""
 
+_READ_ATTEMPT_COUNT, _READ_RETRY_DELAY = 5, 0.1
+"""A rotation or a purge briefly removes the index, or a file that it has named."""
 _NO_OP_PATTERN = re.compile(
     r"(?:use `(?:[^`]|``)*+`; )?(?>\s|/\*![0-9]*|/\*.*?\*/|(?:--(?=\s)|#)[^\n]*)*+"
     r"(?:(?:FLUSH|ANALYZE|OPTIMIZE|REPAIR)\b"
@@ -75,8 +78,15 @@ class NoOpReader:
 
 
 async def _is_no_op(session: Session, index_path: Path, keyring_path: Path, gtid: tuple[str, int]) -> bool:
-    events = await read_events_after_gtid(session, index_path, keyring_path, gtid, 1)
-    return any(event["Event_type"] == "Query" and is_no_op_statement(event["Info"]) for event in events)
+    """An unreadable transaction is not proved, and must not fail every status read."""
+    for _ in range(_READ_ATTEMPT_COUNT):
+        with contextlib.suppress(EngineError, OSError, ValueError):
+            events = await read_events_after_gtid(session, index_path, keyring_path, gtid, 1)
+            return any(
+                event["Event_type"] == "Query" and is_no_op_statement(event["Info"]) for event in events
+            )
+        await asyncio.sleep(_READ_RETRY_DELAY)
+    return False
 
 
 async def read_events_after_gtid(
