@@ -45,6 +45,7 @@ async def test_reverted_change_of_semi_sync_counts_as_one_fallback(mysql_cluster
 async def test_filter_that_came_and_went_marks_a_replica_but_no_primary(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
+    await replica.execute_as_root("SET GLOBAL init_replica = ''")
     statement = "STOP REPLICA SQL_THREAD; CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = ({})"
     await replica.execute_as_root(statement.format("app") + "; START REPLICA SQL_THREAD")
     assert await primary.write_row("key")

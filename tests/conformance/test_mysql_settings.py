@@ -228,6 +228,7 @@ async def test_option_of_a_component_passes_the_check_once_that_is_installed(mys
 async def test_replication_filter_is_removed_and_marks_a_copy_that_has_skipped_rows(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)
+    await replica.execute_as_root("SET GLOBAL init_replica = ''")
     for index, (rule, has_write, is_marked) in enumerate(
         [
             ("REPLICATE_IGNORE_TABLE = (app.other)", True, False),

@@ -14,6 +14,7 @@ def test_replica_that_has_filtered_rows_is_rebuilt(start_scenario):
     with start_scenario(replicas=2, ack_floor=1, host_count=4) as scenario:
         filtered = scenario.replicas[0]
         with scenario.inject(faults.Pause(f"agent:{filtered}")):
+            scenario.run_as_root(filtered, "SET GLOBAL init_replica = ''")
             scenario.run_as_root(
                 filtered,
                 "STOP REPLICA SQL_THREAD; CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (app); "

@@ -191,6 +191,7 @@ class MysqlEngine(Engine):
             is_managed = self._imported_server is None or self._imported_server.is_managed
             limiter = ConnectionLimiter(self.context.runtime_directory, connector.server_uuid)
             if is_managed:
+                await filters.set_guard(session, is_enabled=True)
                 await limiter.add_reserve(session)
                 await remote_gate.ensure_fence_account(session, self.context)
             marker_writer = MarkerWriter(connector)
@@ -271,6 +272,7 @@ class MysqlEngine(Engine):
     async def restore_user_settings(self) -> None:
         async with self._connection.control.acquire() as session:
             await self._connection.maintenance.restore_user_settings(session)
+            await filters.set_guard(session, is_enabled=False)
             channel = await replication.read_channel(session)
             if channel and await session.read_value("SELECT @@global.rpl_semi_sync_source_enabled"):
                 await session.execute("STOP REPLICA; RESET REPLICA ALL")

@@ -29,6 +29,16 @@ _REMOVAL_QUERY = """
     WHERE filter_rule = ''
 """
 """A removed rule keeps its row but not its counter, so it may have skipped rows."""
+_GUARD_STATEMENT = (
+    "SET @ackctl_refuses_filters = (SELECT 1 UNION ALL "
+    "SELECT 1 FROM performance_schema.replication_applier_filters WHERE filter_rule != '')"
+)
+"""It fails if a filter exists. Only a stopped applier can get one, and each start runs init_replica."""
+
+
+async def set_guard(session: Session, *, is_enabled: bool) -> None:
+    """Keep the applier from starting with a filter, also while no agent runs."""
+    await session.execute("SET GLOBAL init_replica = %s", _GUARD_STATEMENT if is_enabled else "")
 
 
 def create_removal_tracker(context: InstanceContext) -> ChangeTracker:

@@ -282,6 +282,7 @@ async def _start_sleeping_applier(session: Session, unapplied_set: GtidSet) -> A
     It does so while this session holds a lock. GET_LOCK itself never waits in an applier.
     """
     lock_name = f"ackctl_applier_{session.thread_id}"
+    previous_statement = await session.read_value("SELECT @@global.init_replica") or ""
     await session.execute(
         "DO GET_LOCK(%s, 0); SET GLOBAL init_replica = %s",
         lock_name,
@@ -299,7 +300,9 @@ async def _start_sleeping_applier(session: Session, unapplied_set: GtidSet) -> A
         yield
     finally:
         if session.is_open:
-            await session.execute("DO RELEASE_LOCK(%s); SET GLOBAL init_replica = ''", lock_name)
+            await session.execute(
+                "DO RELEASE_LOCK(%s); SET GLOBAL init_replica = %s", lock_name, previous_statement
+            )
 
 
 async def discard_partial_transaction(session: Session) -> None:
