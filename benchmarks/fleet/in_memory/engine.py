@@ -175,7 +175,7 @@ class InMemoryEngine(Engine):
         status = CloneStatus(copied_bytes=0, total_bytes=0, is_complete=True)
         return status if self._state.is_clone_complete else None
 
-    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:
         raise EngineError(
             f"{self.context.instance}: an in-memory instance has no log to export {gtid_set} from"
         )

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from ackctl.agent.replica.log_continuity import BOOT_ID_PATH
+from ackctl.engines.process_identity import BOOT_ID_PATH
 from ackctl.protocol.messages import CpuShortage
 
 BACKGROUND_NICE = 10

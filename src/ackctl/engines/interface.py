@@ -180,6 +180,14 @@ class Engine(ABC):
     def find_process(self) -> psutil.Process | None:
         return None
 
+    def read_port(self) -> int:
+        """Return the port of the last start, or 0."""
+        return 0
+
+    def may_reuse_uuid(self, last_incarnation: str | None) -> bool:
+        """Call before `connect` for a process that `start` has not started."""
+        return False
+
     def read_start_sample(self) -> ActivitySample | None:
         """Return None unless a process exists and is starting, recovering or shutting down."""
         return None
@@ -462,5 +470,5 @@ class Engine(ABC):
         """Read the log of a crashed process. Return None if it has no tail."""
 
     @abstractmethod
-    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
-        """Write the logged transactions in `gtid_set` to a file and fsync it. The process need not run."""
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:
+        """Write `gtid_set` to a file and fsync it. Return the part that no log has. No process need run."""

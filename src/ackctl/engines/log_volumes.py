@@ -65,11 +65,18 @@ def list_instance_files(context: InstanceContext, layout: LogLayout, name: str) 
     return [directory / f"{name}-{context.instance}" for directory in layout.directories]
 
 
-def _read_stamps(path: Path) -> set[str]:
+def _load_stamps(path: Path) -> set[str]:
     """An update of the access time would wait for the journal of a stalled file system."""
     try:
         with open(path, "rb", opener=lambda name, flags: os.open(name, flags | os.O_NOATIME)) as file:
             return set(file.read().decode(errors="replace").split())
+    except FileNotFoundError:
+        return set()
+
+
+def _read_stamps(path: Path) -> set[str]:
+    try:
+        return _load_stamps(path)
     except OSError:
         return set()
 
@@ -93,14 +100,18 @@ def find_volume_error(context: InstanceContext) -> str | None:
 
 
 def may_be_unmounted(context: InstanceContext) -> bool:
-    """Return whether only files on another volume are absent. They can return intact, and the stamps tell."""
-    data_directory = context.data_directory
-    if data_directory.is_symlink() and not any(data_directory.glob("*")):
+    """Return whether a volume is absent or unreadable. Its files can return intact, and the stamps tell."""
+    data_directory, layout = context.data_directory, load_layout(context.runtime_directory)
+    stamp_paths = list_instance_files(context, layout, DATA_STAMP_NAME)
+    try:
+        is_listed = data_directory.name in os.listdir(data_directory.parent)
+        if is_listed and not os.listdir(data_directory) and data_directory.is_symlink():
+            return True
+        accepted_stamps, *_ = map(_load_stamps, (data_directory / DATA_STAMP_NAME, *stamp_paths))
+    except OSError:
         return True
-    layout = load_layout(context.runtime_directory)
     # An owned directory is on its volume, while that of an imported server can be the mount point.
-    paths = layout.owned_directories or list_instance_files(context, layout, DATA_STAMP_NAME)
-    return bool(_read_stamps(data_directory / DATA_STAMP_NAME)) and not all(map(os.path.exists, paths))
+    return bool(accepted_stamps) and not all(map(os.path.exists, layout.owned_directories or stamp_paths))
 
 
 def write_stamps(context: InstanceContext, layout: LogLayout) -> None:
@@ -108,7 +119,9 @@ def write_stamps(context: InstanceContext, layout: LogLayout) -> None:
     data_path = context.data_directory / DATA_STAMP_NAME
     if log_paths := list_instance_files(context, layout, DATA_STAMP_NAME):
         stamp = secrets.token_hex(8)
-        write_private_file(data_path, " ".join({stamp}.union(*map(_read_stamps, log_paths))), is_durable=True)
+        # A volume that has just failed returns with one of the values that are accepted now.
+        earlier_stamps = (_load_stamps(path) or _load_stamps(data_path) for path in log_paths)
+        write_private_file(data_path, " ".join({stamp}.union(*earlier_stamps)), is_durable=True)
         for path in (*log_paths, data_path):
             write_private_file(path, stamp, is_durable=True)
 

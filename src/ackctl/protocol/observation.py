@@ -121,6 +121,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Earlier runs on the same files in the same boot. `held_set` includes all that they received."""
     has_fingerprint: bool = field(default=False, name="is_sealed")
     """The instance is stopped, and its files are those that its last process left."""
+    is_unknown: bool = False
+    """`wiped` only because the agent has no state of it. Its data and its process may exist elsewhere."""
     client_address: str = ""
     peer_address: str = ""
     held_set: GtidSet = EMPTY_GTID_SET
@@ -169,7 +171,10 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     exposure: Exposure | None = None
     """The most recent one. It outlives the incarnation, and is reported no later than the exit."""
     lost_set: GtidSet = EMPTY_GTID_SET
-    """Transactions that the instance committed with acks as a primary, and that its successor lacks."""
+    """Transactions that the instance committed with acks as a primary, and that its successor lacks.
+
+    It also has the errant transactions that the instance may hold and that no export has.
+    """
 
     # Replica
     is_source_connected: bool = False

@@ -87,12 +87,10 @@ class PlannerFailed(Reason, frozen=True):
 
 
 class CommittedWritesLost(Reason, frozen=True):
-    message_template = (
-        "a failover has lost writes: {instance} had committed at least {lost_set}, which the primary lacks"
-    )
+    message_template = "{instance} had committed at least {lost_set}, which the primary lacks"
     action_template = (
-        "recover them from the export that the event errant_export names, and then permit the deletion of "
-        "the copy with `ackctl replace {cluster} {instance}`"
+        "recover them from the export that the event errant_export names, or else from the copy, and then "
+        "permit the deletion of the copy with `ackctl replace {cluster} {instance}`"
     )
     cluster: str
     instance: str

@@ -58,7 +58,9 @@ def main() -> int:
             process.run_fork_server()
         elif arguments.command == "export":
             gtid_set = GtidSet.parse(sys.stdin.read())
-            export_transactions(arguments.data_directory, gtid_set, arguments.output_path)
+            sys.stdout.write(
+                str(export_transactions(arguments.data_directory, gtid_set, arguments.output_path))
+            )
         elif arguments.command == "find-tail":
             tail = find_log_tail(arguments.data_directory, arguments.origin, arguments.first_number)
             sys.stdout.buffer.write(msgspec.json.encode(tail))

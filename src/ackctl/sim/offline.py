@@ -135,8 +135,12 @@ def are_markers(data_directory: Path, gtid_set: GtidSet) -> bool:
     )
 
 
-def export_transactions(data_directory: Path, gtid_set: GtidSet, output_path: Path) -> None:
-    """Write a header line, then a JSON line for each logged transaction in `gtid_set`, with base64 data."""
+def export_transactions(data_directory: Path, gtid_set: GtidSet, output_path: Path) -> GtidSet:
+    """Write a header line, then a JSON line for each logged transaction in `gtid_set`, with base64 data.
+
+    Return the transactions that the log lacks.
+    """
+    exported_gtids = []
     selected = GtidTracker(gtid_set)
     origins = {origin for origin, _ in gtid_set.entries}
     with output_path.open("wb") as file:
@@ -148,6 +152,8 @@ def export_transactions(data_directory: Path, gtid_set: GtidSet, output_path: Pa
                 if selected.contains_gtid(origin, number):
                     line = {"gtid": f"{origin}:{number}", "key": key, "value": value}
                     file.write(msgspec.json.encode(line) + b"\n")
+                    exported_gtids.append(f"{origin}:{number}")
         file.flush()
         os.fsync(file.fileno())
     files.sync_directory(output_path.parent)
+    return gtid_set - GtidSet.parse(",".join(exported_gtids))

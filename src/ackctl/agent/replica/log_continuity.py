@@ -4,11 +4,11 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
+from ackctl.engines.process_identity import BOOT_ID_PATH
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.continuity import LogContinuity, find_predecessors
 
 TOKEN_FILE_NAME = ".ackctl-continuity"
-BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 def _read_token_identity(token_path: Path) -> str:

@@ -1,15 +1,17 @@
 """Frees disk space at a limited rate, because freeing a large file at once delays every fsync on the disk."""
 
 import asyncio
+import errno
 import shutil
 import time
 import uuid
+from collections.abc import Collection
 from pathlib import Path
 from typing import BinaryIO
 
 import structlog
 
-from ackctl.agent.storage.files import iterate_entries, measure_directory, shrink_entry
+from ackctl.agent.storage.files import are_paths_nested, iterate_entries, measure_directory, shrink_entry
 from ackctl.transport.files import sync_directory
 
 DELETION_RATE = 512 * 1024**2
@@ -27,16 +29,22 @@ class DeletionPacer:
         self._has_trash = asyncio.Event()
         self._lock = asyncio.Lock()
 
-    async def delete_directory(self, directory: Path) -> None:
+    async def delete_directory(self, directory: Path, protected_paths: Collection[Path] = ()) -> None:
         """Return when the path is free. The files may remain in the trash directory, also over a restart."""
         if directory.is_symlink():
             # The data directory of an imported server can be a mount point that its owner uses again.
-            await self.delete_contents(directory)
+            await self.delete_contents(directory, protected_paths)
             await asyncio.to_thread(sync_directory, directory)
             directory.unlink()
         else:
-            self._trash_directory.mkdir(exist_ok=True)
-            directory.rename(self._trash_directory / uuid.uuid4().hex)
+            try:
+                self._trash_directory.mkdir(exist_ok=True)
+                directory.rename(self._trash_directory / uuid.uuid4().hex)
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                await self.delete_contents(directory)
+                directory.rmdir()
             self._has_trash.set()
         await asyncio.to_thread(sync_directory, directory.parent)
 
@@ -71,8 +79,13 @@ class DeletionPacer:
                 self.pending_size -= size
         await asyncio.to_thread(shutil.rmtree, directory)
 
-    async def delete_contents(self, directory: Path) -> None:
+    async def delete_contents(self, directory: Path, protected_paths: Collection[Path] = ()) -> None:
+        """Keep those of the resolved `protected_paths` that are in `directory`, and their parents."""
+        directory = directory.resolve()
+        kept_paths = [path for path in protected_paths if path.is_relative_to(directory)]
         for entry in await asyncio.to_thread(list, iterate_entries(directory)):
+            if any(are_paths_nested(Path(entry.path), path) for path in kept_paths):
+                continue
             is_deleted = False
             while not is_deleted:
                 _, is_deleted = await self._shrink_entry(entry.path)

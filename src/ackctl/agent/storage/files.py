@@ -7,6 +7,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 
+def are_paths_nested(first: Path, second: Path) -> bool:
+    return first.is_relative_to(second) or second.is_relative_to(first)
+
+
 def iterate_entries(directory: Path | str) -> Iterator[os.DirEntry[str]]:
     """Yield everything below `directory`, each directory after its contents. Follow no link below it."""
     with contextlib.suppress(FileNotFoundError), os.scandir(directory) as entries:

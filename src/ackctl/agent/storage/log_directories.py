@@ -39,6 +39,7 @@ class LogDirectories:
                 if not self._has_failed:
                     self._instance.log.warning("stamp_not_renewed", error=str(error))
                 self._has_failed = True
+                self._instance.distrust_unsynced_writes()
             else:
                 self._has_failed = False
 
@@ -49,7 +50,9 @@ class LogDirectories:
             layout = log_volumes.load_layout(context.runtime_directory)
             for directory in layout.owned_directories:
                 if directory.is_dir() and not directory.is_symlink():
-                    await instance.host.deletion_pacer.delete_contents(directory)
+                    await instance.host.deletion_pacer.delete_contents(
+                        directory, instance.host.list_protected_paths(instance)
+                    )
                     await asyncio.to_thread(directory.rmdir)
                 else:
                     instance.log.warning("log_directory_not_deleted", path=str(directory))

@@ -8,7 +8,7 @@ from pathlib import Path
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.supervision.roles import close_gate
-from ackctl.engines.interface import LogTail, ProcessState
+from ackctl.engines.interface import EngineError, LogTail, ProcessState
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import (
     CutTail,
@@ -152,7 +152,8 @@ async def export_tail(instance: Instance, order: CutTail, tail: LogTail) -> None
     # After a partial cut, another export would overwrite the complete one.
     if not tail.gtid_set <= state_file.current.exported_set:
         output_path = state_file.directory / f"unacknowledged-transactions-{order.incarnation}"
-        await instance.engine.export_transactions(tail.gtid_set, output_path)
+        if missing_set := await instance.engine.export_transactions(tail.gtid_set, output_path):
+            raise EngineError(f"the export to {output_path} lacks {missing_set}")
         instance.add_notice(
             "tail_cut", f"rolls back {tail.gtid_set}, which show no commit and are exported to {output_path}"
         )

@@ -1,6 +1,8 @@
 """What the agent remembers about one instance across its own restarts."""
 
 import asyncio
+import contextlib
+import os
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +11,7 @@ from msgspec import Struct, field
 
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.storage.fingerprint import DirectoryFingerprint
-from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Version
+from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningPhase, ProvisioningState
 from ackctl.protocol.log.continuity import LogContinuity
@@ -22,6 +24,11 @@ from ackctl.transport.settings import SettingsError
 
 STATE_FORMAT_VERSION = 4
 STATE_FILE_NAME = "state.json"
+RESERVE_FILE_NAME = "state.reserve"
+
+
+class DamagedStateError(SettingsError):
+    pass
 
 
 class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -35,6 +42,8 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     clone_timing: CloneTiming | None = None
     incarnation: str | None = None
     """None from the start of a process until its first answer."""
+    process_identity: str | None = None
+    """The last process that an agent has started or checked. A UUID can return with a restored disk."""
     log_continuity: LogContinuity | None = None
     """From ackctl 0.3. It moves to the `PositionFile`."""
     fingerprint: DirectoryFingerprint | None = field(default=None, name="seal")
@@ -93,7 +102,7 @@ class StateFile:
                 )
             return cls(path.parent, msgspec.convert(document, StoredState), is_durable=True)
         except (OSError, KeyError, msgspec.DecodeError) as error:
-            raise SettingsError(f"{path}: cannot read the instance's state: {error}") from error
+            raise DamagedStateError(f"{path}: cannot read the instance's state: {error}") from error
 
     def update(self, **changes: Any) -> None:
         self.current = msgspec.structs.replace(self.current, **changes)
@@ -118,4 +127,22 @@ class StateFile:
         if self.durable is None:
             self.directory.mkdir(mode=0o700, exist_ok=True)
             sync_directory(self.directory.parent)
-        write_private_file(self.directory / STATE_FILE_NAME, content, is_durable=True)
+        path, reserve_path = self.directory / STATE_FILE_NAME, self.directory / RESERVE_FILE_NAME
+        if self.current.configuration.lifecycle is Lifecycle.DELETED and reserve_path.exists():
+            with reserve_path.open("r+b") as file:
+                file.write(content)
+                file.truncate()
+                file.flush()
+                os.fsync(file.fileno())
+            reserve_path.replace(path)
+            sync_directory(self.directory)
+        else:
+            write_private_file(path, content, is_durable=True)
+
+    async def reserve_space(self) -> None:
+        """Allocate the blocks in which a later deletion is stored, so that it can free a full disk."""
+        path, size = self.directory / RESERVE_FILE_NAME, 4 * len(msgspec.json.encode(self.current))
+        if not path.exists():
+            async with self._lock:
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(write_private_file, path, bytes(size), is_durable=True)

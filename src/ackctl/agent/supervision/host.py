@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import aiohttp
+import structlog
 
 from ackctl.agent.cpu_priority import CpuMonitor
 from ackctl.agent.primary.leases import LeaseExchange
@@ -20,7 +21,7 @@ from ackctl.agent.settings import AgentSettings
 from ackctl.agent.storage import tombstones
 from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.host_monitor import HostDiskMonitor
-from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile, StoredState
+from ackctl.agent.storage.state_file import STATE_FILE_NAME, DamagedStateError, StateFile, StoredState
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.supervision.ports import find_free_port
 from ackctl.agent.supervision.program_version import MysqldVersion
@@ -28,7 +29,7 @@ from ackctl.agent.supervision.provisioning import maintain_bases
 from ackctl.agent.supervision.supervisor import Supervisor
 from ackctl.agent.transfer.donor import CloneSources
 from ackctl.agent.transfer.start_pacer import pace_first_start
-from ackctl.engines.interface import Engine, InstanceContext
+from ackctl.engines.interface import Engine, EngineError, InstanceContext
 from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.messages import StoreSummary, Watch
@@ -83,10 +84,15 @@ class Host:
         self._tasks: set[asyncio.Task[None]] = set()
         self._instance_tasks: dict[str, list[asyncio.Task[None]]] = {}
         self.clone_sources: dict[str, CloneSources] = {}
-        self.instances: dict[str, Instance] = {
-            path.parent.name: Instance(StateFile.load(path), self._services)
-            for path in self._directory.glob(f"*/{STATE_FILE_NAME}")
-        }
+        self.instances: dict[str, Instance] = {}
+        self._state_errors: dict[str, str] = {}
+        """The agent neither reports nor changes these instances, so they count as unreachable."""
+        for path in self._directory.glob(f"*/{STATE_FILE_NAME}"):
+            try:
+                self.instances[path.parent.name] = Instance(StateFile.load(path), self._services)
+            except (DamagedStateError, EngineError) as error:
+                self._state_errors[path.parent.name] = str(error)
+                structlog.get_logger().error("instance_ignored", instance=path.parent.name, error=str(error))
         self._previous_port = max(self._get_assigned_ports(), default=0)
 
     async def start_supervisors(self) -> None:
@@ -112,6 +118,8 @@ class Host:
         for result in await asyncio.gather(*stops, return_exceptions=True):
             if result is not None:
                 raise result
+        if self._state_errors:
+            raise SettingsError("; ".join(self._state_errors.values()))
 
     async def close(self) -> None:
         """Leave every process running."""
@@ -127,7 +135,12 @@ class Host:
     def get_instance_directory(self, name: str) -> Path:
         if not INSTANCE_NAME_PATTERN.fullmatch(name):
             raise InvalidMessageError(f"instance={name!r} does not match {INSTANCE_NAME_PATTERN.pattern}")
+        if error := self._state_errors.get(name):
+            raise InvalidMessageError(error)
         return self._directory / name
+
+    def list_protected_paths(self) -> list[Path]:
+        return self._services.list_protected_paths()
 
     def add_instance(self, state_file: StateFile) -> Instance:
         instance = Instance(state_file, self._services)
@@ -139,7 +152,9 @@ class Host:
         name = configuration.instance
         instance = self.instances.get(name)
         if instance is None:
-            if tombstones.is_delayed_creation(self.instances.values(), configuration):
+            if name in self._state_errors or tombstones.is_delayed_creation(
+                self.instances.values(), configuration
+            ):
                 return
             self.add_instance(
                 StateFile(self.get_instance_directory(name), StoredState(configuration=configuration))
@@ -272,7 +287,8 @@ async def _close_gate_and_stop(instance: Instance) -> None:
     """An engine that does not answer is stopped with its gate open, which `Engine.stop` makes safe too."""
     try:
         if instance.has_process():
-            instance.verify_unsynced_writes()
+            if not instance.has_unknown_process():
+                instance.verify_unsynced_writes()
             async with asyncio.timeout(SHUTDOWN_GATE_TIMEOUT):
                 await instance.engine.connect()
                 await instance.engine.set_gate(is_open=False)
@@ -284,7 +300,7 @@ async def _close_gate_and_stop(instance: Instance) -> None:
     finally:
         await instance.stop_process()
     marker_path = instance.engine.context.unsynced_marker_path
-    if marker_path.exists() and not instance.may_have_lost_writes():
+    if marker_path.exists() and instance.has_data_files() and not instance.may_have_lost_writes():
         # The logs can be on other file systems than the data.
         await asyncio.to_thread(os.sync)
         marker_path.unlink()

@@ -119,7 +119,7 @@ class IncarnationMonitor:
             while (
                 instance.configuration.is_supervised
                 and not instance.needs_stop()
-                and instance.engine.has_data_files()
+                and instance.has_data_files()
             ):
                 try:
                     self._unresponsive_timer.start()

@@ -31,6 +31,8 @@ from ackctl.agent.transfer.compression_sampler import CompressionSampler
 from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.transfer.relay_process import stop_relays
 from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
+from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.process_identity import read_process_identity
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance import provisioning
@@ -77,6 +79,23 @@ class HostServices:
     probe_controllers: Callable[[str], bool]
     """Ping the controllers that drive a cluster, and return whether one of them answers in time."""
 
+    def list_protected_paths(self, excluded: "Instance | None" = None) -> list[Path]:
+        """Return the resolved paths of the agent's own files, and of each instance but `excluded`."""
+        settings, tls = self.settings, self.settings.security.tls
+        paths: list[str | Path | None] = [
+            settings.state_directory,
+            settings.keyring_directory,
+            settings.security.token_file,
+            *((tls.ca_file, tls.certificate_file, tls.key_file) if tls else ()),
+        ]
+        for instance in self.list_instances():
+            # A released server can be adopted again.
+            if instance is not excluded and not instance.state_file.current.is_handed_over:
+                context = instance.engine.context
+                paths += [context.data_directory, context.keyring_path.parent]
+                paths += load_layout(context.runtime_directory).directories
+        return [Path(path).resolve() for path in paths if path]
+
 
 class Instance:
     def __init__(self, state_file: StateFile, host: HostServices) -> None:
@@ -86,6 +105,10 @@ class Instance:
         self.cluster, self.name = configuration.cluster, configuration.instance
         self.log = structlog.get_logger().bind(cluster=self.cluster, instance=self.name)
         self.engine = host.create_engine(create_instance_context(self.state_file, self.host.settings))
+        if state_file.durable is None and not state_file.current.port and (port := self.engine.read_port()):
+            # The state file was lost, and the process may still be running.
+            state_file.update(port=port)
+            self.engine = host.create_engine(create_instance_context(state_file, host.settings))
         self.watches = WatchList()
         self.admissions = AdmissionList()
         self.ack_waits = AckWaitHistory()
@@ -102,12 +125,14 @@ class Instance:
         self.routed_at = -math.inf
         """When the instance last passed a health check, as a primary or as a replica."""
         self._verified_marker: tuple[int, int] | None = None
+        self._distrusted_marker: tuple[int, int] | None = None
         self.clone_defect: str | None = None
         """What the completed clone lacks. A new agent finds it again, because no process has answered."""
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""
         self.lease_expires_at = -math.inf
         self.last_held_set = EMPTY_GTID_SET
+        self.last_running_observation: Observation | None = None
         self.position_file = PositionFile(
             state_file.directory, LogPosition(state_file.current.log_continuity)
         )
@@ -181,12 +206,31 @@ class Instance:
         return None
 
     def verify_unsynced_writes(self) -> None:
-        """Call while the process runs. The kernel then holds its writes for as long as this agent runs."""
-        self._verified_marker = self._read_marker_identity()
+        """Call while a known process runs. The kernel holds its writes until the host or a volume fails."""
+        if (marker := self._read_marker_identity()) not in (None, self._distrusted_marker):
+            self._verified_marker = marker
+
+    def distrust_unsynced_writes(self) -> None:
+        """Call after an error of a volume, at which the kernel may have dropped them."""
+        if self._verified_marker:
+            self._distrusted_marker, self._verified_marker = self._verified_marker, None
 
     def may_have_lost_writes(self) -> bool:
-        """For an instance without a process. Its logs could then disagree with its data, undetectably."""
-        return self._read_marker_identity() not in (None, self._verified_marker)
+        """Call after the known process has exited. The logs could disagree with the data, undetectably."""
+        marker = self._read_marker_identity()
+        return marker is not None and (
+            marker != self._verified_marker or self.engine.read_storage_error() is not None
+        )
+
+    def has_unknown_process(self) -> bool:
+        """Return whether something else, such as its former service, has started the running process."""
+        known_identity = self.state_file.current.process_identity
+        identity = read_process_identity(self.engine.find_process())
+        return known_identity is not None and identity not in (None, known_identity)
+
+    def record_process(self) -> None:
+        if (identity := read_process_identity(self.engine.find_process())) or self.has_process():
+            self.state_file.update(process_identity=identity)
 
     def is_restart_ordered(self) -> bool:
         incarnation = self.state_file.current.incarnation
@@ -202,6 +246,11 @@ class Instance:
             self.clone_defect = await self.engine.find_clone_defect()
             if self.clone_defect:
                 raise EngineError(self.clone_defect)
+
+    def has_data_files(self) -> bool:
+        if not (has_files := self.engine.has_data_files()):
+            self.distrust_unsynced_writes()
+        return has_files
 
     def has_process(self) -> bool:
         return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)
@@ -243,7 +292,9 @@ class Instance:
         context = self.engine.context
         for directory in (context.data_directory, context.runtime_directory, context.keyring_path.parent):
             if directory.exists():
-                await self.host.deletion_pacer.delete_directory(directory)
+                await self.host.deletion_pacer.delete_directory(
+                    directory, self.host.list_protected_paths(self)
+                )
         await self.log_directories.delete_directories()
 
     def detect_unordered_shutdown(self) -> None:
@@ -304,6 +355,8 @@ class Instance:
             self.start_tracker.annotate_observation(self.observation, self.engine, time.monotonic())
         )
         self._advance_clone_timer(self.observation)
+        if state is InstanceState.RUNNING:
+            self.last_running_observation = self.observation
         self.is_observed.set()
         previous, age = self._pushed_observation, time.monotonic() - self._pushed_at
         if self.observation != previous and (

@@ -64,7 +64,9 @@ async def provision_instance(instance: Instance) -> None:
             await _discard_partial_copy(instance, ProvisioningEvent.ORDER_WITHDRAWN)
         # A controller knows an incarnation only of an instance that has had data.
         is_wiped = instance.configuration.incarnation is not None
-        instance.publish_observation(InstanceState.WIPED if is_wiped else InstanceState.PROVISIONING)
+        instance.publish_observation(
+            InstanceState.WIPED if is_wiped else InstanceState.PROVISIONING, is_unknown=is_wiped
+        )
         await instance.wait_for_wakeup(None)
     elif state.phase is ProvisioningPhase.FAILED and state.attempt == order.attempt:
         await instance.stop_process()

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from ackctl.agent.storage.errant_export import export_errant_transactions
 from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
 from ackctl.agent.storage.log_tail import cut_tail, examine_tail, is_recovery_deferred
 from ackctl.agent.supervision.incarnation import IncarnationMonitor
@@ -76,22 +77,17 @@ class Supervisor:
             await observe_released_instance(instance)
         elif not configuration.is_supervised:
             await self._retire_instance(configuration)
-            await instance.wait_for_wakeup(
-                FINGERPRINT_CHECK_INTERVAL if instance.state_file.current.fingerprint else None
-            )
+            state = instance.state_file.current
+            timeout = FINGERPRINT_CHECK_INTERVAL if state.fingerprint else None
+            if not (configuration.is_final or configuration.errant_set <= state.exported_set):
+                timeout = MISSING_DATA_POLL_INTERVAL
+            await instance.wait_for_wakeup(timeout)
         elif instance.state_file.current.fingerprint:
             await self._clear_fingerprint()
         elif not instance.state_file.current.provisioning.has_had_data:
             await provision_instance(instance)
-        elif not instance.engine.has_data_files():
-            instance.position_file.interrupt_continuity()
-            await instance.stop_process()
-            context = instance.engine.context
-            error = find_volume_error(context) or f"data_directory={context.data_directory} has no data"
-            # `WIPED` discards the copy for good, and after a power loss every host can mount a volume late.
-            state = InstanceState.DOWN if may_be_unmounted(context) else InstanceState.WIPED
-            instance.publish_observation(state, error=error)
-            await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
+        elif not instance.has_data_files():
+            await self._report_missing_data()
         elif instance.clone_defect:
             await instance.stop_process()
             instance.publish_observation(InstanceState.WIPED, error=instance.clone_defect)
@@ -101,6 +97,8 @@ class Supervisor:
         elif instance.engine.has_stop_request():
             instance.add_notice("stop_requested", "restarting the process, which got SIGTERM or SHUTDOWN")
             await self._end_restarted_process()
+        elif instance.has_unknown_process():
+            await self._check_unknown_process()
         elif instance.has_process():
             await self._monitor_process()
         elif instance.may_have_lost_writes():
@@ -109,6 +107,34 @@ class Supervisor:
             await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
         else:
             await self._start_process()
+
+    async def _report_missing_data(self) -> None:
+        """`WIPED` discards the copy for good, and a volume can fail or return at any time."""
+        instance, context = self._instance, self._instance.engine.context
+        instance.position_file.interrupt_continuity()
+        await instance.stop_process()
+        was_unmounted = may_be_unmounted(context)
+        if instance.engine.has_data_files():
+            return
+        error = find_volume_error(context) or f"data_directory={context.data_directory} has no data"
+        state = InstanceState.DOWN if was_unmounted or may_be_unmounted(context) else InstanceState.WIPED
+        instance.publish_observation(state, error=error)
+        await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
+
+    async def _check_unknown_process(self) -> None:
+        """Rules 3 and 14 for a start that the agent has not prepared."""
+        instance, state = self._instance, self._instance.state_file.current
+        if state.guarantee:
+            instance.record_exposure("the process was restarted without the agent")
+        # Its recovery has committed the tail.
+        instance.state_file.update(semi_sync_period=None)
+        if instance.may_have_lost_writes():
+            await instance.stop_process()
+        elif instance.engine.may_reuse_uuid(state.incarnation or instance.configuration.incarnation):
+            instance.add_notice("restart", "restarting a process that may have the UUID of an earlier run")
+            await instance.stop_process()
+        else:
+            instance.record_process()
 
     async def _start_process(self) -> None:
         instance = self._instance
@@ -153,6 +179,7 @@ class Supervisor:
 
     async def _monitor_process(self) -> None:
         instance, started_at = self._instance, time.monotonic()
+        instance.record_process()
         tasks = [
             asyncio.create_task(IncarnationMonitor(instance).run()),
             asyncio.create_task(instance.engine.wait_for_exit()),
@@ -172,7 +199,7 @@ class Supervisor:
         if not instance.has_process():
             if instance.state_file.current.incarnation is None:
                 instance.start_tracker.record_startup_exit(instance.engine.read_last_error())
-            if instance.engine.has_data_files():
+            if instance.has_data_files():
                 instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
                 await instance.log_directories.renew_stamps()
 
@@ -189,7 +216,7 @@ class Supervisor:
         await instance.stop_process()
         if configuration.lifecycle is Lifecycle.STOPPED and instance.engine.has_data_files():
             await examine_tail(instance)
-        await self._export_errant_transactions(configuration)
+        await export_errant_transactions(instance, configuration)
         log_directories = load_layout(instance.engine.context.runtime_directory).owned_directories
         if (
             can_fingerprint
@@ -213,6 +240,8 @@ class Supervisor:
                 instance.state_file.current.configuration, cluster_secret="", account_secrets=UNSET
             )
             await instance.state_file.save(configuration=tombstone, port=0, fingerprint=None)
+        else:
+            await instance.state_file.reserve_space()
         fingerprint, violation = (
             instance.state_file.current.fingerprint,
             await self._find_fingerprint_mismatch(),
@@ -281,7 +310,9 @@ class Supervisor:
     async def _clear_fingerprint(self) -> None:
         """Rule 10a: no process starts on retained files that have changed."""
         instance = self._instance
-        if violation := await self._find_fingerprint_mismatch():
+        if may_be_unmounted(instance.engine.context) and not instance.has_data_files():
+            await self._report_missing_data()
+        elif violation := await self._find_fingerprint_mismatch():
             await instance.stop_process()
             instance.publish_observation(InstanceState.WIPED, error=violation)
             await instance.wait_for_wakeup(None)
@@ -289,14 +320,3 @@ class Supervisor:
             instance.advance_provisioning(ProvisioningEvent.COPY_REUSED)
             await instance.state_file.save(fingerprint=None)
             self._restart_backoff.reset()
-
-    async def _export_errant_transactions(self, configuration: Configuration) -> None:
-        instance, errant_set = self._instance, configuration.errant_set
-        state_file = instance.state_file
-        if errant_set <= state_file.current.exported_set or not instance.engine.has_data_files():
-            return
-        epoch, number = configuration.version
-        output_path = state_file.directory / f"errant-transactions-{epoch}-{number}"
-        await instance.engine.export_transactions(errant_set, output_path)
-        instance.add_notice("errant_export", f"exported errant transactions {errant_set} to {output_path}")
-        await state_file.save(exported_set=errant_set)

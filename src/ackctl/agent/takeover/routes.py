@@ -68,7 +68,12 @@ class ImportRoutes:
                 continue
             if instance.engine.context.data_directory.resolve() == Path(facts.variables["datadir"]).resolve():
                 raise EngineError(f"the server is already the instance {name}")
-        return facts
+        problems = (
+            f"datadir={facts.variables['datadir']} contains {path}, which ackctl uses; move that elsewhere"
+            for path in self._host.list_protected_paths()
+            if path.is_relative_to(Path(facts.variables["datadir"]).resolve())
+        )
+        return msgspec.structs.replace(facts, host_problems=(*facts.host_problems, *problems))
 
     async def _run_step(self, request: StepRequest) -> None:
         from ackctl.agent.takeover.steps import ServerTakeover

@@ -50,7 +50,7 @@ from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
 from ackctl.engines.mysql.replica.readers import ReaderDrain
 from ackctl.engines.mysql.server import initialization, log_directories, password_rotation, standalone
-from ackctl.engines.mysql.server.imported import load_imported_server, remove_server_uuid
+from ackctl.engines.mysql.server.imported import find_server_process, load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.server.maintenance import Maintenance
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.read_only import remove_statement_channel
@@ -136,6 +136,12 @@ class MysqlEngine(Engine):
 
     def _find_pid(self) -> int | None:
         return process.pid if (process := self.find_process()) else None
+
+    def read_port(self) -> int:
+        return self._process.read_port()
+
+    def may_reuse_uuid(self, last_incarnation: str | None) -> bool:
+        return self._process.may_reuse_uuid(last_incarnation)
 
     def read_start_sample(self) -> ActivitySample | None:
         return self._process.read_start_sample()
@@ -563,18 +569,17 @@ class MysqlEngine(Engine):
         return self.context.data_directory / files.get_log_paths(self.context)[option_name]
 
     async def find_log_tail(self, order: CutTail) -> LogTail | None:
-        log_paths = await asyncio.to_thread(export.list_log_files, self._get_log_base("log_bin"))
-        if not log_paths:
-            return None
-        return await asyncio.to_thread(
-            log_tail.find_log_tail, log_paths[-1], self.context.keyring_path, order
-        )
+        if process := await asyncio.to_thread(find_server_process, self.context.data_directory):
+            raise EngineError(f"mysqld with pid={process.pid} still uses the log")
+        if log_path := await asyncio.to_thread(export.find_last_log_file, self._get_log_base("log_bin")):
+            return await asyncio.to_thread(log_tail.find_log_tail, log_path, self.context.keyring_path, order)
+        return None
 
-    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:
         program = export.find_mysqlbinlog(self._process.find_program())
         binary_log_base, relay_log_base = map(self._get_log_base, ("log_bin", "relay_log"))
         try:
-            await asyncio.to_thread(
+            return await asyncio.to_thread(
                 export.export_transactions,
                 program,
                 binary_log_base,

@@ -101,6 +101,11 @@ class SimEngine(Engine):
         except OSError as error:
             raise EngineError(f"{context.instance}: cannot write the option file: {error}") from error
 
+    def read_port(self) -> int:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return int(msgspec.json.decode((self._runtime_directory / OPTIONS_FILE).read_bytes())["port"])
+        return 0
+
     def read_last_error(self) -> str:
         with (
             contextlib.suppress(OSError, IndexError),
@@ -342,8 +347,9 @@ class SimEngine(Engine):
         tail: LogTail | None = msgspec.json.decode(output, type=LogTail | None)
         return tail
 
-    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
-        await self._run_command("export", str(output_path), input_text=str(gtid_set))
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:
+        output = await self._run_command("export", str(output_path), input_text=str(gtid_set))
+        return GtidSet.parse(output.decode())
 
     async def _run_command(self, command: str, *arguments: str, input_text: str = "") -> bytes:
         process = await asyncio.create_subprocess_exec(

@@ -96,7 +96,8 @@ def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources
         error = observation.error or (None if has_pages else instance.clone_error)
     # A replacement on another host would copy those pages again.
     has_partial_copy = has_pages or instance.partial_copy is not None
-    is_urgent = not view.has_ack_quorum() and view.get_live_observation(instance) is None
+    live_observation = view.get_live_observation(instance)
+    is_urgent = not view.has_ack_quorum() and (live_observation is None or live_observation.is_log_failed)
     # A new copy that cannot start keeps its clone order, so its donor serves no other recipient.
     has_start_failed = view.get_health(instance).state is HealthState.START_FAILED
     is_urgent |= (instance.has_data or has_start_failed) and _have_all_appliers_failed(view)

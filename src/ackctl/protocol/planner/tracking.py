@@ -32,7 +32,8 @@ def plan_tracking(view: ClusterView) -> Decisions:
             yield from _plan_reports(view, instance, observation)
     yield from plan_exposure(view)
     for instance in view.instances:
-        if observation := view.get_current_observation(instance):
+        observation = view.get_current_observation(instance)
+        if observation and not (observation.is_unknown and _may_be_needed(view, instance)):
             yield from _plan_incarnation(instance, observation)
         is_healthy = view.is_healthy(instance)
         if is_healthy != (instance.unhealthy_since is None):
@@ -41,6 +42,13 @@ def plan_tracking(view: ClusterView) -> Decisions:
             yield Timer(instance.unhealthy_since + TIMEOUTS.failure_grace_period)
     if view.primary and view.primary_observation and view.record.primary_role and not view.record.failover:
         yield from plan_history_checks(view, view.primary, view.primary_observation)
+
+
+def _may_be_needed(view: ClusterView, instance: InstanceRecord) -> bool:
+    """Return whether a failover could need the copy, if its volume is only mounted late."""
+    return view.get_evidence(view.primary) is None or bool(
+        view.record.failover or instance.name in view.record.durability.instance_names
+    )
 
 
 def plan_notices(instance: InstanceRecord, observation: Observation) -> Decisions:

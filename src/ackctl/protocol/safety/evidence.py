@@ -87,7 +87,9 @@ class ClusterEvidence:
         if self.primary is None or self.get_fenced_evidence(self.primary):
             return False
         observation = self.get_current_observation(self.primary)
-        return observation is None or observation.state not in (InstanceState.DOWN, InstanceState.WIPED)
+        if observation is None or observation.is_unknown:
+            return True
+        return observation.state not in (InstanceState.DOWN, InstanceState.WIPED)
 
     def may_primary_shut_down_unobserved(self) -> bool:
         """Return whether a signal may have released the primary's waiting commits, with no report of it."""

@@ -15,7 +15,4 @@ class RecordLostCommits(Step, frozen=True):
         return record_updates.update_instance(record, self.instance, lost_set=lost_set)
 
     def describe(self) -> str:
-        return (
-            f"{self.instance} had committed {self.lost_set} with acks, and its successor lacks them; "
-            f"more than ack_count copies have failed, and this one is kept"
-        )
+        return f"{self.instance} had committed {self.lost_set}, which the primary lacks, so the copy is kept"

@@ -28,7 +28,23 @@ def find_mysqlbinlog(mysqld_path: str) -> str:
 
 
 def list_log_files(base_path: Path) -> list[Path]:
-    return sorted(base_path.parent.glob(f"{base_path.name}.[0-9]*"), key=lambda path: int(path.suffix[1:]))
+    paths = base_path.parent.glob(f"{base_path.name}.[0-9]*")
+    return sorted(
+        (path for path in paths if path.stem == base_path.name and path.suffix[1:].isdecimal()),
+        key=lambda path: int(path.suffix[1:]),
+    )
+
+
+def find_last_log_file(base_path: Path) -> Path | None:
+    """An imported server can have its index elsewhere."""
+    paths, index_path = list_log_files(base_path), base_path.with_name(f"{base_path.name}.index")
+    if (
+        paths
+        and index_path.exists()
+        and not index_path.read_bytes().endswith(os.fsencode(f"{paths[-1].name}\n"))
+    ):
+        raise EngineError(f"{paths[-1]} is not the last file in {index_path}")
+    return paths[-1] if paths else None
 
 
 def _feed_logs(log_paths: list[Path], keyring_path: Path, pipe: IO[bytes]) -> str:
@@ -78,8 +94,8 @@ def export_transactions(
     keyring_path: Path,
     gtid_set: GtidSet,
     output_path: Path,
-) -> None:
-    """Search the binary logs from the newest to the oldest, and then the relay logs."""
+) -> GtidSet:
+    """Search the binary logs from the newest to the oldest, and then the relay logs. Return what none has."""
     # A transaction can span relay log files, so those are decoded together.
     batches = [[path] for path in reversed(list_log_files(binary_log_base))]
     relay_log_paths = list_log_files(relay_log_base)
@@ -103,3 +119,4 @@ def export_transactions(
             written_set, error = _decode_logs(program, batch, keyring_path, found_set, write_output)
             if written_set != found_set:
                 raise EngineError(f"mysqlbinlog could not export {found_set - written_set}: {error.strip()}")
+    return missing_set

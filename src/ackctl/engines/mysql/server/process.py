@@ -28,6 +28,7 @@ from ackctl.engines.mysql.redaction import redact_applier_error
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
 from ackctl.engines.process_exit import has_process_exited
+from ackctl.engines.process_identity import read_start_time
 from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.protocol.instance.activity import ActivitySample
 
@@ -79,6 +80,7 @@ class ServerProcess:
         self._login_refusal: str | None = None
         self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
+        self._has_searched_processes = False
 
     def find_program(self) -> str:
         if self._imported_server and shutil.which(self._imported_server.program):
@@ -229,8 +231,30 @@ class ServerProcess:
                     self._process = candidate
             if (process := self._process) and not has_process_exited(process):
                 return process
-        self._process = find_server_process(self._context.data_directory) if self._imported_server else None
+        # The PID file can be missing. Later, only the service of an imported server starts other processes.
+        needs_search = self._imported_server or (
+            not self._has_searched_processes and (self._directory / OPTION_FILE_NAME).exists()
+        )
+        self._has_searched_processes = True
+        self._process = find_server_process(self._context.data_directory) if needs_search else None
         return self._process
+
+    def read_port(self) -> int:
+        with contextlib.suppress(OSError):
+            if match := re.search(
+                rb'(?m)^port="([0-9]+)"$', (self._directory / OPTION_FILE_NAME).read_bytes()
+            ):
+                return int(match[1])
+        return 0
+
+    def may_reuse_uuid(self, last_incarnation: str | None) -> bool:
+        """A server generates a UUID only if it finds no auto.cnf, which it then writes."""
+        path = self._context.data_directory / "auto.cnf"
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if process := self.find_process():
+                is_last_uuid = last_incarnation is not None and last_incarnation.encode() in path.read_bytes()
+                return is_last_uuid or path.stat().st_mtime <= read_start_time(process)
+        return False
 
     def _read_shutdown_flag(self) -> bool:
         with contextlib.suppress(FileNotFoundError), self._error_log_path.open("rb") as error_log:

@@ -139,7 +139,14 @@ class ImportPlan:
         for host in self._replica_hosts:
             facts = self._facts[host]
             yield from checks.check_replica(host, facts, self._primary)
-            if others := self._list_hosts_with_same_id(host):
+            server_id = facts.variables["server_id"]
+            if spec.ack_count > 1 and self.servers[host].local_options["server_id"] != server_id:
+                message = (
+                    f"server_id={server_id} is a duplicate or reserved, and during a change the primary "
+                    "could count its ack twice; give it a unique ID below 2^31 while no client writes"
+                )
+                yield Finding("blocker", "duplicate_server_id", host, message)
+            elif others := self._list_hosts_with_same_id(host):
                 message = (
                     f"server_id={facts.variables['server_id']} is also that of {', '.join(others)}: "
                     "the primary counts their acks as one"

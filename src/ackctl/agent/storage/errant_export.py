@@ -1,0 +1,36 @@
+"""Exports the errant transactions of a stopped copy, and reports those that only its data has."""
+
+from ackctl.agent.supervision.instance import Instance
+from ackctl.engines.log_volumes import find_volume_error, may_be_unmounted
+from ackctl.protocol.configuration import Configuration
+from ackctl.protocol.gtid import GtidSet
+
+
+async def export_errant_transactions(instance: Instance, configuration: Configuration) -> None:
+    errant_set, state_file, context = configuration.errant_set, instance.state_file, instance.engine.context
+    if not (pending_set := errant_set - state_file.current.exported_set):
+        return
+    if instance.engine.has_data_files():
+        epoch, number = configuration.version
+        output_path = state_file.directory / f"errant-transactions-{epoch}-{number}"
+        missing_set = await instance.engine.export_transactions(errant_set, output_path)
+        if found_set := errant_set - missing_set:
+            instance.add_notice("errant_export", f"exported errant transactions {found_set} to {output_path}")
+        _report_unexported_set(instance, missing_set & pending_set, "they were cloned, batched or purged")
+        state_file.update(exported_set=state_file.current.exported_set | errant_set)
+    elif may_be_unmounted(context) or any(context.data_directory.glob("[!.]*")):
+        cause = find_volume_error(context) or f"data_directory={context.data_directory} is unreadable"
+        _report_unexported_set(instance, pending_set, cause)
+    await state_file.flush()
+
+
+def _report_unexported_set(instance: Instance, gtid_set: GtidSet, cause: str) -> None:
+    """Under rule 15, only an operator permits the deletion of a copy with a `lost_set`."""
+    if observation := instance.last_running_observation:
+        # A restart can have dropped transactions that were only received.
+        gtid_set &= observation.held_set
+    if not gtid_set <= (lost_set := instance.state_file.current.lost_set):
+        instance.add_notice(
+            "errant_export_incomplete", f"cannot export errant transactions {gtid_set}: {cause}"
+        )
+        instance.state_file.update(lost_set=lost_set | gtid_set)
