@@ -215,6 +215,10 @@ class Engine(ABC):
         """Return which data a completed clone lacks. Call before it applies a transaction."""
         return None
 
+    async def add_purged_set(self, gtid_set: GtidSet) -> None:
+        """Record that the data includes these transactions, which no log of this instance has."""
+        raise EngineError(f"{type(self).__name__} cannot add {gtid_set} to its applied set")
+
     async def abort_donor_sessions(self) -> None:
         """End what earlier clones of this instance have left on it."""
         return

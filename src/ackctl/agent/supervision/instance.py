@@ -26,6 +26,7 @@ from ackctl.agent.supervision.reported_texts import append_notice, mask_control_
 from ackctl.agent.supervision.start_tracker import StartTracker
 from ackctl.agent.timing import RATE_WINDOW, wait_for_event
 from ackctl.agent.transfer.bases import BasisStore
+from ackctl.agent.transfer.clone_gaps import close_clone_gaps
 from ackctl.agent.transfer.clone_timer import CloneTimer
 from ackctl.agent.transfer.compression_sampler import CompressionSampler
 from ackctl.agent.transfer.latency import AckWaitHistory
@@ -243,7 +244,7 @@ class Instance:
         """Call before the first status. Later, an applied statement could hide an empty table."""
         state = self.state_file.current.provisioning
         if state.phase is provisioning.ProvisioningPhase.RECOVERING and state.attempt:
-            self.clone_defect = await self.engine.find_clone_defect()
+            self.clone_defect = await self.engine.find_clone_defect() or await close_clone_gaps(self)
             if self.clone_defect:
                 raise EngineError(self.clone_defect)
 

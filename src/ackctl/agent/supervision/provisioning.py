@@ -10,6 +10,7 @@ from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.timing import align_poll_interval, get_wait_poll_interval
 from ackctl.agent.transfer.clone_timer import CloneTimer, CopyMeter
+from ackctl.agent.transfer.donor_keys import match_donor_keyring
 from ackctl.agent.transfer.recipient import ChainMembership
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays, stop_relays
@@ -142,6 +143,7 @@ async def _discard_partial_copy(instance: Instance, cause: Event) -> None:
 async def _initialize_data(instance: Instance, attempt: int, *, is_first_copy: bool) -> None:
     await _discard_partial_copy(instance, AttemptOrdered(attempt))
     await instance.prepare_engine()
+    await match_donor_keyring(instance)
     await instance.engine.initialize(is_first_copy=is_first_copy)
 
 

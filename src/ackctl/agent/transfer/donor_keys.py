@@ -7,7 +7,9 @@ import aiohttp
 from aiohttp import web
 
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.encryption import cloned_keys
+from ackctl.engines.mysql.encryption.keyring import request_keyring
 from ackctl.protocol.configuration import CloneOrder
 from ackctl.transport.client import get_base_url
 
@@ -29,21 +31,35 @@ async def serve_master_keys(instances: Mapping[str, Instance], request: web.Requ
     return web.Response(body=keys, content_type="application/json")
 
 
-async def fetch_donor_keys(instance: Instance) -> None:
-    """Call before each start, which may also succeed without the keys."""
-    host, context, order = instance.host, instance.engine.context, instance.configuration.provisioning
-    if not (isinstance(order, CloneOrder) and cloned_keys.needs_donor_keys(context)):
-        return
+async def _read_donor_keys(instance: Instance, order: CloneOrder) -> bytes:
+    host = instance.host
     url = get_base_url(host.settings.translate_address(order.donor.agent_address), host.settings.security.tls)
     url += MASTER_KEYS_PATH.format(instance=order.donor.instance)
+    async with (
+        asyncio.timeout(OPERATION_TIMEOUT),
+        host.http_session.post(url, data=instance.configuration.cluster_id, raise_for_status=True) as reply,
+    ):
+        return await reply.read()
+
+
+async def match_donor_keyring(instance: Instance) -> None:
+    """Call before an initialization. Undo tablespaces stay encrypted after encryption is turned off."""
+    context, order = instance.engine.context, instance.configuration.provisioning
+    if not (isinstance(order, CloneOrder) and isinstance(context.settings, MysqlSettings)):
+        return
     try:
-        async with (
-            asyncio.timeout(OPERATION_TIMEOUT),
-            host.http_session.post(
-                url, data=instance.configuration.cluster_id, raise_for_status=True
-            ) as reply,
-        ):
-            keys = await reply.read()
-        await asyncio.to_thread(cloned_keys.add_master_keys, context, keys)
+        if not context.settings.encryption and await _read_donor_keys(instance, order) != b"[]":
+            request_keyring(context)
+    except (aiohttp.ClientError, *OPERATION_ERRORS) as error:
+        instance.log.warning("donor_keys_unavailable", error=describe_error(error))
+
+
+async def fetch_donor_keys(instance: Instance) -> None:
+    """Call before each start, which may also succeed without the keys."""
+    context, order = instance.engine.context, instance.configuration.provisioning
+    if not (isinstance(order, CloneOrder) and cloned_keys.needs_donor_keys(context)):
+        return
+    try:
+        await asyncio.to_thread(cloned_keys.add_master_keys, context, await _read_donor_keys(instance, order))
     except (aiohttp.ClientError, *OPERATION_ERRORS) as error:
         instance.log.warning("donor_keys_unavailable", error=describe_error(error))

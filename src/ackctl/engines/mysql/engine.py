@@ -31,7 +31,7 @@ from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.runner import BatchRunner, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
-from ackctl.engines.mysql.cloning import clone, donor
+from ackctl.engines.mysql.cloning import clone, deadlock, donor
 from ackctl.engines.mysql.configuration import files, option_check
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import (
@@ -123,8 +123,9 @@ class MysqlEngine(Engine):
             cloned_keys.mark_first_recovery(self.context)
             files.renew_server_uuid(self.context)
             is_empty_recipient = initialization.write_start_options(self.context)
+            arguments = await self._process.prepare_recovery_run()
             # An empty recipient has no clients, and shuts itself down after its clone.
-            self._process.spawn(is_guarded=not is_empty_recipient)
+            self._process.spawn(*arguments, is_guarded=not (is_empty_recipient or arguments))
         except OSError as error:
             raise EngineError(f"cannot start mysqld: {error}") from error
 
@@ -553,9 +554,13 @@ class MysqlEngine(Engine):
     async def find_clone_defect(self) -> str | None:
         return await self._connection.maintenance.omitted_data.find_clone_defect()
 
+    async def add_purged_set(self, gtid_set: GtidSet) -> None:
+        async with self._connection.control.acquire() as session:
+            await session.execute("SET GLOBAL gtid_purged = %s; FLUSH LOCAL ENGINE LOGS", f"+{gtid_set}")
+
     async def abort_donor_sessions(self) -> None:
         async with self._connection.control.acquire() as session:
-            await donor.abort_clones(session)
+            await deadlock.abort_clones(session)
 
     async def set_clone_rate(self, rate_limit: int) -> None:
         async with self._connection.control.acquire() as session:

@@ -26,12 +26,18 @@ _PROGRESS_QUERIES = f"""
         FROM performance_schema.status_by_thread JOIN performance_schema.threads USING (thread_id)
         WHERE variable_name = 'Bytes_sent' AND processlist_user = '{CLONE_USER}';
     SELECT thread_os_id AS os_id, processlist_id AS id,
-            processlist_state LIKE 'Waiting for preceding transaction%' AS is_queued
+            processlist_state LIKE 'Waiting for preceding transaction%' AS is_queued,
+            UPPER(processlist_info) LIKE '%TABLESPACE%ENCRYPTION%' AS is_encrypting
         FROM performance_schema.threads
         WHERE name LIKE 'thread/innodb/ddl%' OR name LIKE 'thread/innodb/parallel_read%' OR thread_id IN (
             SELECT thread_id FROM {WORKER_TABLE}
             WHERE applying_transaction != '')
 """
+
+
+async def abort_clones(session: Session) -> None:
+    """Otherwise a session awaits its recipient's return, and meanwhile archives redo and blocks DDL."""
+    await session.kill_threads(await session.list_threads("user = %s", CLONE_USER))
 
 
 class _Progress(NamedTuple):
@@ -70,7 +76,11 @@ class DeadlockBreaker:
             self._stall = progress, time.monotonic()
         elif time.monotonic() - self._stall[1] >= STALL_TIMEOUT:
             self._stall = None
-            await session.kill_threads(queued_ids)
+            # The applier's stop would interrupt that statement too, which corrupts its tablespace.
+            if any(thread["is_encrypting"] for thread in threads):
+                await abort_clones(session)
+            else:
+                await session.kill_threads(queued_ids)
 
 
 def _read_thread_work(os_thread_id: int) -> tuple[int, int]:

@@ -80,11 +80,6 @@ async def ensure_relay_privilege(session: Session) -> None:
             await writer.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
 
 
-async def abort_clones(session: Session) -> None:
-    """Otherwise a session awaits its recipient's return, and meanwhile archives redo and blocks DDL."""
-    await session.kill_threads(await session.list_threads("user = %s", CLONE_USER))
-
-
 class DonorMonitor:
     """Has its own session and task, so that no status read waits for a scan of the data dictionary."""
 

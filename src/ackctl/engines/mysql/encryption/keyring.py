@@ -22,6 +22,7 @@ from ackctl.engines.mysql.encryption.installation import FILE_COMPONENT
 from ackctl.transport.files import sync_directory, write_private_file
 
 LINK_DIRECTORY_NAME = "installation"
+_REQUEST_MARKER_NAME = "needs-keyring"
 
 _FLAGS = struct.Struct("l")
 _GET_FLAGS_REQUEST, _SET_FLAGS_REQUEST = 0x80086601, 0x40086602
@@ -75,6 +76,11 @@ def _make_writes_synchronous(directory: Path) -> None:
         fcntl.ioctl(descriptor, _SET_FLAGS_REQUEST, _FLAGS.pack(flags | _SYNCHRONOUS_FLAGS))
 
 
+def request_keyring(context: InstanceContext) -> None:
+    """Make the initialization create a keyring, whatever the options."""
+    (context.runtime_directory / _REQUEST_MARKER_NAME).touch()
+
+
 def prepare_keyring(context: InstanceContext, program: str, options: Mapping[str, str]) -> None:
     """Call before each start. A keyring of another kind, such as a key server's, stays in use."""
     data_directory = context.data_directory
@@ -82,9 +88,8 @@ def prepare_keyring(context: InstanceContext, program: str, options: Mapping[str
         raise EngineError(conflict)
     installed_names = installation.list_keyrings(program, options, data_directory)
     has_own_keyring = os.path.lexists(context.keyring_path.parent)
-    if not has_own_keyring and (
-        installed_names - {FILE_COMPONENT} or not (installed_names or needs_keyring(options))
-    ):
+    is_needed = needs_keyring(options) or (context.runtime_directory / _REQUEST_MARKER_NAME).exists()
+    if not has_own_keyring and (installed_names - {FILE_COMPONENT} or not (installed_names or is_needed)):
         return
     paths = installation.inspect_installation(program, options)
     installed_path = installation.find_keyring_path(paths, data_directory) if installed_names else None

@@ -27,6 +27,7 @@ from ackctl.engines.mysql.encryption.keyring import get_linked_program, prepare_
 from ackctl.engines.mysql.redaction import redact_applier_error
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
+from ackctl.engines.mysql.server.upgrade import prepare_recovery_run
 from ackctl.engines.process_exit import has_process_exited
 from ackctl.engines.process_identity import read_start_time
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -46,6 +47,7 @@ _ABORT_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-010119\]")
 _STORAGE_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[ERROR\] \[MY-\d+\] \[InnoDB\] (.*)")
 _DATA_ERROR_PATTERN = re.compile(_LINE_PREFIX + rb"\[\w+\] \[MY-0(?:12226|12351)\] \[InnoDB\] (.*)")
 """A tablespace's master key or file may be missing. The rollback of a RENAME TABLE logs the first too."""
+_SHUTDOWN_END_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010910\]")
 _READY_PATTERN = re.compile(_LINE_PREFIX + rb"\[System\] \[MY-010931\]")
 _PATTERN_LITERALS = (b"[System] [MY-0", b"[MY-010119]", b"] [InnoDB] ")
 """Each match contains one. A stuck ack receiver logs 60 MB/s, which is twice what the patterns can scan."""
@@ -72,7 +74,7 @@ class ServerProcess:
             imported_server.error_log_offset if imported_server and has_original_log else 0
         )
         self.guard = ShutdownGuard(self._directory)
-        self._has_logged_shutdown = False
+        self._has_logged_shutdown = self._has_completed_shutdown = self._has_aborted = False
         self._is_ready = False
         self._storage_error: str | None = None
         self._data_error: str | None = None
@@ -102,7 +104,7 @@ class ServerProcess:
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0
         self.guard.remove_files()
-        self._has_logged_shutdown = self._is_ready = False
+        self._has_logged_shutdown = self._has_completed_shutdown = self._has_aborted = self._is_ready = False
         self._storage_error = self._data_error = self._login_refusal = None
         # mysqld refuses to start if the PID in a stale lock file has been reused.
         Path(f"{(self._directory / SOCKET_NAME).resolve()}.lock").unlink(missing_ok=True)
@@ -127,6 +129,12 @@ class ServerProcess:
         if self._read_shutdown_flag():
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
+
+    async def prepare_recovery_run(self) -> list[str]:
+        was_shut_down = self._read_shutdown_flag() and self._has_completed_shutdown and not self._has_aborted
+        return await asyncio.to_thread(
+            prepare_recovery_run, self._context, self.find_program(), was_shut_down=was_shut_down
+        )
 
     def has_stop_request(self) -> bool:
         # A failed start signals itself too, and the scan of the log permits that shutdown.
@@ -272,7 +280,9 @@ class ServerProcess:
 
     def _scan_messages(self, text: bytes) -> None:
         self._has_logged_shutdown |= _SHUTDOWN_PATTERN.search(text) is not None
+        self._has_completed_shutdown |= _SHUTDOWN_END_PATTERN.search(text) is not None
         if _ABORT_PATTERN.search(text):
+            self._has_aborted = True
             self.guard.permit_shutdown()
         self._data_error_count += len(_DATA_ERROR_PATTERN.findall(text))
         if not self._is_ready and (match := _DATA_ERROR_PATTERN.search(_READY_PATTERN.split(text)[0])):

@@ -1,0 +1,19 @@
+# A clone ran an old `DROP TABLE IF EXISTS` again
+
+**Found by** an independent test of the core (a model).
+
+**Symptom.** A migration ran while a clone ended. The new replica lacked whole tables, with the primary's GTID set.
+
+**Cause.** A statement that changes nothing in InnoDB has no redo record. Its GTID reaches a clone only through one flush, and the redo copy ends later. The clone had the
+later `CREATE TABLE` but not the GTID of the `DROP`, and auto-positioning fetched it.
+
+**Fix.** Before the first status, the agent looks for gaps that the checkpoint lacks. A clone has a prefix of its donor's commits, and a primary numbers its transactions in that
+order. A gap in the primary's GTIDs that the donor has applied is therefore added to `gtid_purged`. With a gap of another origin, or a donor that does not answer in 5 s, the
+clone is discarded. Always discarding was rejected: with frequent `CREATE TABLE IF NOT EXISTS` no clone would ever finish.
+
+The last GTID of another origin leaves no gap, and is not found. A loss then needs that statement, and a conflicting one of the next origin, within the clone's last milliseconds.
+Only a scan of the donor's log would show it.
+
+**Cost.** Rarely, a second clone.
+
+**Tests.** `tests/agent/test_clone_gaps.py`. The original reproduction closed a gap and lost none of 2,075 tables in four clones.

@@ -1,0 +1,72 @@
+"""Completes the GTID set of a finished clone.
+
+A statement that changes nothing in InnoDB has no redo record, so the clone can lack its GTID although it has
+later ones. Replication would then run an old DROP TABLE IF EXISTS after the table's creation.
+"""
+
+import asyncio
+import contextlib
+from typing import TYPE_CHECKING
+
+import aiohttp
+import msgspec
+
+from ackctl.protocol.configuration import CloneOrder
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import Observation
+from ackctl.transport.client import get_base_url
+
+if TYPE_CHECKING:
+    from ackctl.agent.supervision.instance import Instance
+
+DONOR_TIMEOUT = 5.0
+DONOR_POLL_INTERVAL = 0.1
+
+
+def _find_gaps(gtid_set: GtidSet) -> GtidSet:
+    return (
+        GtidSet.from_intervals((origin, 1, last) for origin, _, last in gtid_set.iterate_intervals())
+        - gtid_set
+    )
+
+
+async def close_clone_gaps(instance: "Instance") -> str | None:
+    """Call before the clone first gets a source. Return why it must be discarded, or None."""
+    applied_set, manifest = (await instance.engine.read_status()).applied_set, instance.configuration.manifest
+    # An imported history can have gaps of its own.
+    gap_set = _find_gaps(applied_set) - _find_gaps(manifest.checkpoint if manifest else EMPTY_GTID_SET)
+    if not gap_set:
+        return None
+    if (donor_set := await _read_donor_set(instance, applied_set)) is None:
+        return f"the clone lacks {gap_set} before transactions that it has, and its donor does not answer"
+    gap_set &= donor_set
+    # Only the numbers that a primary assigns show the order of commits, of which a clone has a prefix.
+    unordered_set = gap_set.exclude_uuid(manifest.primary[1]) if manifest and manifest.primary else gap_set
+    if unordered_set:
+        return f"the clone lacks {unordered_set}, which may precede transactions that it has"
+    if gap_set:
+        await instance.engine.add_purged_set(gap_set)
+        instance.add_notice("clone_gaps_closed", f"the clone includes {gap_set}, but lacked their GTIDs")
+    return None
+
+
+async def _read_donor_set(instance: "Instance", cloned_set: GtidSet) -> GtidSet | None:
+    """Return the donor's applied set, from a moment after the end of the clone."""
+    host, order = instance.host, instance.configuration.provisioning
+    if not isinstance(order, CloneOrder):
+        return None
+    url = get_base_url(host.settings.translate_address(order.donor.agent_address), host.settings.security.tls)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(DONOR_TIMEOUT):
+            while True:
+                with contextlib.suppress(aiohttp.ClientError):
+                    async with host.http_session.get(f"{url}/v1/instances", raise_for_status=True) as reply:
+                        observations = msgspec.json.decode(await reply.read(), type=list[Observation])
+                    for observation in observations:
+                        if (
+                            observation.instance == order.donor.instance
+                            and cloned_set <= observation.applied_set
+                        ):
+                            return observation.applied_set
+                await asyncio.sleep(DONOR_POLL_INTERVAL)
+    return None

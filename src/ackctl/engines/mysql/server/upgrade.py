@@ -1,0 +1,37 @@
+"""Recovers crashed files before a new release upgrades them.
+
+MySQL upgrades its system tables before it resolves prepared transactions. Those of an applier lock such a
+table, so the upgrade would time out at every start, after it has made the files unusable for the old release.
+"""
+
+import contextlib
+import json
+import subprocess
+
+from ackctl.engines.interface import InstanceContext
+from ackctl.transport.files import write_private_file
+
+_SCRIPT_NAME = "recovery.sql"
+"""It exists until a run has ended cleanly, because the first one already records the new release."""
+
+
+def _is_new_release(context: InstanceContext, program: str) -> bool:
+    with contextlib.suppress(FileNotFoundError, ValueError, LookupError):
+        history = json.loads((context.data_directory / "mysql_upgrade_history").read_bytes())
+        output = subprocess.run(
+            [program, "--no-defaults", "--version"], capture_output=True, text=True
+        ).stdout
+        return f" Ver {history['upgrade_history'][-1]['version'].partition('-')[0]} " not in output.replace(
+            "-", " "
+        )
+    return False
+
+
+def prepare_recovery_run(context: InstanceContext, program: str, *, was_shut_down: bool) -> list[str]:
+    """Return the arguments of a run that only recovers and exits, or none if the start needs no such run."""
+    path = context.runtime_directory.absolute() / _SCRIPT_NAME
+    if was_shut_down or not (path.exists() or _is_new_release(context, program)):
+        path.unlink(missing_ok=True)
+        return []
+    write_private_file(path, "SET GLOBAL innodb_fast_shutdown = 1;\nSHUTDOWN;\n", is_durable=True)
+    return ["--upgrade=MINIMAL", f"--init-file={path}"]
