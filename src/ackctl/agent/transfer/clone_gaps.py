@@ -24,10 +24,7 @@ DONOR_POLL_INTERVAL = 0.1
 
 
 def _find_gaps(gtid_set: GtidSet) -> GtidSet:
-    return (
-        GtidSet.from_intervals((origin, 1, last) for origin, _, last in gtid_set.iterate_intervals())
-        - gtid_set
-    )
+    return GtidSet.from_intervals(gtid_set.iterate_gaps())
 
 
 async def close_clone_gaps(instance: "Instance") -> str | None:
