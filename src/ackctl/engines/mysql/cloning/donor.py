@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
+from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker, abort_clones
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
