@@ -180,6 +180,14 @@ class Engine(ABC):
     def find_process(self) -> psutil.Process | None:
         return None
 
+    def read_port(self) -> int:
+        """Return the port of the last start, or 0."""
+        return 0
+
+    def may_reuse_uuid(self, last_incarnation: str | None) -> bool:
+        """Call before `connect` for a process that `start` has not started."""
+        return False
+
     def read_start_sample(self) -> ActivitySample | None:
         """Return None unless a process exists and is starting, recovering or shutting down."""
         return None
@@ -206,6 +214,10 @@ class Engine(ABC):
     async def find_clone_defect(self) -> str | None:
         """Return which data a completed clone lacks. Call before it applies a transaction."""
         return None
+
+    async def add_purged_set(self, gtid_set: GtidSet) -> None:
+        """Record that the data includes these transactions, which no log of this instance has."""
+        raise EngineError(f"{type(self).__name__} cannot add {gtid_set} to its applied set")
 
     async def abort_donor_sessions(self) -> None:
         """End what earlier clones of this instance have left on it."""
@@ -462,5 +474,5 @@ class Engine(ABC):
         """Read the log of a crashed process. Return None if it has no tail."""
 
     @abstractmethod
-    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
-        """Write the logged transactions in `gtid_set` to a file and fsync it. The process need not run."""
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:
+        """Write `gtid_set` to a file and fsync it. Return the part that no log has. No process need run."""

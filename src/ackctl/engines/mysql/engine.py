@@ -31,7 +31,7 @@ from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.runner import BatchRunner, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
-from ackctl.engines.mysql.cloning import clone, donor
+from ackctl.engines.mysql.cloning import clone, deadlock, donor
 from ackctl.engines.mysql.configuration import files, option_check
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import (
@@ -50,7 +50,7 @@ from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
 from ackctl.engines.mysql.replica.readers import ReaderDrain
 from ackctl.engines.mysql.server import initialization, log_directories, password_rotation, standalone
-from ackctl.engines.mysql.server.imported import load_imported_server, remove_server_uuid
+from ackctl.engines.mysql.server.imported import find_server_process, load_imported_server, remove_server_uuid
 from ackctl.engines.mysql.server.maintenance import Maintenance
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.read_only import remove_statement_channel
@@ -123,8 +123,9 @@ class MysqlEngine(Engine):
             cloned_keys.mark_first_recovery(self.context)
             files.renew_server_uuid(self.context)
             is_empty_recipient = initialization.write_start_options(self.context)
+            arguments = await self._process.prepare_recovery_run()
             # An empty recipient has no clients, and shuts itself down after its clone.
-            self._process.spawn(is_guarded=not is_empty_recipient)
+            self._process.spawn(*arguments, is_guarded=not (is_empty_recipient or arguments))
         except OSError as error:
             raise EngineError(f"cannot start mysqld: {error}") from error
 
@@ -136,6 +137,12 @@ class MysqlEngine(Engine):
 
     def _find_pid(self) -> int | None:
         return process.pid if (process := self.find_process()) else None
+
+    def read_port(self) -> int:
+        return self._process.read_port()
+
+    def may_reuse_uuid(self, last_incarnation: str | None) -> bool:
+        return self._process.may_reuse_uuid(last_incarnation)
 
     def read_start_sample(self) -> ActivitySample | None:
         return self._process.read_start_sample()
@@ -549,9 +556,13 @@ class MysqlEngine(Engine):
     async def find_clone_defect(self) -> str | None:
         return await self._connection.maintenance.omitted_data.find_clone_defect()
 
+    async def add_purged_set(self, gtid_set: GtidSet) -> None:
+        async with self._connection.control.acquire() as session:
+            await session.execute("SET GLOBAL gtid_purged = %s; FLUSH LOCAL ENGINE LOGS", f"+{gtid_set}")
+
     async def abort_donor_sessions(self) -> None:
         async with self._connection.control.acquire() as session:
-            await donor.abort_clones(session)
+            await deadlock.abort_clones(session)
 
     async def set_clone_rate(self, rate_limit: int) -> None:
         async with self._connection.control.acquire() as session:
@@ -565,18 +576,17 @@ class MysqlEngine(Engine):
         return self.context.data_directory / files.get_log_paths(self.context)[option_name]
 
     async def find_log_tail(self, order: CutTail) -> LogTail | None:
-        log_paths = await asyncio.to_thread(export.list_log_files, self._get_log_base("log_bin"))
-        if not log_paths:
-            return None
-        return await asyncio.to_thread(
-            log_tail.find_log_tail, log_paths[-1], self.context.keyring_path, order
-        )
+        if process := await asyncio.to_thread(find_server_process, self.context.data_directory):
+            raise EngineError(f"mysqld with pid={process.pid} still uses the log")
+        if log_path := await asyncio.to_thread(export.find_last_log_file, self._get_log_base("log_bin")):
+            return await asyncio.to_thread(log_tail.find_log_tail, log_path, self.context.keyring_path, order)
+        return None
 
-    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> None:
+    async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:
         program = export.find_mysqlbinlog(self._process.find_program())
         binary_log_base, relay_log_base = map(self._get_log_base, ("log_bin", "relay_log"))
         try:
-            await asyncio.to_thread(
+            return await asyncio.to_thread(
                 export.export_transactions,
                 program,
                 binary_log_base,

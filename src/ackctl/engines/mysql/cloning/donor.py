@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker
+from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker, abort_clones
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
@@ -78,11 +78,6 @@ async def ensure_relay_privilege(session: Session) -> None:
     if not await session.read_value(query, CLONE_USER) and not await list_backup_lock_holders(session):
         async with open_local_writer(session) as writer:
             await writer.execute(f"GRANT BACKUP_ADMIN ON *.* TO {CLONE_USER}@localhost")
-
-
-async def abort_clones(session: Session) -> None:
-    """Otherwise a session awaits its recipient's return, and meanwhile archives redo and blocks DDL."""
-    await session.kill_threads(await session.list_threads("user = %s", CLONE_USER))
 
 
 class DonorMonitor:
