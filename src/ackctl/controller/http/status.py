@@ -20,7 +20,7 @@ from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
 from ackctl.controller.monitoring.progress import estimate_remaining_seconds
 from ackctl.controller.monitoring.reports import is_held
-from ackctl.controller.monitoring.writes import count_working_ackers, get_write_state
+from ackctl.controller.monitoring.writes import count_working_ackers, get_confirmed_ack_count, get_write_state
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import Lifecycle, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
@@ -98,7 +98,7 @@ def create_cluster_status(
         completed_generation=record.completed_generation,
         spec=record.spec,
         primary=record.primary.instance if record.primary else None,
-        ack_count=record.ack_count,
+        ack_count=get_confirmed_ack_count(view),
         connected_acker_count=primary.connected_acker_count if primary else 0,
         is_gate_open=primary.is_gate_open if primary and primary.state not in _UNSUPERVISED_STATES else None,
         working_acker_count=count_working_ackers(view),

@@ -24,6 +24,16 @@ def get_write_state(view: ClusterView) -> WriteState:
     return "unavailable" if is_observed or record.failover else "unknown"
 
 
+def get_confirmed_ack_count(view: ClusterView) -> int:
+    """Return the acks that a commit needs. An ordered raise may not have reached the primary."""
+    record = view.record
+    if view.get_evidence(view.primary):
+        return record.ack_count
+    # A recovery claims min_ack_count=1 for earlier commits, but has read K from the agents.
+    is_recovered = record.durability.passed_barrier.epoch < record.version.epoch
+    return record.ack_count if is_recovered else record.durability.min_ack_count
+
+
 def count_working_ackers(view: ClusterView) -> int | None:
     """Unlike the planner, allow no grace period. The primary's own count includes suspended replicas."""
     if (primary := view.get_live_observation(view.primary)) is None:
