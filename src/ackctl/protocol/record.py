@@ -289,11 +289,15 @@ class HistorySummary(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     primary: str | None
     hosts: tuple[str, ...]
     transaction_count: int
+    is_count_known: bool = False
+    """False if the primary or another member reports no current set. The count is then a lower bound."""
 
     def describe(self) -> str:
+        count = self.transaction_count
+        unknown_text = f"unknown, at least {count}" if count else "unknown"
         return (
             f"{self.history_id} (primary={self.primary}, hosts={' '.join(self.hosts)}, "
-            f"transactions={self.transaction_count})"
+            f"transactions={count if self.is_count_known else unknown_text})"
         )
 
 
@@ -315,6 +319,8 @@ class Recovering(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     needs_fleet_file: bool = False
     """No `apply` has named the cluster since a restore, so the store may lack hosts."""
     conflicting_histories: tuple[HistorySummary, ...] = ()
+    needs_confirmation: bool = False
+    """The backup had the cluster as a creation that no operator had confirmed."""
 
 
 class Importing(Struct, frozen=True, tag=True, forbid_unknown_fields=True):

@@ -16,6 +16,8 @@ ABSENT: Final = 0
 
 MAX_TRANSACTION_OPERATIONS: Final = 128
 """The limit on a transaction's comparisons, and on its writes: etcd's default --max-txn-ops."""
+MAX_BATCH_BYTES: Final = 512 * 1024
+"""The size up to which writes share a transaction: a third of etcd's default --max-request-bytes."""
 
 
 class StoreError(Exception):
@@ -132,10 +134,23 @@ async def write_batches(
     batch_size: int = MAX_TRANSACTION_OPERATIONS,
     expected_revisions: Mapping[str, int] | None = None,
 ) -> None:
-    """Write in one transaction for each `batch_size` of `writes`. Raise StoreError at a conflict."""
-    for start in range(0, len(writes), batch_size):
-        if await store.compare_and_swap(expected_revisions or {}, writes[start : start + batch_size]) is None:
+    """Write in transactions of up to `batch_size` of `writes`. Raise StoreError at a conflict."""
+    for batch in _split_writes(writes, batch_size):
+        if await store.compare_and_swap(expected_revisions or {}, batch) is None:
             raise StoreError(f"another process has changed a key of expected_revisions={expected_revisions}")
+
+
+def _split_writes(writes: Sequence[Put | Delete], batch_size: int) -> list[list[Put | Delete]]:
+    batches: list[list[Put | Delete]] = []
+    byte_count = 0
+    for write in writes:
+        size = len(write.key) + (len(write.value) if isinstance(write, Put) else 0)
+        if not batches or len(batches[-1]) == batch_size or byte_count + size > MAX_BATCH_BYTES:
+            batches.append([])
+            byte_count = 0
+        batches[-1].append(write)
+        byte_count += size
+    return batches
 
 
 def validate_transaction(expected_revisions: Mapping[str, int], writes: Sequence[Put | Delete]) -> None:

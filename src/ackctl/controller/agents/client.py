@@ -61,7 +61,9 @@ class FleetInventory:
 
     def compare_with_store(self, clusters: Mapping[str, StoredCluster]) -> None:
         """Look for signs of a lost or outdated store. `clusters` must be read after this inventory."""
-        modes = {name: cluster.record.mode for name, cluster in clusters.items()}
+        modes = {
+            name: cluster.record.mode for name, cluster in clusters.items() if not cluster.record.is_tombstone
+        }
         self._is_store_incomplete = any(isinstance(mode, Recovering) for mode in modes.values()) or any(
             not entry.configuration.is_final
             for name, entries_by_host in self._entries.items()

@@ -7,30 +7,54 @@ from collections.abc import Iterable
 import msgspec
 
 from ackctl.api import types as api
+from ackctl.config.spec import MysqlSettings
 from ackctl.config.validation import ValidationError
-from ackctl.controller.agents.client import AgentClient
+from ackctl.controller.agents.client import AgentClient, FleetInventory
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.state.cache import StoreCache
 from ackctl.engines.mysql.configuration.options import OPTION_CHECK_PATH, OptionCheck, normalize_option_name
+from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.recovery.inventory import Inventory
 
 CHECK_TIMEOUT = 4.0
 SAMPLE_HOST_COUNT = 8
 """How many hosts check the options of a cluster that has no instance yet."""
 
 
-async def check_changed_options(cache: StoreCache, agents: AgentClient, request: api.ApplyRequest) -> None:
+async def check_changed_options(
+    cache: StoreCache, agents: AgentClient, request: api.ApplyRequest, inventory: FleetInventory
+) -> None:
     hosts = {name: host.spec for name, host in cache.hosts.values.items()} | request.hosts
     checker = _OptionChecker(agents, {name: host.address for name, host in hosts.items()})
     checks = []
     for name, spec in request.clusters.items():
         record = cluster.record if (cluster := cache.get_existing_cluster(name)) else None
-        previous_options = record.spec.mysql.get_server_options() if record else {}
+        previous, member_hosts = _find_running_settings(record, inventory.get_inventory(name))
         options = spec.mysql.get_server_options()
-        if spec.engine == "mysql" and options.items() - previous_options.items():
-            checks.append(checker.find_problem(name, options, record))
+        if spec.engine == "mysql" and options.items() - previous.get_server_options().items():
+            checks.append(checker.find_problem(name, options, previous, member_hosts & hosts.keys()))
     if problems := [problem for problem in await asyncio.gather(*checks) if problem]:
         raise ValidationError(*problems)
+
+
+def _find_running_settings(
+    record: ClusterRecord | None, inventory: Inventory
+) -> tuple[MysqlSettings, set[str]]:
+    """Return the settings and the hosts of the members. Before a recovery, only the agents know them."""
+    if record and record.is_managed:
+        return record.spec.mysql, {
+            item.placement.host for item in record.instances.values() if not item.is_removed
+        }
+    members = [
+        item
+        for item in inventory.list_instances()
+        if item.configuration.lifecycle in (Lifecycle.RUNNING, Lifecycle.RELEASED)
+    ]
+    newest = max((item.configuration for item in members), key=lambda item: item.version, default=None)
+    if newest and isinstance(newest.engine_settings, MysqlSettings):
+        return newest.engine_settings, {item.placement.host for item in members}
+    return record.spec.mysql if record else MysqlSettings(), set()
 
 
 class _OptionChecker:
@@ -42,14 +66,10 @@ class _OptionChecker:
         self._requests: dict[tuple[str, bytes], asyncio.Task[str]] = {}
 
     async def find_problem(
-        self, name: str, options: dict[str, str], record: ClusterRecord | None
+        self, name: str, options: dict[str, str], previous: MysqlSettings, member_hosts: set[str]
     ) -> str | None:
         """Every member's host that answers must accept the options. Without members, one host is enough."""
-        instances = record.instances.values() if record else ()
-        member_hosts = {
-            item.placement.host for item in instances if not item.is_removed
-        } & self._addresses.keys()
-        accepted_names = frozenset(map(normalize_option_name, record.spec.mysql.options if record else ()))
+        accepted_names = frozenset(map(normalize_option_name, previous.options))
         hosts = sorted(member_hosts) or itertools.islice(self._addresses, SAMPLE_HOST_COUNT)
         answers = await self._collect_answers(hosts, OptionCheck(options, accepted_names))
         rejections = [(host, error) for host, error in answers.items() if error]

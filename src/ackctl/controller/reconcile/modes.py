@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 from msgspec.structs import replace
 
@@ -9,11 +10,14 @@ from ackctl.controller.agents.client import INVENTORY_TIMEOUT, AgentClient
 from ackctl.controller.reconcile.reconciler import ReconcilerContext
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.state.writer import commit_cluster
+from ackctl.protocol.record import Mode, Recovering
 from ackctl.protocol.recovery.modes import choose_next_mode
 from ackctl.protocol.safety.guard.recovery import ModeUpdate
 from ackctl.store.interface import StoreError
 
 UPDATE_INTERVAL = 0.5
+HISTORY_REFRESH_INTERVAL = 5.0
+"""The transaction counts of conflicting histories rise with every commit."""
 
 
 async def update_modes_periodically(
@@ -24,7 +28,7 @@ async def update_modes_periodically(
     while True:
         await asyncio.sleep(UPDATE_INTERVAL)
         modes = {
-            name: cluster.record.mode
+            name: _get_update_trigger(cluster.record.mode)
             for name, cluster in context.cache.clusters.values.items()
             if not cluster.record.is_managed and membership.is_owned(name)
         }
@@ -35,6 +39,11 @@ async def update_modes_periodically(
         with contextlib.suppress(StoreError):
             if inputs == handled_inputs or not modes or await _update_modes(context, agents, list(modes)):
                 handled_inputs = inputs
+
+
+def _get_update_trigger(mode: Mode) -> object:
+    has_conflict = isinstance(mode, Recovering) and mode.conflicting_histories
+    return time.monotonic() // HISTORY_REFRESH_INTERVAL if has_conflict else mode
 
 
 async def _update_modes(context: ReconcilerContext, agents: AgentClient, names: list[str]) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -14,6 +15,7 @@ from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.writer import create_cluster_put
 from ackctl.protocol.record import Recovering
+from ackctl.protocol.recovery.inventory import needs_confirmation
 from ackctl.protocol.safety.guard.recovery import Suspension
 from ackctl.store import Store, open_store
 from ackctl.store.interface import Delete, Put, StoreError, write_batches
@@ -33,8 +35,6 @@ MAX_RESTORED_EVENT_BATCHES = 2000
 """Each batch needs a transaction of its own, because its revision is its position in the log."""
 LEASE_EXPIRY_MARGIN = 3.0
 LEASE_POLL_INTERVAL = 0.1
-PUTS_PER_TRANSACTION = 32
-"""Keeps a transaction of large records below etcd's request size limit."""
 
 
 class Backup(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -76,6 +76,10 @@ def _count_clusters(backup: Backup) -> int:
 
 async def _back_up_store(config_path: Path, output_path: Path) -> int:
     settings = load_settings(config_path, ControllerSettings)
+    if settings.store.path and not await asyncio.to_thread(os.path.exists, settings.store.path):
+        raise StoreError(
+            f"the store's path={settings.store.path} is missing or inaccessible; no backup was written"
+        )
     async with _open_configured_store(settings) as store:
         snapshot = await store.read_prefix("")
     if any(entry.key == schema.RESTORE_KEY for entry in snapshot.entries):
@@ -84,6 +88,9 @@ async def _back_up_store(config_path: Path, output_path: Path) -> int:
     values = {
         entry.key: msgspec.Raw(entry.value) for entry in entries if entry.key.startswith(BACKED_UP_PREFIXES)
     }
+    if not values:
+        # A success would let the timer delete the backups from before a loss of the store.
+        raise StoreError("the store is empty, so it is new or was lost; no backup was written")
     backup = Backup(created_at=time.time(), values=values)
     try:
         create_private_file(output_path, msgspec.json.encode(backup))
@@ -99,9 +106,15 @@ def _create_restored_put(key: str, content: bytes) -> Put:
     value = schema.decode_value(content, value_type)
     if isinstance(value, schema.StoredRollout):
         value = replace(value, rollout=value.rollout.halt_after_restore())
+    if isinstance(value, schema.StoredHost):
+        # An operator may have withdrawn the drain after the backup. The cordon removes nothing.
+        value = replace(value, is_draining=False)
     if not isinstance(value, schema.StoredCluster):
         return schema.create_put(key, value)
-    record = replace(value.record, mode=Recovering(needs_fleet_file=True))
+    record = value.record
+    if not record.is_tombstone:
+        mode = Recovering(needs_fleet_file=True, needs_confirmation=needs_confirmation(record.mode))
+        record = replace(record, mode=mode)
     return create_cluster_put(
         value, schema.StoredCluster(record=record, resized_counts=value.resized_counts), Suspension()
     )
@@ -124,13 +137,15 @@ async def _replace_contents(config_path: Path, puts: list[Put], created_at: floa
         events.append(schema.create_put(batch.key, batch.value))
         state = [put for put in puts if not put.key.startswith(schema.EVENT_PREFIX)]
 
-        revision = await store.compare_and_swap({}, [Put(schema.RESTORE_KEY, b"")])
+        # The marker has the size of the largest write, so that a store refuses that before any deletion.
+        marker_size = max(len(put.key) + len(put.value) for put in (*state, *events))
+        revision = await store.compare_and_swap({}, [Put(schema.RESTORE_KEY, bytes(marker_size))])
         assert revision is not None
         # A later restore rewrites the marker, which fails the remaining transactions of this one.
         marker = {schema.RESTORE_KEY: revision}
         deletions = [Delete(key) for key in await _read_keys(store) if key != schema.RESTORE_KEY]
         await write_batches(store, deletions, expected_revisions=marker)
-        await write_batches(store, state, PUTS_PER_TRANSACTION, marker)
+        await write_batches(store, state, expected_revisions=marker)
         await write_batches(store, events, 1, marker)
         await write_batches(store, [Put(schema.HEAD_KEY, b""), Delete(schema.RESTORE_KEY)], 2, marker)
 

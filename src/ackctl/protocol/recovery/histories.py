@@ -62,13 +62,17 @@ class History(Struct, frozen=True):
         return reduce(or_, (item.observation.applied_set for item in self.instances), EMPTY_GTID_SET)
 
     def create_summary(self) -> HistorySummary:
+        primary = self.manifest.primary[0] if self.manifest and self.manifest.primary else None
+        copies = [item for item in self.instances if item.has_data and item.configuration.is_supervised]
         return HistorySummary(
             history_id=self.history_id,
-            primary=self.manifest.primary[0] if self.manifest and self.manifest.primary else None,
+            primary=primary,
             hosts=tuple(sorted({instance.placement.host for instance in self.instances})),
             transaction_count=max(
                 (len(instance.observation.held_set) for instance in self.instances), default=0
             ),
+            is_count_known=any(item.name == primary for item in copies)
+            and all(item.is_running for item in copies),
         )
 
 

@@ -6,8 +6,12 @@ from msgspec import Struct
 
 from ackctl.protocol.configuration import Configuration, Disposition, Manifest, ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import CreationDeferred, Mode, Placement
+from ackctl.protocol.record import CreationDeferred, Mode, Placement, Recovering
 from ackctl.protocol.recovery.summary import RecordSummary
+
+
+def needs_confirmation(mode: Mode) -> bool:
+    return isinstance(mode, CreationDeferred | Recovering) and mode.needs_confirmation
 
 
 class InventoryEntry(Struct, frozen=True):
@@ -34,6 +38,11 @@ class InventoryEntry(Struct, frozen=True):
     @property
     def is_role_in_effect(self) -> bool:
         return self.is_running and self.observation.incarnation == self.configuration.incarnation
+
+    @property
+    def is_serving(self) -> bool:
+        role = self.configuration.role
+        return self.is_role_in_effect and (not isinstance(role, ReplicaRole) or role.serving)
 
     @property
     def source_name(self) -> str | None:
@@ -68,8 +77,7 @@ class Inventory(Struct, frozen=True):
     def lacks_confirmation(self, mode: Mode) -> bool:
         """Return whether a recovery would create an empty cluster that no operator has asked for."""
         is_confirmed = self.is_creation_ordered or not self.unreachable_hosts.isdisjoint(self.lost_hosts)
-        is_needed = isinstance(mode, CreationDeferred) and mode.needs_confirmation
-        return is_needed and not is_confirmed and not self.list_instances()
+        return needs_confirmation(mode) and not is_confirmed and not self.list_instances()
 
     def list_manifests(self) -> list[Manifest]:
         manifests = (entry.configuration.manifest for entries in self.entries.values() for entry in entries)

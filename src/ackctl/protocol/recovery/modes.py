@@ -80,11 +80,7 @@ def choose_next_mode(record: ClusterRecord, inventory: Inventory) -> Mode:
         return record.mode
     histories = find_histories(record, inventory)
     summaries = tuple(history.create_summary() for history in histories if len(histories) > 1)
-    # Transaction counts rise with every commit, and alone are no reason to store the record.
-    is_unchanged = [(summary.history_id, summary.hosts) for summary in summaries] == [
-        (summary.history_id, summary.hosts) for summary in record.mode.conflicting_histories
-    ]
-    return record.mode if is_unchanged else replace(record.mode, conflicting_histories=summaries)
+    return replace(record.mode, conflicting_histories=summaries)
 
 
 def find_awaited_hosts(record: ClusterRecord, unchecked_hosts: Set[str]) -> tuple[str, ...]:

@@ -311,6 +311,7 @@ class _Recovery:
             ),
             has_data=member.has_data,
             request=RequestedReplacement() if member.is_replacement_requested else None,
+            needs_settings_check=member.has_data,
             is_leaving=member.is_removed,
             stopped_at=self.now if member.is_removed else None,
             pending_fence=next((item for item in self.manifest.predecessors if item.instance == name), None),
@@ -344,6 +345,7 @@ class _Recovery:
             placement=found.placement,
             configuration=configuration,
             has_data=has_data,
+            needs_settings_check=has_data and not found.is_serving,
             clone_started_at=self.now if order else 0.0,
             peer_address=found.observation.peer_address,
             retained_set=found.observation.applied_set

@@ -22,6 +22,7 @@ from ackctl.controller.http.commands.common import (
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost, StoredLimits
+from ackctl.protocol.record import Recovering
 from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster
 
 
@@ -34,11 +35,14 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
         for name, spec in request.hosts.items()
         if name not in cache.hosts.values or cache.hosts.values[name].spec.address != spec.address
     }
-    await check_changed_options(cache, context.agents, request)
     # A cluster that the store lacks may exist on the agents, after a loss or a restore of the store.
-    needs_inventory = new_hosts or not all(cache.get_existing_cluster(name) for name in request.clusters)
+    clusters = map(cache.get_existing_cluster, request.clusters)
+    needs_inventory = new_hosts or not all(
+        cluster and not isinstance(cluster.record.mode, Recovering) for cluster in clusters
+    )
     hosts = cache.hosts.values | new_hosts if needs_inventory else {}
     inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
+    await check_changed_options(cache, context.agents, request, inventory)
     if inventory.cluster_names - cache.clusters.values.keys():
         # Another controller may have created them during the request.
         await cache.catch_up(INVENTORY_TIMEOUT)

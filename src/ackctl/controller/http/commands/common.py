@@ -77,11 +77,12 @@ def check_generation(name: str, cluster: StoredCluster | None, expected_generati
 
 
 def find_instances(cache: StoreCache, host: str) -> list[InstanceRecord]:
+    """Omit the records that await their recovery, because they may be outdated."""
     return [
         instance
         for cluster in cache.clusters.values.values()
         for instance in cluster.record.instances.values()
-        if instance.placement.host == host
+        if cluster.record.is_managed and instance.placement.host == host
     ]
 
 

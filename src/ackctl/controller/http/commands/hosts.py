@@ -74,7 +74,8 @@ async def _refuse_awaited_hosts(context: CommandContext, request: api.HostsReque
     cluster_names = [
         name
         for name, cluster in cache.clusters.values.items()
-        if not cluster.record.is_managed or find_awaited_hosts(cluster.record, unchecked_hosts)
+        if not cluster.record.is_tombstone
+        and (not cluster.record.is_managed or find_awaited_hosts(cluster.record, unchecked_hosts))
     ]
     if cluster_names:
         inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
