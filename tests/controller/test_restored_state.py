@@ -23,7 +23,8 @@ from ackctl.protocol.commands import create_record
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.record import CreationDeferred
 from ackctl.protocol.recovery.modes import declare_new_cluster
-from ackctl.store.interface import StoreError
+from ackctl.store import StoreSettings, open_store
+from ackctl.store.interface import Put, StoreError
 from tests.controller.test_recovery import RECORD, create_acker, create_entry, create_primary, recover_entries
 from tests.controller.test_restore import kill_controllers
 from tests.model.test_store_loss import create_world_that_missed_a_forced_promotion, heal_nodes
@@ -68,6 +69,19 @@ def test_large_records_are_restored_and_an_oversized_one_deletes_nothing(start_f
     with pytest.raises(StoreError):
         restore_records(fleet, tmp_path / "backup", create_large_record("oversized", 1_800_000))
     assert read_record(fleet, records[-1].name).spec == records[-1].spec
+
+
+async def test_restore_keeps_the_keys_of_a_nested_namespace(start_fleet, tmp_path):
+    fleet = await asyncio.to_thread(start_fleet, format_fleet_file(replicas=1), host_count=2)
+    kill_controllers(fleet)
+    store = await open_store(StoreSettings(path=str(fleet.launcher.sqlite_path)))
+    try:
+        await store.compare_and_swap({}, [Put("eu/clusters/pay", b"record")])
+        await asyncio.to_thread(restore_records, fleet, tmp_path / "backup")
+        keys = [entry.key for entry in (await store.read_prefix("")).entries]
+    finally:
+        await store.close()
+    assert [key for key in keys if not key.startswith("events/")] == ["eu/clusters/pay", "head"]
 
 
 def test_restored_drain_and_tombstone_have_no_effect(start_fleet, tmp_path):

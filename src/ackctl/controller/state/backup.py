@@ -30,7 +30,13 @@ BACKED_UP_TYPES: dict[str, type[schema.StoredValue]] = {
     schema.REQUEST_PREFIX: schema.StoredRequest,
     schema.EVENT_PREFIX: schema.StoredEvents,
 }
-BACKED_UP_PREFIXES = tuple(BACKED_UP_TYPES)
+OWN_PREFIXES = {
+    *BACKED_UP_TYPES,
+    schema.CLAIM_PREFIX,
+    schema.CONTROLLER_PREFIX,
+    schema.HEAD_KEY,
+    schema.RESTORE_KEY,
+}
 MAX_RESTORED_EVENT_BATCHES = 2000
 """Each batch needs a transaction of its own, because its revision is its position in the log."""
 LEASE_EXPIRY_MARGIN = 3.0
@@ -86,7 +92,9 @@ async def _back_up_store(config_path: Path, output_path: Path) -> int:
         raise StoreError(schema.INCOMPLETE_RESTORE_MESSAGE)
     entries = sorted(snapshot.entries, key=lambda entry: entry.revision)
     values = {
-        entry.key: msgspec.Raw(entry.value) for entry in entries if entry.key.startswith(BACKED_UP_PREFIXES)
+        entry.key: msgspec.Raw(entry.value)
+        for entry in entries
+        if _get_key_prefix(entry.key) in BACKED_UP_TYPES
     }
     if not values:
         # A success would let the timer delete the backups from before a loss of the store.
@@ -100,8 +108,7 @@ async def _back_up_store(config_path: Path, output_path: Path) -> int:
 
 
 def _create_restored_put(key: str, content: bytes) -> Put:
-    directory, separator, _ = key.partition("/")
-    if (value_type := BACKED_UP_TYPES.get(directory + separator)) is None:
+    if (value_type := BACKED_UP_TYPES.get(_get_key_prefix(key))) is None:
         raise msgspec.DecodeError(f"key={key} is unknown")
     value = schema.decode_value(content, value_type)
     if isinstance(value, schema.StoredRollout):
@@ -151,7 +158,17 @@ async def _replace_contents(config_path: Path, puts: list[Put], created_at: floa
 
 
 async def _read_keys(store: Store) -> list[str]:
-    return [entry.key for entry in (await store.read_prefix("")).entries]
+    """Omit unknown keys, such as those of a fleet whose etcd namespace begins with this one."""
+    return [
+        entry.key
+        for entry in (await store.read_prefix("")).entries
+        if _get_key_prefix(entry.key) in OWN_PREFIXES
+    ]
+
+
+def _get_key_prefix(key: str) -> str:
+    directory, separator, _ = key.partition("/")
+    return directory + separator
 
 
 async def _wait_for_lease_expiry(store: Store, timeout: float) -> None:
