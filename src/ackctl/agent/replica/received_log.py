@@ -69,7 +69,7 @@ def expect_relay_log_reset(instance: Instance, role: Role, unapplied_set: GtidSe
         instance.position_file.save(continuity=expect_discard(continuity, unapplied_set, role))
 
 
-async def _fetch_held_set(instance: Instance, source: Peer) -> GtidSet | None:
+async def fetch_observation(instance: Instance, source: Peer) -> Observation | None:
     settings = instance.host.settings
     with contextlib.suppress(aiohttp.ClientError, TimeoutError, SettingsError, msgspec.DecodeError):
         url = get_base_url(settings.translate_address(source.agent_address), settings.security.tls)
@@ -77,7 +77,7 @@ async def _fetch_held_set(instance: Instance, source: Peer) -> GtidSet | None:
         async with request as response:
             for observation in msgspec.json.decode(await response.read(), type=list[Observation]):
                 if observation.instance == source.instance and observation.state is InstanceState.RUNNING:
-                    return observation.held_set
+                    return observation
     return None
 
 
@@ -120,7 +120,8 @@ class RelayLogRepair:
 
     async def _bound_unknown_loss(self, continuity: LogContinuity, source: Peer) -> None:
         """The source's first answer may have been read before the discard, but a different one was not."""
-        source_set = await _fetch_held_set(self._instance, source)
+        observation = await fetch_observation(self._instance, source)
+        source_set = observation.held_set if observation else None
         if self._first_source_set is None:
             self._first_source_set = source_set
         elif source_set and source_set != self._first_source_set:

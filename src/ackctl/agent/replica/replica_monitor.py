@@ -7,6 +7,7 @@ import time
 import aiohttp
 
 from ackctl.agent.replica.applier_selection import ApplierSelector
+from ackctl.agent.replica.batch_permission import BatchPermission
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.protocol.configuration import Peer, ReplicaRole
@@ -33,6 +34,7 @@ class ReplicaMonitor:
         """This host's wall time minus the source's."""
         self._clock_requested_at = -math.inf
         self._applier_selector: ApplierSelector | None = None
+        self._batch_permission = BatchPermission(instance)
         self._connected_at = self._unblocked_at = time.monotonic()
         self._is_readmitted = False
         self.refuses_readers = False
@@ -58,7 +60,7 @@ class ReplicaMonitor:
             await engine.set_draining(is_draining=is_draining)
             self.refuses_readers = is_draining
         await self._preempt_locks(role, status, now)
-        await self._select_applier(status, now)
+        await self._select_applier(role, status, now)
         if (
             role.source
             and status.lag_seconds
@@ -77,7 +79,9 @@ class ReplicaMonitor:
                 lag, role.max_lag, is_draining=not self._is_readmitted
             )
 
-    async def _select_applier(self, status: EngineStatus, now: float) -> None:
+    async def _select_applier(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
+        if role.serving:
+            self._batch_permission.end_catch_up()
         sample, applied_count = status.activities.get(ActivityKind.APPLY), len(status.applied_set)
         # A long transaction would distort the rate, and delay the change of the applier.
         is_busy = sample is not None and bool(sample.detail or sample.blocker)
@@ -85,7 +89,9 @@ class ReplicaMonitor:
             self._applier_selector = None
         elif selector := self._applier_selector:
             selector.add_sample(applied_count, self.get_lag(status) or 0.0, now)
-        elif len(status.held_set) - applied_count >= MIN_BATCHED_BACKLOG_COUNT:
+        elif len(status.held_set) - applied_count >= MIN_BATCHED_BACKLOG_COUNT and (
+            await self._batch_permission.try_acquire(role.source, status, self.get_lag(status) or 0.0, now)
+        ):
             self._applier_selector = ApplierSelector(applied_count, now)
         mode = self._applier_selector.mode if self._applier_selector else ApplierMode.ORDERED
         if (status.skips_fsync and status.is_applier_ordered) or not (status.is_applier_ordered or is_busy):

@@ -28,7 +28,7 @@ from ackctl.engines.interface import (
 )
 from ackctl.engines.log_volumes import find_volume_error
 from ackctl.engines.mysql.batches.commit import needs_branch_recovery
-from ackctl.engines.mysql.batches.runner import BatchRunner, finish_batches
+from ackctl.engines.mysql.batches.runner import BatchRunner, RetrySchedule, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, deadlock, donor
@@ -91,6 +91,7 @@ class MysqlEngine(Engine):
         self._declared_settings = context.settings
         self._declared_secrets: tuple[str, ...] | None = None
         self._prepared_users: set[str] = set()
+        self._batch_schedule = RetrySchedule()
         self._keeps_readers = False
         """read_only stands in for offline_mode. After a new `connect`, the promotion is repeated."""
 
@@ -223,7 +224,7 @@ class MysqlEngine(Engine):
                     self._process,
                 ),
                 reader_drain=ReaderDrain(),
-                batch_runner=BatchRunner(self.context),
+                batch_runner=BatchRunner(self.context, self._batch_schedule),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
                 donor_monitor=donor.DonorMonitor(
                     self.context,

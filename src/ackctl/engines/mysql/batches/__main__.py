@@ -17,7 +17,7 @@ from ackctl.engines.mysql.batches.builder import (
 from ackctl.engines.mysql.batches.commit import open_committer
 from ackctl.engines.mysql.batches.events import FORMAT_DESCRIPTION, TYPE_OFFSET, UnbatchableError
 from ackctl.engines.mysql.batches.messages import DISABLE_QUERY_LOGS, Order, Report
-from ackctl.engines.mysql.batches.pipeline import BatchPipeline
+from ackctl.engines.mysql.batches.pipeline import BatchPipeline, BatchTimeoutError
 from ackctl.engines.mysql.batches.prefetch import Prefetcher
 from ackctl.engines.mysql.batches.stream import open_stream
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
@@ -89,7 +89,7 @@ async def run_worker() -> None:
         # The text of a MySQL error can hold user data, such as a duplicate key.
         cause = f"MySQL error {error.code}" if hasattr(error, "code") else str(error) or type(error).__name__
         with contextlib.suppress(BrokenPipeError):
-            send_report(Report(end_cause=cause))
+            send_report(Report(end_cause=cause, has_timed_out=isinstance(error, BatchTimeoutError)))
 
 
 if __name__ == "__main__":

@@ -30,3 +30,5 @@ class Report(Struct, frozen=True, kw_only=True):
     is_idle: bool = False
     """Every transaction of the source is applied."""
     end_cause: str | None = None
+    has_timed_out: bool = False
+    """The cause is a batch that took too long."""

@@ -23,6 +23,10 @@ EVENTS_PER_YIELD = 128
 """The server waits for a reply or for the rest of a query while this many are parsed."""
 
 
+class BatchTimeoutError(Exception):
+    """A batch has exceeded `BATCH_TIMEOUT`."""
+
+
 class _PreparedBatch(NamedTuple):
     transaction: Transaction
     prefetch: Awaitable[object]
@@ -103,9 +107,12 @@ class BatchPipeline:
 
     async def apply_batches(self) -> None:
         while isinstance(batch := await self._queue.get(), _PreparedBatch):
-            async with asyncio.timeout(BATCH_TIMEOUT):
-                await batch.prefetch
-                await self._committer.commit_transaction(batch.transaction)
+            try:
+                async with asyncio.timeout(BATCH_TIMEOUT):
+                    await batch.prefetch
+                    await self._committer.commit_transaction(batch.transaction)
+            except TimeoutError:
+                raise BatchTimeoutError(f"a batch of over {BATCH_TIMEOUT:g} s") from None
             self._commit_time = batch.commit_time
             self._pending_count -= 1
         raise batch

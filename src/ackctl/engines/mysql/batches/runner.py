@@ -26,6 +26,7 @@ from ackctl.engines.mysql.connection.credentials import (
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.replica import replication, unsynced
 from ackctl.engines.mysql.replica.skipped_transactions import may_have_skipped_transactions
 from ackctl.engines.mysql.server.events import stop_scheduler
@@ -40,6 +41,8 @@ MIN_USEFUL_DURATION = 5.0
 MIN_RETRY_DELAY = 0.5
 MAX_RETRY_DELAY = 300.0
 """Seconds. Failed starts of the worker, which change nothing on the server, raise the delay no further."""
+MIN_TIMEOUT_RETRY_DELAY = 60.0
+"""Seconds. MySQL finishes and rolls back a batch that has timed out, and applies nothing meanwhile."""
 
 _PRECONDITION_QUERY = f"""
     SELECT @@server_uuid AS server_uuid, @@server_id AS server_id,
@@ -87,6 +90,14 @@ class _Run:
     """By the source's clock."""
 
 
+@dataclass
+class RetrySchedule:
+    """It outlives a connection, which ends if the rollback of a batch exceeds the agent's timeout."""
+
+    delay: float = 0.0
+    retry_at: float = -math.inf
+
+
 def compute_retry_delay(previous_delay: float, run_duration: float | None) -> float:
     """Each run discards the relay log, which can hold hours, so short runs double the delay without limit."""
     if run_duration is None:
@@ -98,6 +109,9 @@ async def finish_batches(session: Session, context: InstanceContext) -> None:
     """Undo what a run of batches has changed, also one of an earlier agent. Its worker must be gone."""
     await complete_branches(session, context)
     await gtid_table.publish_gtids(session)
+    # A dump thread compares its reader's set with gtid_purged only when it starts.
+    is_log_reader = f"{IS_DUMP_THREAD} AND NOT @@global.rpl_semi_sync_source_enabled"
+    await session.kill_threads(await session.list_threads(is_log_reader))
     await unsynced.restore_stop_timeout(session)
     if await session.read_value("SELECT @@global.read_only AND NOT @@global.super_read_only"):
         await session.execute("SET GLOBAL super_read_only = ON")
@@ -106,12 +120,11 @@ async def finish_batches(session: Session, context: InstanceContext) -> None:
 class BatchRunner:
     """Valid for one connection. Each method that takes the control session may be cancelled."""
 
-    def __init__(self, context: InstanceContext) -> None:
+    def __init__(self, context: InstanceContext, schedule: RetrySchedule) -> None:
         self._context = context
         self._worker: _Worker | None = None
         self._run: _Run | None = None
-        self._retry_delay = MIN_RETRY_DELAY
-        self._retry_at = -math.inf
+        self._schedule = schedule
         self._lag = 0.0
         """The last one that MySQL's applier had."""
 
@@ -119,17 +132,25 @@ class BatchRunner:
         """Take the next step toward applying batches, or hand over what the worker could not apply."""
         worker = self._worker
         if worker is None and self._run is None:
-            if time.monotonic() >= self._retry_at:
+            if time.monotonic() >= self._schedule.retry_at:
                 await self._start_worker(session)
         elif worker is None or (worker.report and worker.report.end_cause):
-            run_duration = time.monotonic() - self._run.started_at if self._run else None
-            self._retry_delay = compute_retry_delay(self._retry_delay, run_duration)
+            self._schedule_retry()
             cause = worker and worker.report and worker.report.end_cause
             structlog.get_logger().info("batches_ended", instance=self._context.instance, cause=cause)
             await self.resume_native_applier(session)
-            self._retry_at = time.monotonic() + self._retry_delay
+            self._schedule.retry_at = time.monotonic() + self._schedule.delay
         elif worker.report and self._run is None:
             await self._start_run(session, worker)
+
+    def _schedule_retry(self) -> None:
+        schedule, report = self._schedule, self._worker and self._worker.report
+        if report and report.has_timed_out:
+            schedule.delay = max(2 * schedule.delay, MIN_TIMEOUT_RETRY_DELAY)
+        else:
+            run_duration = time.monotonic() - self._run.started_at if self._run else None
+            schedule.delay = compute_retry_delay(max(schedule.delay, MIN_RETRY_DELAY), run_duration)
+        schedule.retry_at = time.monotonic() + schedule.delay
 
     async def _start_worker(self, session: Session) -> None:
         channel, (server,) = (
