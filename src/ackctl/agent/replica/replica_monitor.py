@@ -25,6 +25,10 @@ MAX_UNVERIFIED_LAG = 0.5
 """A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
 MIN_BATCHED_BACKLOG_COUNT = 2000
 """Received transactions. The engine's applier finishes fewer before batches could start."""
+INHERITED_DRAIN_DURATION = (
+    TIMEOUTS.source_agent_loss + TIMEOUTS.controller_probe + 2 * TIMEOUTS.idle_replica_poll_interval
+)
+"""A new agent needs this long to find out that the replica is still isolated."""
 
 
 class ReplicaMonitor:
@@ -37,6 +41,7 @@ class ReplicaMonitor:
         self._batch_permission = BatchPermission(instance)
         self._connected_at = self._unblocked_at = time.monotonic()
         self._is_readmitted = False
+        self._drained_until: float | None = None
         self.refuses_readers = False
         """The drain is in effect on the engine."""
 
@@ -55,7 +60,9 @@ class ReplicaMonitor:
         self._update_readmission(role, self.get_lag(status))
         # Without a leased source a replica cannot bound its lag, and a controller may not reach it either.
         is_lag_unbounded = not is_source_leased or now - self._connected_at > TIMEOUTS.replication
-        is_draining = is_lag_unbounded or self.is_drained_for_lag(role)
+        if self._drained_until is None:
+            self._drained_until = now + INHERITED_DRAIN_DURATION if status.is_draining else now
+        is_draining = is_lag_unbounded or now < self._drained_until or self.is_drained_for_lag(role)
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)
             self.refuses_readers = is_draining

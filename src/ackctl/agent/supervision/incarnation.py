@@ -13,6 +13,7 @@ from ackctl.agent.primary.no_op_writer import NoOpWriter
 from ackctl.agent.primary.predecessor import PredecessorFence
 from ackctl.agent.primary.write_gate import WriteGate
 from ackctl.agent.replica.received_log import RelayLogRepair, track_received_log
+from ackctl.agent.replica.receiver_progress import ReceiverProgress
 from ackctl.agent.replica.replica_monitor import ReplicaMonitor
 from ackctl.agent.replica.replication_repair import ReplicationRepair
 from ackctl.agent.storage.log_tail import (
@@ -93,6 +94,7 @@ class IncarnationMonitor:
         )
         self._repair = ReplicationRepair(instance)
         self._relay_log_repair = RelayLogRepair(instance)
+        self._receiver_progress = ReceiverProgress()
         self._activity_tracker = ActivityTracker()
         self._activities: dict[ActivityKind, Activity] = {}
         self._read_at = time.monotonic()
@@ -203,6 +205,9 @@ class IncarnationMonitor:
         self._observed_seconds += min(read_at - self._read_at, TIMEOUTS.idle_replica_poll_interval)
         self._read_at = read_at
         self._activities = self._activity_tracker.add_samples(status.activities, self._observed_seconds)
+        status = self._receiver_progress.amend_status(
+            status, self._activities.get(ActivityKind.RECEIVE), self._observed_seconds
+        )
         is_log_stalled = self._activities.get(ActivityKind.LOG_WRITE) == Activity(ActivityState.STALLED)
         return replace(status, is_log_failed=True) if is_log_stalled else status
 
