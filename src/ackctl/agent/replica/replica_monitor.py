@@ -7,6 +7,7 @@ import time
 import aiohttp
 
 from ackctl.agent.replica.applier_selection import ApplierSelector
+from ackctl.agent.replica.batch_permission import BatchPermission
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.protocol.configuration import Peer, ReplicaRole
@@ -24,6 +25,10 @@ MAX_UNVERIFIED_LAG = 0.5
 """A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
 MIN_BATCHED_BACKLOG_COUNT = 2000
 """Received transactions. The engine's applier finishes fewer before batches could start."""
+INHERITED_DRAIN_DURATION = (
+    TIMEOUTS.source_agent_loss + TIMEOUTS.controller_probe + 2 * TIMEOUTS.idle_replica_poll_interval
+)
+"""A new agent needs this long to find out that the replica is still isolated."""
 
 
 class ReplicaMonitor:
@@ -33,8 +38,10 @@ class ReplicaMonitor:
         """This host's wall time minus the source's."""
         self._clock_requested_at = -math.inf
         self._applier_selector: ApplierSelector | None = None
+        self._batch_permission = BatchPermission(instance)
         self._connected_at = self._unblocked_at = time.monotonic()
         self._is_readmitted = False
+        self._drained_until: float | None = None
         self.refuses_readers = False
         """The drain is in effect on the engine."""
 
@@ -53,12 +60,14 @@ class ReplicaMonitor:
         self._update_readmission(role, self.get_lag(status))
         # Without a leased source a replica cannot bound its lag, and a controller may not reach it either.
         is_lag_unbounded = not is_source_leased or now - self._connected_at > TIMEOUTS.replication
-        is_draining = is_lag_unbounded or self.is_drained_for_lag(role)
+        if self._drained_until is None:
+            self._drained_until = now + INHERITED_DRAIN_DURATION if status.is_draining else now
+        is_draining = is_lag_unbounded or now < self._drained_until or self.is_drained_for_lag(role)
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)
             self.refuses_readers = is_draining
         await self._preempt_locks(role, status, now)
-        await self._select_applier(status, now)
+        await self._select_applier(role, status, now)
         if (
             role.source
             and status.lag_seconds
@@ -77,7 +86,9 @@ class ReplicaMonitor:
                 lag, role.max_lag, is_draining=not self._is_readmitted
             )
 
-    async def _select_applier(self, status: EngineStatus, now: float) -> None:
+    async def _select_applier(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
+        if role.serving:
+            self._batch_permission.end_catch_up()
         sample, applied_count = status.activities.get(ActivityKind.APPLY), len(status.applied_set)
         # A long transaction would distort the rate, and delay the change of the applier.
         is_busy = sample is not None and bool(sample.detail or sample.blocker)
@@ -85,7 +96,9 @@ class ReplicaMonitor:
             self._applier_selector = None
         elif selector := self._applier_selector:
             selector.add_sample(applied_count, self.get_lag(status) or 0.0, now)
-        elif len(status.held_set) - applied_count >= MIN_BATCHED_BACKLOG_COUNT:
+        elif len(status.held_set) - applied_count >= MIN_BATCHED_BACKLOG_COUNT and (
+            await self._batch_permission.try_acquire(role.source, status, self.get_lag(status) or 0.0, now)
+        ):
             self._applier_selector = ApplierSelector(applied_count, now)
         mode = self._applier_selector.mode if self._applier_selector else ApplierMode.ORDERED
         if (status.skips_fsync and status.is_applier_ordered) or not (status.is_applier_ordered or is_busy):
