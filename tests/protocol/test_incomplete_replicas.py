@@ -9,7 +9,7 @@ from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Blocked, Converged, FailoverUnsafe
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.status import ClusterState, get_cluster_state
-from tests.support.guard_refusals import NOW, create_ready_cluster, create_state
+from tests.support.guard_refusals import NOW, create_ready_cluster, create_state, set_durability
 
 REPLICA_NAMES = ("db-2", "db-3", "db-4")
 FAILOVER = [steps.StartFailover("test"), *map(steps.FenceInstance, REPLICA_NAMES)]
@@ -72,3 +72,12 @@ def test_gap_that_the_primary_has_too_is_no_defect():
     reports = dict.fromkeys(REPLICA_NAMES, create_report("new-db-1:1-5:1000"))
     record, observations = create_state([], reports | {"db-1": create_report("new-db-1:1-9:1000")})
     assert isinstance(run_planner(record, observations, NOW).outcome.reason, Converged)
+
+
+def test_replica_that_has_lost_a_part_of_the_checkpoint_is_rebuilt():
+    reports = dict.fromkeys(("db-1", *REPLICA_NAMES), create_report("old:1,new-db-1:1-9"))
+    reports["db-2"] = create_report("new-db-1:1-9")
+    record, observations = create_state([set_durability(checkpoint=GtidSet.parse("old:1"))], reports)
+    for now in (NOW, NOW + 4):
+        record = run_planner(record, observations, now).record
+    assert [item.name for item in record.instances.values() if item.is_defective] == ["db-2"]

@@ -40,14 +40,15 @@ from ackctl.engines.mysql.connection.credentials import (
     derive_password,
     get_replica_user,
 )
-from ackctl.engines.mysql.connection.sessions import Connector, SerialSession
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, StatementError
 from ackctl.engines.mysql.encryption import cloned_keys, keyring
 from ackctl.engines.mysql.log import export, log_tail, logs
 from ackctl.engines.mysql.primary import ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache
-from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
+from ackctl.engines.mysql.primary.markers import MISSING_TABLE_ERRORS, MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
+from ackctl.engines.mysql.replica.delay import DELAY_SETTING, remove_delay
 from ackctl.engines.mysql.replica.readers import ReaderDrain
 from ackctl.engines.mysql.server import initialization, log_directories, password_rotation, standalone
 from ackctl.engines.mysql.server.imported import find_server_process, load_imported_server, remove_server_uuid
@@ -527,11 +528,19 @@ class MysqlEngine(Engine):
                     await session.execute("STOP REPLICA SQL_THREAD")
                 if name == filters.FILTER_SETTING:
                     await filters.remove_filters(session, self.context)
+                elif name == DELAY_SETTING:
+                    await remove_delay(session)
                 else:
                     await session.execute(f"SET GLOBAL {name} = {SAFE_SETTINGS[name]}")
 
     async def write_marker(self) -> GtidSet:
-        return await self._connection.marker_writer.write_marker(passes_read_only=self._keeps_readers)
+        connection = self._connection
+        try:
+            return await connection.marker_writer.write_marker(passes_read_only=self._keeps_readers)
+        except StatementError as error:
+            if error.code in MISSING_TABLE_ERRORS:
+                await connection.marker_writer.create_table(connection.control)
+            raise
 
     async def are_markers(self, gtid_set: GtidSet) -> bool:
         async with self._connection.logs.acquire() as session:

@@ -15,22 +15,24 @@ from ackctl.engines.mysql.clients import xa
 from ackctl.engines.mysql.cloning.write_volume import WriteVolume
 from ackctl.engines.mysql.configuration.files import read_earlier_uuids
 from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
-from ackctl.engines.mysql.connection.credentials import get_replica_instance
+from ackctl.engines.mysql.connection.credentials import MARKER_USER, get_replica_instance
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
 from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
+from ackctl.engines.mysql.primary.data_files import PENDING_COUNTERS, PROGRESS_COUNTER, DataFileMonitor
 from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.primary.semi_sync import create_change_tracker
 from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.applier import ApplierReader
 from ackctl.engines.mysql.replica.applier_error import add_worker_error
 from ackctl.engines.mysql.replica.damaged_relay_log import is_replaceable
+from ackctl.engines.mysql.replica.delay import DELAY_SETTING, get_removable_delay
 from ackctl.engines.mysql.replica.filters import FILTER_SETTING, create_removal_tracker, list_filters
 from ackctl.engines.mysql.replica.no_ops import NoOpReader
 from ackctl.engines.mysql.replica.readers import is_draining
 from ackctl.engines.mysql.replica.unsynced import UNSYNCED_OPTIONS
 from ackctl.protocol.gtid import GtidSet
-from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.addresses import format_address
 
@@ -62,9 +64,15 @@ _VARIABLE_NAMES = (
     "rpl_semi_sync_replica_enabled",
     *DURABILITY_OPTIONS,
 )
+_IS_MARKER_RUNNING = (
+    f"processlist_user = '{MARKER_USER}' AND processlist_command = 'Query' "
+    "AND LEFT(processlist_state, 11) != 'Waiting for'"
+)
+"""The storage engine can block a write before its commit. A wait for a lock or a clone has its own state."""
 # A transaction moves from the retrieved and owned sets to gtid_executed, so that set is read last.
 _STATUS_QUERIES = f"""
-    SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync%';
+    SHOW GLOBAL STATUS WHERE variable_name LIKE 'Rpl_semi_sync%'
+        OR variable_name IN {(*PENDING_COUNTERS, PROGRESS_COUNTER)};
     {UNLOCKED_USERS_QUERY};
     SELECT id AS id, host AS host, command AS command, {IS_DUMP_THREAD} AS is_dump_thread
         FROM information_schema.processlist WHERE {IS_DUMP_THREAD} OR ({IS_KILLED_DUMP_THREAD})
@@ -74,7 +82,8 @@ _STATUS_QUERIES = f"""
         (SELECT MAX(count_received_heartbeats) FROM performance_schema.replication_connection_status)
             AS heartbeat_count,
         EXISTS (SELECT 1 FROM performance_schema.threads WHERE name LIKE 'thread/sql/one_connection'
-            AND processlist_state = 'waiting for handler commit') AS is_committing;
+            AND (processlist_state = 'waiting for handler commit' OR ({_IS_MARKER_RUNNING})))
+            AS is_committing;
     SELECT {", ".join(f"@@global.{name} AS {name}" for name in _VARIABLE_NAMES)}
 """
 _OWNER_PATTERN = re.compile(r"#[0-9]+")
@@ -147,6 +156,7 @@ class StatusReader:
         self._data_size_expiry = 0.0
         self._last_no_times = 0
         self._commit_sampler = CommitSampler()
+        self._data_file_monitor = DataFileMonitor()
         self._log_number = self._log_size = self._log_position = 0
         self._semi_sync_changes = create_change_tracker(context)
         self._fallback_count = self._semi_sync_changes.get_accepted_count()
@@ -219,6 +229,12 @@ class StatusReader:
                 filter_rules.append("removed")
             else:
                 await self._filter_removals.accept_changes(session)
+        delay = get_removable_delay(channel) if variables["rpl_semi_sync_replica_enabled"] else 0
+        samples = self._commit_sampler.create_samples(commit_counters)
+        if is_semi_sync and self._data_file_monitor.detect_stall(
+            counters, len(applied_set), time.monotonic()
+        ):
+            samples[ActivityKind.LOG_WRITE] = ActivitySample()
         return EngineStatus(
             incarnation=variables["server_uuid"],
             engine_version=variables["version"].partition("-")[0],
@@ -228,8 +244,7 @@ class StatusReader:
             relay_log_set=received_set,
             no_op_set=self._no_op_reader.no_op_set,
             data_size=self._data_size,
-            activities=self._commit_sampler.create_samples(commit_counters)
-            | ({ActivityKind.APPLY: apply_sample} if apply_sample else {}),
+            activities=samples | ({ActivityKind.APPLY: apply_sample} if apply_sample else {}),
             recovery_size=self._write_volume.recovery_size,
             redo_rate=self._write_volume.redo_rate,
             page_write_rate=self._write_volume.page_write_rate,
@@ -243,6 +258,7 @@ class StatusReader:
             unsafe_settings=(
                 *_list_unsafe_settings(variables, skips_fsync=skips_fsync),
                 *(f"{FILTER_SETTING}={rule}" for rule in filter_rules),
+                *([f"{DELAY_SETTING}={delay}"] if delay else []),
             ),
             skips_fsync=skips_fsync,
             is_applier_ordered=bool(variables["replica_preserve_commit_order"]),

@@ -55,6 +55,10 @@ def is_configuration_failing(instance: InstanceRecord, observation: Observation)
     return observation.error is not None and observation.confirmed_version != instance.configuration.version
 
 
+def is_configuration_unstored(instance: InstanceRecord, observation: Observation) -> bool:
+    return observation.error is not None and observation.accepted_version < instance.configuration.version
+
+
 def assess_health(cluster: ClusterEvidence, instance: InstanceRecord) -> Health:
     observation = cluster.observations.get(instance.name)
     if observation is None:
@@ -70,6 +74,8 @@ def assess_health(cluster: ClusterEvidence, instance: InstanceRecord) -> Health:
         return Health(HealthState.NOT_RUNNING, f"{state} ({error})" if error else state)
     if observation.is_log_failed:
         return Health(HealthState.LOG_FAILED, error)
+    if instance is cluster.primary and is_configuration_unstored(instance, observation):
+        return Health(HealthState.CONFIGURATION_FAILED, error)
     if instance is cluster.primary or instance.is_leaving:
         return HEALTHY
     return _assess_replica(cluster, instance, observation)

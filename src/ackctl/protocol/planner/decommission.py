@@ -13,7 +13,7 @@ from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.preparation import explain_hold
-from ackctl.protocol.planner.settings import is_reconnecting
+from ackctl.protocol.planner.settings import is_reconnecting, plan_reconnection
 from ackctl.protocol.planner.tracking import plan_notices
 from ackctl.protocol.reasons import AwaitingConfirmation, Wait
 from ackctl.protocol.record import Decommission
@@ -127,7 +127,11 @@ def plan_release(view: ClusterView) -> Decisions:
             names = tuple(other.name for other in view.replicas if is_reconnecting(view, other))
             if primary and not view.get_evidence(primary):
                 names += (primary.name,)
-            yield Wait(AwaitingConfirmation(names)) if names else PrepareRelease(replica.name, disposition)
+            prepared = (other for other in view.replicas if other.configuration.disposition is disposition)
+            if names:
+                yield Wait(AwaitingConfirmation(names))
+            else:
+                yield plan_reconnection(view, prepared) or PrepareRelease(replica.name, disposition)
             return
     if disposition:
         yield (

@@ -7,7 +7,7 @@ from ackctl.protocol.observation import Exposure
 from ackctl.protocol.planner.candidates import lacks_cross_zone_replicas
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.election import elect_primary
-from ackctl.protocol.planner.failure_detection import has_stuck_backlog
+from ackctl.protocol.planner.failure_detection import has_stuck_backlog, is_unconfigurable
 from ackctl.protocol.planner.rejoin import choose_primary_fence, plan_primary_recovery
 from ackctl.protocol.reasons import (
     AwaitingConfirmation,
@@ -29,7 +29,10 @@ from ackctl.protocol.view import ClusterView
 def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover) -> Decisions:
     observation = view.primary_observation
     is_primary_healthy = observation is not None and not (
-        observation.is_log_failed or primary.is_defective or has_stuck_backlog(view, observation)
+        observation.is_log_failed
+        or primary.is_defective
+        or has_stuck_backlog(view, observation)
+        or is_unconfigurable(view, primary)
     )
     if is_primary_healthy and not (failover.is_ordered or failover.target):
         yield AbortFailover(primary.name, "the same incarnation is healthy again")

@@ -1,6 +1,8 @@
 """When a failover starts. The controller's own loss of the primary is never sufficient."""
 
+from ackctl.protocol.configuration import WriteMode
 from ackctl.protocol.instance.activity import ActivityKind
+from ackctl.protocol.instance.health import is_configuration_unstored
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision
 from ackctl.protocol.reasons import Blocked, PrimaryLogStalled, PrimaryUnreachable, Wait
@@ -18,6 +20,8 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
     if view.primary_observation and not primary.is_defective:
         if has_stuck_backlog(view, view.primary_observation):
             return StartFailover(f"{primary.name} cannot apply the transactions that it has received")
+        if is_unconfigurable(view, primary) and _has_replica_quorum(view):
+            return StartFailover(f"{primary.name} refuses writes, and its agent cannot store a configuration")
         return _plan_log_failure(view, primary, view.primary_observation)
     observation = view.get_current_observation(primary)
     if view.record.primary_role is None or (observation and observation.state is InstanceState.DOWN):
@@ -38,11 +42,25 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
         return Blocked(reason) if view.is_past_grace_period(primary) else Wait(reason)
     # Without an agent that reaches it, a primary fails its health checks and gets no new connections.
     is_unsupervised = is_agent_reachable or all(live.is_source_agent_lost for live in receivers)
-    if not is_unsupervised or primary.unhealthy_since is None or not can_failover_restore_writes(view):
+    # Only a configuration makes a read-only primary writable again.
+    is_read_only = view.record.primary_role.write_mode is WriteMode.READ_ONLY
+    if (
+        not (is_unsupervised or is_read_only)
+        or primary.unhealthy_since is None
+        or not can_failover_restore_writes(view)
+    ):
         return Wait(reason)
     if view.now < (deadline := primary.unhealthy_since + TIMEOUTS.agent_return):
         return Wait(reason, deadline)
-    return StartFailover(f"no agent has a session with {primary.name}", is_primary_running=True)
+    loss = "no agent has a session with" if is_unsupervised else "the controller has lost the read-only"
+    return StartFailover(f"{loss} {primary.name}", is_primary_running=True)
+
+
+def is_unconfigurable(view: ClusterView, primary: InstanceRecord) -> bool:
+    """Return whether writes have stopped, and the primary can neither admit an acker nor lower K."""
+    if (observation := view.primary_observation) is None or observation.is_gate_open:
+        return False
+    return is_configuration_unstored(primary, observation) and view.is_past_grace_period(primary)
 
 
 def has_stuck_backlog(view: ClusterView, primary: Observation) -> bool:
@@ -76,13 +94,16 @@ def _plan_log_failure(
     return StartFailover(f"{primary.name} cannot write its log")
 
 
+def _list_live_replicas(view: ClusterView) -> list[InstanceRecord]:
+    return [replica for replica in view.get_attachable_replicas() if view.get_live_observation(replica)]
+
+
+def _has_replica_quorum(view: ClusterView) -> bool:
+    durability, members = view.record.durability, (replica.member for replica in _list_live_replicas(view))
+    may_be_exposed = view.primary_observation is None and view.may_primary_shut_down_unobserved()
+    return not (durability.is_exposed or may_be_exposed) and durability.is_quorum(members)
+
+
 def can_failover_restore_writes(view: ClusterView) -> bool:
     """Return whether the replicas alone can meet rule 9, and then `ack_floor`."""
-    durability = view.record.durability
-    replicas = [replica for replica in view.get_attachable_replicas() if view.get_live_observation(replica)]
-    return (
-        not durability.is_exposed
-        and (view.primary_observation is not None or not view.may_primary_shut_down_unobserved())
-        and durability.is_quorum(replica.member for replica in replicas)
-        and len(replicas) > view.record.spec.ack_floor
-    )
+    return _has_replica_quorum(view) and len(_list_live_replicas(view)) > view.record.spec.ack_floor

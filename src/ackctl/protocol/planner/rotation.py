@@ -3,7 +3,7 @@
 from ackctl.protocol.account_secrets import RotationPhase
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.planner.decisions import Decisions
-from ackctl.protocol.planner.settings import is_reconnecting
+from ackctl.protocol.planner.settings import is_reconnecting, plan_reconnection
 from ackctl.protocol.reasons import RotatingPasswords, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import AdvanceRotation, UpdateAccountSecrets
@@ -58,7 +58,8 @@ def plan_rotation(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if _is_applied(view, primary) and not any(_is_updating(view, replica) for replica in view.replicas):
         for replica in view.replicas:
             if not _is_delivered(view, replica):
-                yield UpdateAccountSecrets(replica.name)
+                updated = (other for other in view.replicas if _is_delivered(view, other))
+                yield plan_reconnection(view, updated) or UpdateAccountSecrets(replica.name)
     # The relays of a clone keep the secrets that they started with, and its recipient is not applied.
     if names := tuple(instance.name for instance in view.instances if not _is_applied(view, instance)):
         if is_rotating(view):

@@ -1,10 +1,12 @@
 """Deliver the declared engine settings, and compare the effective ones of each replica with the primary's."""
 
-from ackctl.protocol.planner.decisions import Decisions
-from ackctl.protocol.reasons import Blocked, SettingsDiffer
+from collections.abc import Iterable
+
+from ackctl.protocol.planner.decisions import Decision, Decisions
+from ackctl.protocol.reasons import AwaitingConfirmation, Blocked, SettingsDiffer, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.settings import describe_differences
-from ackctl.protocol.steps import UpdateEngineSettings
+from ackctl.protocol.steps import RequestBarrier, UpdateEngineSettings
 from ackctl.protocol.view import ClusterView
 
 
@@ -19,6 +21,21 @@ def is_reconnecting(view: ClusterView, replica: InstanceRecord) -> bool:
     evidence = view.get_evidence(replica)
     is_connected = evidence is not None and evidence.is_source_connected
     return view.is_acker(replica) and not is_connected and not view.is_past_grace_period(replica)
+
+
+def plan_reconnection(view: ClusterView, replicas: Iterable[InstanceRecord]) -> Decision | None:
+    """Return None once each acker among `replicas` has received a barrier after its last configuration.
+
+    A receiver counts as connected several round trips before the primary sends to it.
+    """
+    ackers = [item for item in replicas if view.is_acker(item) and not view.is_past_grace_period(item)]
+    if not ackers or view.primary is None:
+        return None
+    if any(acker.configuration.version > view.primary.configuration.version for acker in ackers):
+        return RequestBarrier()
+    barrier = view.get_barrier()
+    names = tuple(acker.name for acker in ackers if barrier is None or not view.has_received(acker, barrier))
+    return Wait(AwaitingConfirmation(names)) if names else None
 
 
 def find_differences(view: ClusterView, replica: InstanceRecord) -> tuple[str, ...]:

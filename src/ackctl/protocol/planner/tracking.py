@@ -18,6 +18,7 @@ from ackctl.protocol.steps import (
     RecordNotice,
     RecordShutdownGuard,
     RegisterIncarnation,
+    RestartTimers,
     ScheduleReplacement,
     UpdateHealth,
 )
@@ -26,6 +27,8 @@ from ackctl.protocol.view import ClusterView
 
 
 def plan_tracking(view: ClusterView) -> Decisions:
+    if RestartTimers().apply(view.record, view.now) != view.record:
+        yield RestartTimers()
     for name, report in view.observations.items():
         if report.no_op_set and (new_set := view.get_proved_no_ops(report) - view.record.no_op_set):
             yield AcceptNoOps(name, new_set)

@@ -75,6 +75,7 @@ from ackctl.protocol.steps.replication import (
 )
 from ackctl.protocol.steps.reuse import ReuseInstance, SampleBacklog
 from ackctl.protocol.steps.rotation import AdvanceRotation, UpdateAccountSecrets
+from ackctl.protocol.steps.timers import RestartTimers
 
 __all__ = [
     "AbortFailover",
@@ -128,6 +129,7 @@ __all__ = [
     "RemovalProof",
     "ReplaceIsolatedPrimary",
     "RequestBarrier",
+    "RestartTimers",
     "RestoreAckCount",
     "ResumePrimary",
     "ReuseInstance",

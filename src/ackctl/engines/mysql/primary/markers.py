@@ -1,14 +1,19 @@
 """Heartbeat and barrier transactions. Each inserts a row and deletes it, so it changes no data."""
 
+import contextlib
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.locks import require_no_backup_lock
+from ackctl.engines.mysql.configuration.files import MARKER_TABLE_STATEMENTS
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
-from ackctl.engines.mysql.connection.sessions import Connector, Session
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session
 from ackctl.engines.mysql.replica.no_ops import read_events_after_gtid
 from ackctl.protocol.gtid import GtidSet
 
 IDLE_SESSION_COUNT = 2
+MISSING_TABLE_ERRORS = (1049, 1146)
+"""An unknown database, and an unknown table."""
 
 # The condition holds the marker back on a replica whose super_read_only is OFF.
 _INSERT_MARKER = (
@@ -31,6 +36,14 @@ class MarkerWriter:
         """Log in ahead of time, since logins hang while a logged account statement waits for acks."""
         while len(self._idle_sessions) < IDLE_SESSION_COUNT:
             self._idle_sessions.append(await self._connector.open_session(MARKER_USER))
+
+    async def create_table(self, control: SerialSession) -> None:
+        """Repair a DROP. The replicas need the table too, so a marker session logs it and waits for acks."""
+        async with control.acquire() as session:
+            await require_no_backup_lock(session)
+            await session.execute(f"GRANT CREATE ON ackctl.* TO {MARKER_USER}@localhost")
+        with contextlib.closing(await self._connector.open_session(MARKER_USER)) as session:
+            await session.execute("; ".join(MARKER_TABLE_STATEMENTS))
 
     async def write_marker(self, *, passes_read_only: bool) -> GtidSet:
         """With binlog_order_commits, gtid_executed after the commit has every earlier transaction."""

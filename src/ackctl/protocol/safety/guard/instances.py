@@ -1,5 +1,7 @@
 """The checks of what one step changes in a single instance."""
 
+from msgspec.structs import replace
+
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, ReplicaRole
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.record import (
@@ -115,7 +117,8 @@ def _check_history(
     else:
         expected = old.follows_primary or (new.follows_primary and not new.has_followed_primary)
     require(new.follows_primary == expected, f"rule 19: {new.name} must have follows_primary={expected}")
-    if (difference := new.gtid_difference) and difference != old.gtid_difference:
+    difference, previous = new.gtid_difference, old.gtid_difference
+    if difference and not (previous and difference == replace(previous, observed_at=difference.observed_at)):
         require(
             difference.version >= before.version,
             f"rule 19: a barrier after version={difference.version} can precede the report of {new.name}",

@@ -7,6 +7,8 @@ the planner chose the step or on what the step claims to do. It reads no clock.
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import Observation
@@ -93,7 +95,8 @@ def check_record(record: ClusterRecord) -> None:
 
 def _check_intent(before: ClusterRecord, after: ClusterRecord) -> None:
     """A step carries out what an operator has declared, and declares nothing itself."""
-    if (failover := after.failover) and failover != before.failover:
+    failover, previous = after.failover, before.failover
+    if failover and not (previous and failover == replace(previous, started_at=failover.started_at)):
         require(
             not (failover.is_ordered or failover.accepts_data_loss),
             f"rule 9: only a command orders {failover}",

@@ -1,0 +1,26 @@
+"""Detects a hung data volume. While the logs have their own, markers commit and clients' writes do not."""
+
+from collections.abc import Mapping
+
+PENDING_COUNTERS = ("Innodb_data_pending_fsyncs", "Innodb_data_pending_writes")
+PROGRESS_COUNTER = "Innodb_pages_written"
+STALL_TIMEOUT = 20.0
+MAX_MARKER_COUNT = 40
+"""More commits within `STALL_TIMEOUT` show that clients still write, so one long fsync fails no primary."""
+
+
+class DataFileMonitor:
+    def __init__(self) -> None:
+        self._page_count = self._commit_count = -1
+        self._progressed_at = 0.0
+        self._is_stalled = False
+
+    def detect_stall(self, counters: Mapping[str, str], commit_count: int, now: float) -> bool:
+        """Call with each status. A stall lasts until a page is written or no operation is pending."""
+        page_count = int(counters[PROGRESS_COUNTER])
+        is_pending = any(int(counters[name]) for name in PENDING_COUNTERS)
+        has_client_commits = commit_count - self._commit_count > MAX_MARKER_COUNT and not self._is_stalled
+        if not is_pending or page_count != self._page_count or has_client_commits:
+            self._page_count, self._commit_count, self._progressed_at = page_count, commit_count, now
+        self._is_stalled = now - self._progressed_at >= STALL_TIMEOUT
+        return self._is_stalled
