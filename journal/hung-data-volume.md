@@ -8,7 +8,8 @@
 
 **Fix.** The first attempt also counted a marker that runs without waiting for a lock. It changed nothing, because markers went on
 committing: they need no new page. It stays, for a full redo log. The agent now also reports a stall if InnoDB has had a pending
-write or fsync for 20 s, without a written page or more commits than markers explain.
+write or fsync for 20 s, without 16 MiB written or more commits than markers explain.
+A version that took any written page for progress needed 53 s.
 
 **Cost.** The failover starts after about 25 s, and only once clients no longer commit. A row lock that root holds on
 `ackctl.markers` for 5 s fails an idle primary.

@@ -8,7 +8,7 @@ from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.gtid import GtidSet
 from tests.support.planned_cluster import PlannedCluster
 
-NEXT_BARRIER = GtidSet.parse("new-db-1:1-2")
+HISTORY, NEXT_BARRIER = GtidSet.parse("new-db-1:1"), GtidSet.parse("new-db-1:1-2")
 
 
 class SlowLinkCluster(PlannedCluster):
@@ -20,6 +20,7 @@ class SlowLinkCluster(PlannedCluster):
         observations = super().get_observations()
         if self.last_version and self.record.instances["db-2"].configuration.version > self.last_version:
             observations["db-1"] = replace(observations["db-1"], barrier_set=NEXT_BARRIER)
+            observations["db-2"] = replace(observations["db-2"], held_set=HISTORY, applied_set=HISTORY)
             for name in ("db-1", "db-3"):
                 observations[name] = replace(
                     observations[name], held_set=NEXT_BARRIER, applied_set=NEXT_BARRIER

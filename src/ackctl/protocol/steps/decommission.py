@@ -63,8 +63,9 @@ class PrepareRelease(Step, frozen=True):
     disposition: Disposition | None
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = record_updates.configure_instance(record, self.instance, disposition=self.disposition)
-        return record_updates.configure_primary(record, now)
+        # A replica gets the later version, because this barrier can reach it before it reconnects.
+        record = record_updates.configure_primary(record, now)
+        return record_updates.configure_instance(record, self.instance, disposition=self.disposition)
 
     def describe(self) -> str:
         return f"prepare {self.instance} for {'the release' if self.disposition else 'further management'}"
