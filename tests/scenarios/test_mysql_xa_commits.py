@@ -83,3 +83,5 @@ def test_commit_on_a_replica_blocks_the_cluster_and_keeps_the_copy(start_scenari
             lambda item: item.state == "blocked" and "lost writes" in item.reason
         )
         assert replica in status.reason and scenario.get_events("delete_instance") == []
+        execute_as_application(scenario, scenario.primary, "XA COMMIT 'a'")
+        scenario.fleet.run_command("replace", CLUSTER, replica)
