@@ -240,16 +240,18 @@ def test_replica_in_the_isolated_zone_causes_no_release_unless_it_is_a_quorum(ac
     assert has_released()
 
 
-def test_read_only_primary_keeps_its_readers_until_it_has_lost_its_ackers():
+@pytest.mark.parametrize(("grantors", "duration"), [(REPLICAS, TIMEOUTS.switchover + 3.75), ((), 3.75)])
+def test_read_only_primary_keeps_its_readers_until_it_has_lost_its_ackers_or_its_switchover(
+    grantors, duration
+):
     primary = Primary()
     primary.role = replace(primary.role, write_mode=WriteMode.READ_ONLY)
 
     def keep_sessions():
         primary.engine = replace(primary.engine, is_read_only=True, is_gate_open=True)
 
-    assert primary.run_until_closure(keep_sessions) is None
-    primary.grantors = ()
-    assert primary.run_until_closure(keep_sessions) == (ClosureCause.LEASE_EXPIRED, 3.75)
+    primary.grantors = grantors
+    assert primary.run_until_closure(keep_sessions) == (ClosureCause.LEASE_EXPIRED, duration)
 
 
 def test_old_report_from_a_healed_partition_releases_no_commit():

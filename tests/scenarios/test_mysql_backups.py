@@ -60,3 +60,14 @@ def test_backups_end_only_when_they_would_stop_writes(start_scenario):
             scenario.inject(faults.Pause(acker))
             scenario.wait_for_events("locks_preempted", 2)
             scenario.wait_for_writes()
+
+
+def test_backup_ends_when_a_lost_acker_must_be_denied(start_scenario):
+    with (
+        start_scenario(replicas=2, ack_count=1, ack_floor=1, host_count=4, replace_after="5s") as scenario,
+        hold_backup_lock(scenario, scenario.primary),
+    ):
+        scenario.inject(faults.Destroy(scenario.replicas[0]))
+        scenario.wait_for_events("locks_preempted")
+        scenario.wait_for_events("mark_caught_up")
+        assert not scenario.finish()

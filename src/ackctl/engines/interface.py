@@ -346,8 +346,12 @@ class Engine(ABC):
     async def list_client_sessions(self) -> list[ClientSession]:
         return []
 
-    async def end_sessions(self, session_ids: set[int]) -> None:
-        """Close those of the sessions that run no statement."""
+    async def count_failed_writes(self) -> dict[int, int]:
+        """Return the number of writes that have failed for any cause, by session ID. This can be slow."""
+        return {}
+
+    async def end_sessions(self, session_ids: set[int], *, ends_transactions: bool = False) -> None:
+        """Close those that run no statement and, unless `ends_transactions`, have no transaction."""
         return
 
     async def warm_up_cache(self) -> str | None:
@@ -392,8 +396,10 @@ class Engine(ABC):
         return set()
 
     @abstractmethod
-    async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
-        """Close the gate of another instance of the cluster, if it is `incarnation` and is writable."""
+    async def close_remote_gate(
+        self, instance: str, address: str, incarnation: str, *, is_replica: bool = False
+    ) -> None:
+        """Close the gate of another instance, if it is `incarnation` and, unless `is_replica`, writable."""
 
     @abstractmethod
     async def set_read_only(self, *, is_read_only: bool) -> None: ...

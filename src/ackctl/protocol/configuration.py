@@ -204,6 +204,8 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     members: tuple[tuple[str, ManifestMember], ...]
     predecessors: tuple[Predecessor, ...] = ()
     """The primary's agent closes their gates over the network, and retries until that succeeds."""
+    detached_replicas: tuple[Predecessor, ...] | UnsetType = UNSET
+    """Unhealthy replicas that the primary does not admit. Its agent closes their gates too."""
     disposition: Disposition | None = None
     is_ended: bool = False
     """The deletion or release can no longer be cancelled."""

@@ -1,4 +1,4 @@
-"""Defers a change of the allow list that a backup blocks, for as long as the primary takes writes."""
+"""Defers a change of the allow list that a backup blocks, unless writes have stopped or a replica is lost."""
 
 import time
 
@@ -6,6 +6,7 @@ from ackctl.agent.replica.replica_monitor import end_blocking_sessions
 from ackctl.agent.supervision.instance import Instance
 from ackctl.protocol.configuration import PrimaryRole, Role, WriteMode
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.timeouts import TIMEOUTS
 
 POLL_INTERVAL = 0.5
 
@@ -22,6 +23,7 @@ class BackupWait:
         self._session_ids: set[int] = set()
         self._allowed_replicas: frozenset[str] = frozenset()
         self._polled_at = 0.0
+        self._failed_since: float | None = None
 
     @property
     def is_active(self) -> bool:
@@ -37,8 +39,12 @@ class BackupWait:
         has_accounts = self._allowed_replicas or status.allowed_replicas
         previous_ids, self._session_ids = self._session_ids, set()
         if not has_accounts or not (session_ids := await self._list_blockers()):
-            return
-        if isinstance(role, PrimaryRole) and role.write_mode is WriteMode.WRITABLE and _takes_writes(status):
+            self._failed_since = None
+        elif self._must_deny_failed_replica(status):
+            await end_blocking_sessions(self._instance, "the denial of a failed replica")
+        elif (
+            isinstance(role, PrimaryRole) and role.write_mode is WriteMode.WRITABLE and _takes_writes(status)
+        ):
             self._session_ids = session_ids
             if session_ids != previous_ids:
                 self._instance.add_notice("allow_list_deferred", *self.get_warnings())
@@ -49,10 +55,22 @@ class BackupWait:
         """Return whether the configuration must be applied again."""
         if not self.is_active:
             return False
-        if not _takes_writes(status):
+        if not _takes_writes(status) or self._must_deny_failed_replica(status):
             return True
         is_poll_due = time.monotonic() >= self._polled_at + POLL_INTERVAL
         return is_poll_due and await self._list_blockers() != self._session_ids
+
+    def _must_deny_failed_replica(self, status: EngineStatus) -> bool:
+        """An acker stays in `ack_set` until it is denied, and a failover would wait for it."""
+        reports, now = self._instance.host.leases.get_replica_progress(self._instance.name), time.monotonic()
+        working_replicas = status.connected_replicas & {
+            name for name, report in reports.items() if report.answer_delay < TIMEOUTS.lease
+        }
+        if status.allowed_replicas <= self._allowed_replicas | working_replicas:
+            self._failed_since = None
+            return False
+        self._failed_since = self._failed_since or now
+        return now - self._failed_since >= TIMEOUTS.failure_grace_period
 
     async def _list_blockers(self) -> set[int]:
         instance, self._polled_at = self._instance, time.monotonic()

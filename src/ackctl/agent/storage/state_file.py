@@ -53,6 +53,8 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     semi_sync_period: SemiSyncPeriod | None = None
     """It outlives the process, and is cleared before a release of commits or a recovery."""
     released_at: Version | None = None
+    drain_timeout: float | None = None
+    """Set from the preparation of a demotion until the last session that it has kept has ended."""
     is_handed_over: bool = False
     """A released server has its standalone settings. From then on its files belong to the operator."""
     exported_set: GtidSet = EMPTY_GTID_SET

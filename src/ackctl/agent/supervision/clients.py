@@ -14,6 +14,7 @@ ROUTING_DELAY = 1.0
 HEALTH_CHECK_MAX_AGE = 10.0
 """Without a check within this many seconds, no load balancer routes to the instance."""
 PREPARATION_POLL_INTERVAL = 0.05
+MAX_COUNTING_TIME_SHARE = 0.1
 WRITER_POLL_INTERVAL = 0.2
 """Listing the sessions at each of the frequent polls of a switchover would prolong its stall."""
 
@@ -64,11 +65,20 @@ class ClientMonitor:
         self._instance = instance
         self.blocker: str | None = None
         self._completed_preparation: Preparation | None = None
-        self._drain_timeout: float | None = None
-        """Set from the preparation of a demotion until the last of its sessions has ended."""
-        self._writable_at = self._writers_listed_at = -math.inf
+        self._writable_at = -math.inf if self._drain_timeout is None else time.monotonic()
+        self._writers_listed_at = self._next_count_at = -math.inf
+        self._failure_counts: dict[int, int] | None = None
         self._writer_ids: set[int] = set()
         """The sessions whose clients connected to this replica when it was the primary."""
+
+    @property
+    def _drain_timeout(self) -> float | None:
+        return self._instance.state_file.current.drain_timeout
+
+    @_drain_timeout.setter
+    def _drain_timeout(self, timeout: float | None) -> None:
+        if timeout != self._drain_timeout:
+            self._instance.state_file.update(drain_timeout=timeout)
 
     async def enforce_policy(self, preparation: Preparation | None, role: Role, status: EngineStatus) -> None:
         instance, now = self._instance, time.monotonic()
@@ -77,7 +87,9 @@ class ClientMonitor:
         elif instance.drain_started_at is None:
             instance.drain_started_at = now
         if not status.is_read_only:
-            self._drain_timeout, self._writer_ids = None, set()
+            is_prepared = preparation is not None and preparation.kind is PreparationKind.DEMOTION
+            self._drain_timeout = preparation.timeout if preparation and is_prepared else None
+            self._writer_ids, self._failure_counts = set(), None
         if not isinstance(role, ReplicaRole):
             self._writable_at = now
         elif self._drain_timeout is not None and self._is_writer_poll_due(role, now):
@@ -98,7 +110,6 @@ class ClientMonitor:
             case PreparationKind.STOP:
                 return await self._drain_readers()
             case PreparationKind.DEMOTION if not status.is_read_only:
-                self._drain_timeout = preparation.timeout
                 return _find_demotion_blocker(await engine.list_client_sessions())
             case PreparationKind.PROMOTION if preparation != self._completed_preparation:
                 sessions = await engine.list_client_sessions()
@@ -115,18 +126,38 @@ class ClientMonitor:
         if elapsed_seconds > ROUTING_DELAY and self._writer_ids:
             sessions = [session for session in sessions if session.session_id in self._writer_ids]
         self._writer_ids = {session.session_id for session in sessions}
+        failed_ids = (
+            await self._find_failed_writers()
+            if sessions and elapsed_seconds > WRITER_POLL_INTERVAL
+            else set()
+        )
         await engine.end_sessions(
             {
                 session.session_id
                 for session in sessions
                 # An open write transaction cannot commit, and its locks block the applier.
                 if session.was_write_refused
+                or session.session_id in failed_ids
                 or session.may_commit_read_only
                 or ((session.is_idle or session.is_writing) and elapsed_seconds >= timeout)
-            }
+            },
+            ends_transactions=True,
         )
         if elapsed_seconds > ROUTING_DELAY and not sessions:
             self._drain_timeout = None
+
+    async def _find_failed_writers(self) -> set[int]:
+        """`was_write_refused` covers only the last statements of a session."""
+        if (started_at := time.monotonic()) < self._next_count_at:
+            return set()
+        previous_counts, counts = self._failure_counts, await self._instance.engine.count_failed_writes()
+        self._failure_counts = counts
+        self._next_count_at = started_at + (time.monotonic() - started_at) / MAX_COUNTING_TIME_SHARE
+        if previous_counts is None:
+            return set()
+        return {
+            session_id for session_id, count in counts.items() if count > previous_counts.get(session_id, 0)
+        }
 
     async def _drain_readers(self) -> str | None:
         instance, now = self._instance, time.monotonic()

@@ -1,7 +1,9 @@
 """Configures and observes one run of a database process. One task does both, so reports are consistent."""
 
 import asyncio
+import contextlib
 import time
+from collections.abc import Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -129,7 +131,8 @@ class IncarnationMonitor:
                         if not is_connected:
                             await self._connect()
                             is_connected = True
-                        status = await self._reconcile()
+                        with self._limit_unchecked_reads():
+                            status = await self._reconcile()
                 except OPERATION_ERRORS as error:
                     instance.detect_unordered_shutdown()
                     if is_connected:
@@ -155,6 +158,19 @@ class IncarnationMonitor:
             self._predecessor_fence.update_predecessors(FENCED_ROLE, None)
             self._catch_up_pacer.close_proxy()
             self._no_op_writer.cancel_commits()
+
+    @contextlib.contextmanager
+    def _limit_unchecked_reads(self) -> Iterator[None]:
+        """While an operation blocks, nothing checks the lag, the lease or whether the engine answers."""
+
+        def fail_health_check() -> None:
+            self._instance.is_serving_reads = False
+
+        timer = asyncio.get_running_loop().call_later(TIMEOUTS.replication, fail_health_check)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
     async def _connect(self) -> None:
         self._gate.cancel_markers()

@@ -43,7 +43,7 @@ from ackctl.engines.mysql.connection.credentials import (
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession
 from ackctl.engines.mysql.encryption import cloned_keys, keyring
 from ackctl.engines.mysql.log import export, log_tail, logs
-from ackctl.engines.mysql.primary import ack_receiver, allow_list, gate, remote_gate, semi_sync
+from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
@@ -70,6 +70,7 @@ class _Connection:
     control: SerialSession
     gate: SerialSession
     read_only: SerialSession
+    account_lock_watchdog: account_lock.AccountLockWatchdog
     status: SerialSession
     logs: SerialSession
     status_reader: StatusReader
@@ -197,7 +198,7 @@ class MysqlEngine(Engine):
                         log_directories.record_imported_directories, self.context, self._imported_server
                     )
             is_managed = self._imported_server is None or self._imported_server.is_managed
-            limiter = ConnectionLimiter(self.context.runtime_directory, connector.server_uuid)
+            limiter = ConnectionLimiter(self.context.runtime_directory, connector)
             if is_managed:
                 await filters.set_guard(session, is_enabled=True)
                 await limiter.add_reserve(session)
@@ -211,6 +212,7 @@ class MysqlEngine(Engine):
                 password_updater=password_rotation.PasswordUpdater(self.context, connector, control),
                 gate=await open_serial_session(),
                 read_only=await open_serial_session(),
+                account_lock_watchdog=await account_lock.open_watchdog(connector, self._kill_server),
                 status=await open_serial_session(),
                 logs=await open_serial_session(),
                 status_reader=StatusReader(self.context),
@@ -305,6 +307,10 @@ class MysqlEngine(Engine):
         return self._process.guard.permit_shutdown()
 
     async def read_status(self) -> EngineStatus:
+        with self._connection.account_lock_watchdog.watch_operation(account_lock.STATUS_TIMEOUT):
+            return await self._read_status()
+
+    async def _read_status(self) -> EngineStatus:
         connection = self._connection
         async with connection.status.acquire() as session:
             settings = await connection.maintenance.read_settings(session)
@@ -344,6 +350,11 @@ class MysqlEngine(Engine):
         await self._connection.password_updater.apply_secrets()
 
     async def set_gate(self, *, is_open: bool) -> None:
+        timeout = account_lock.STATUS_TIMEOUT if is_open else account_lock.CLOSURE_TIMEOUT
+        with self._connection.account_lock_watchdog.watch_operation(timeout):
+            await self._set_gate(is_open=is_open)
+
+    async def _set_gate(self, *, is_open: bool) -> None:
         async with self._connection.gate.acquire() as session:
             if not is_open:
                 await ack_receiver.disconnect_foreign_ackers(session, self._thread_cache, self._find_pid())
@@ -366,8 +377,10 @@ class MysqlEngine(Engine):
     def _kill_server(self) -> None:
         self._process.send_signal(signal.SIGKILL)
 
-    async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
-        await remote_gate.close_remote_gate(self.context, address, incarnation)
+    async def close_remote_gate(
+        self, instance: str, address: str, incarnation: str, *, is_replica: bool = False
+    ) -> None:
+        await remote_gate.close_remote_gate(self.context, address, incarnation, is_replica=is_replica)
 
     async def set_draining(self, *, is_draining: bool) -> None:
         connection = self._connection
@@ -393,9 +406,13 @@ class MysqlEngine(Engine):
         async with self._connection.status.acquire() as session:
             return await client_sessions.list_sessions(session)
 
-    async def end_sessions(self, session_ids: set[int]) -> None:
+    async def count_failed_writes(self) -> dict[int, int]:
+        async with self._connection.status.acquire() as session:
+            return await client_sessions.count_failed_writes(session)
+
+    async def end_sessions(self, session_ids: set[int], *, ends_transactions: bool = False) -> None:
         async with self._connection.gate.acquire() as session:
-            await client_sessions.end_idle_sessions(session, session_ids)
+            await client_sessions.end_idle_sessions(session, session_ids, ends_transactions=ends_transactions)
 
     async def warm_up_cache(self) -> str | None:
         return await self._connection.maintenance.buffer_pool.load_pages()

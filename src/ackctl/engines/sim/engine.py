@@ -236,12 +236,14 @@ class SimEngine(Engine):
     async def set_gate(self, *, is_open: bool) -> None:
         await self._call_method("set_gate", is_open=is_open)
 
-    async def close_remote_gate(self, instance: str, address: str, incarnation: str) -> None:
+    async def close_remote_gate(
+        self, instance: str, address: str, incarnation: str, *, is_replica: bool = False
+    ) -> None:
         session = AdminSession(instance, self._derive_admin_password(instance))
         try:
             await asyncio.get_running_loop().create_connection(lambda: session, *parse_address(address))
             status = await session.call_method("read_status")
-            if status["incarnation"] == incarnation and not status["is_read_only"]:
+            if status["incarnation"] == incarnation and (is_replica or not status["is_read_only"]):
                 await session.call_method("set_gate", is_open=False)
         finally:
             session.close_session()

@@ -94,6 +94,7 @@ class GateState(Struct, frozen=True, kw_only=True):
     ack_wait: AckWait | None = None
     marker_schedule: MarkerSchedule = MarkerSchedule()
     shortage_since: float | None = None
+    read_only_since: float | None = None
     unlogged_marker_since: float | None = None
     committed_at: float = -math.inf
     decided_at: float = math.inf
@@ -179,8 +180,10 @@ def _track_progress(state: GateState, role: PrimaryRole, status: GateStatus, now
     has_logged = previous is None or engine.held_set != previous.held_set
     has_new_acker = previous is not None and engine.connected_acker_count > previous.connected_acker_count
     shortage_since = now if state.shortage_since is None else state.shortage_since
+    read_only_since = now if state.read_only_since is None else state.read_only_since
     return GateState(
         phase=state.phase,
+        read_only_since=read_only_since if role.write_mode is WriteMode.READ_ONLY else None,
         lease=_renew_lease(state, role, status, now),
         ack_wait=_track_ack_wait(None if has_committed else state.ack_wait, status, state.decided_at, now),
         marker_schedule=MarkerSchedule() if has_committed or has_new_acker else state.marker_schedule,
@@ -208,7 +211,13 @@ def _track_isolation(
 
 
 def _renew_lease(state: GateState, role: PrimaryRole, status: GateStatus, now: float) -> Lease:
-    lease = advance_lease(state.lease, role, status.replicas, StatusSample(status.engine, now), now)
+    # A switchover fences no acker, so their grants would outlast the promotion of a successor.
+    is_abandoned = (
+        role.write_mode is WriteMode.READ_ONLY and _get_age(state.read_only_since, now) >= TIMEOUTS.switchover
+    )
+    lease = advance_lease(
+        state.lease, role, {} if is_abandoned else status.replicas, StatusSample(status.engine, now), now
+    )
     # This evidence is weaker, because a proxy can supply it, so the lease stays overdue.
     if status.responsive_acker_count >= role.ack_count and is_marker_delayed_by_workload(state, status, now):
         return replace(

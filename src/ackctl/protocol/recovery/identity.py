@@ -1,13 +1,16 @@
 """Rule R1: the manifest that accompanies each configuration, and the configurations that an agent rejects."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import (
+    FENCED_ROLE,
     Configuration,
     Disposition,
     Lifecycle,
     Manifest,
     ManifestMember,
+    Predecessor,
     PrimaryRole,
 )
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
@@ -47,6 +50,24 @@ def create_manifest(record: ClusterRecord) -> Manifest:
             (name, create_manifest_member(instance)) for name, instance in record.instances.items()
         ),
         predecessors=tuple(item.pending_fence for item in record.instances.values() if item.pending_fence),
+        detached_replicas=_list_detached_replicas(record) or UNSET,
+    )
+
+
+def _list_detached_replicas(record: ClusterRecord) -> tuple[Predecessor, ...]:
+    """A promotion, a denial and an admission each give the primary a new version, and so this list."""
+    if record.primary is None or (role := record.primary_role) is None:
+        return ()
+    return tuple(
+        Predecessor(*instance.member, instance.peer_address)
+        for name, instance in record.instances.items()
+        if instance.unhealthy_since is not None
+        # A switchover leaves every replica disconnected for a moment, and they keep their sessions.
+        and (instance.unhealthy_since < record.promoted_at or instance.configuration.role == FENCED_ROLE)
+        and instance.member
+        and instance.peer_address
+        and name != record.primary.instance
+        and name not in role.allowed_replicas
     )
 
 

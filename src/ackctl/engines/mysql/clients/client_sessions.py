@@ -11,13 +11,17 @@ from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.dump_threads import IDLE_DUMP_STATE
 from ackctl.engines.mysql.redaction import format_statement
 from ackctl.engines.mysql.replica.readers import OPERATOR_USERS_QUERY
+from ackctl.engines.mysql.server.events import IS_EVENT_WORKER
 
 _READ_ONLY_ERRORS = (1290, 1836)
 _QUERIES = f"""
-    SELECT thread_id AS thread_id, processlist_id AS id, processlist_user AS user,
-        processlist_command AS command, processlist_state AS state, processlist_time AS seconds,
+    SELECT thread_id AS thread_id, processlist_id AS id,
+        COALESCE(processlist_user, IF({IS_EVENT_WORKER}, 'event_scheduler', NULL)) AS user,
+        IF({IS_EVENT_WORKER}, 'Event', processlist_command) AS command,
+        processlist_state AS state, processlist_time AS seconds,
         LEFT(processlist_info, 1000) AS statement, processlist_user IN ({OPERATOR_USERS_QUERY}) AS is_operator
-    FROM performance_schema.threads WHERE connection_type IS NOT NULL AND processlist_command != 'Killed'
+    FROM performance_schema.threads
+    WHERE (connection_type IS NOT NULL OR {IS_EVENT_WORKER}) AND processlist_command != 'Killed'
     HAVING NOT {IS_OWN_USER};
     SELECT thread_id AS thread_id, timer_wait / 1e12 AS seconds
     FROM performance_schema.events_transactions_current WHERE state = 'ACTIVE';
@@ -33,7 +37,35 @@ _SCHEMA_CHANGE_QUERY = """
     SELECT definer AS definer, CONCAT(event_object_schema, '.', event_object_table) AS table_name
     FROM information_schema.triggers WHERE NOT @@global.read_only AND LEFT(trigger_name, 7) = 'pt_osc_'
 """
-_COMMAND_QUERY = "SELECT processlist_command FROM performance_schema.threads WHERE processlist_id = %s"
+_IS_IDLE_QUERY = """
+    SELECT processlist_command = 'Sleep' AND (%s OR NOT state <=> 'ACTIVE') FROM performance_schema.threads
+    LEFT JOIN performance_schema.events_transactions_current USING (thread_id) WHERE processlist_id = %s
+"""
+_WRITE_STATEMENTS = tuple(
+    f"statement/{name}"
+    for name in (
+        "com/Execute",
+        "sql/execute_sql",
+        "sql/call_procedure",
+        "sql/commit",
+        "sql/insert",
+        "sql/insert_select",
+        "sql/replace",
+        "sql/replace_select",
+        "sql/update",
+        "sql/update_multi",
+        "sql/delete",
+        "sql/delete_multi",
+        "sql/load",
+    )
+)
+_FAILED_WRITES_QUERY = f"""
+    SELECT processlist_id AS id, failure_count FROM (
+        SELECT thread_id, SUM(sum_errors) AS failure_count
+        FROM performance_schema.events_statements_summary_by_thread_by_event_name
+        WHERE sum_errors > 0 AND event_name IN {_WRITE_STATEMENTS} GROUP BY thread_id
+    ) AS failures JOIN performance_schema.threads USING (thread_id)
+"""
 
 
 async def list_sessions(session: Session) -> list[ClientSession]:
@@ -91,9 +123,15 @@ def _get_statement_duration(row: Row) -> float:
     return max(0.0, (row["seconds"] or 0) - 1.0)
 
 
-async def end_idle_sessions(session: Session, session_ids: Collection[int]) -> None:
+async def count_failed_writes(session: Session) -> dict[int, int]:
+    return {row["id"]: int(row["failure_count"]) for row in await session.execute(_FAILED_WRITES_QUERY)}
+
+
+async def end_idle_sessions(
+    session: Session, session_ids: Collection[int], *, ends_transactions: bool
+) -> None:
     for session_id in session_ids:
-        if await session.read_value(_COMMAND_QUERY, session_id) == "Sleep":
+        if await session.read_value(_IS_IDLE_QUERY, ends_transactions, session_id):
             await session.kill_threads([session_id])
 
 

@@ -13,11 +13,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.options import (
     IS_OWN_USER,
     MAX_CONNECTION_COUNT,
 )
-from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Connector, SerialSession, Session
 from ackctl.transport.files import write_private_file
 
 RESERVED_CONNECTION_COUNT = 200
@@ -29,6 +31,8 @@ _USAGE_QUERY = f"""
         COUNT(*) AS client_count FROM information_schema.processlist
         WHERE NOT {IS_OWN_USER} AND user NOT IN ('system user', 'unauthenticated user', 'event_scheduler')
 """
+_RESTORATION_STATEMENT = "SET @ackctl_sleep = SLEEP(1e7), GLOBAL max_user_connections = %s"
+"""SLEEP returns within 5 s of the end of its connection, and the server then completes the statement."""
 
 
 class Limits(NamedTuple):
@@ -57,9 +61,11 @@ def compute_limits(user_limits: Limits, client_count: int) -> Limits:
 class ConnectionLimiter:
     """Valid for one run of the server."""
 
-    def __init__(self, runtime_directory: Path, incarnation: str) -> None:
+    def __init__(self, runtime_directory: Path, connector: Connector) -> None:
         self._path = runtime_directory / STATE_FILE_NAME
-        self._incarnation = incarnation
+        self._connector = connector
+        self._incarnation = incarnation = connector.server_uuid
+        self._restoration: tuple[Session, asyncio.Task[None]] | None = None
         self._state: _State | None = None
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             state = msgspec.json.decode(self._path.read_bytes(), type=_State)
@@ -76,6 +82,11 @@ class ConnectionLimiter:
         """The agent's first session can have taken the only free connection."""
         current, user_limits, client_count = await self._read_usage(session)
         expected = current._replace(max_connections=compute_limits(user_limits, client_count).max_connections)
+        if current.max_user_connections == 1:
+            # The new connection has killed the statement that would restore it.
+            expected = expected._replace(
+                max_user_connections=compute_limits(user_limits, 0).max_user_connections
+            )
         await self._set_limits(session, user_limits, current, expected)
 
     async def restore_user_limits(self, session: Session) -> None:
@@ -102,11 +113,33 @@ class ConnectionLimiter:
         self, session: Session, user_limits: Limits, current: Limits, expected: Limits
     ) -> None:
         if expected != current:
-            await self._store_state(user_limits, current, expected)
-            await session.execute(
-                "SET GLOBAL max_connections = %s, GLOBAL max_user_connections = %s", *expected
-            )
-            await self._store_state(user_limits, expected)
+            is_refusing = expected.max_user_connections == 1
+            restored = compute_limits(user_limits, 0) if is_refusing else expected
+            await self._store_state(user_limits, current, expected, restored)
+            await session.execute("SET GLOBAL max_connections = %s", expected.max_connections)
+            if self._restoration:
+                await session.end_threads([self._restoration[0].thread_id])
+                self._restoration = None
+            if is_refusing and restored.max_user_connections != 1:
+                await self._start_restoration(session, restored.max_user_connections)
+            await session.execute("SET GLOBAL max_user_connections = %s", expected.max_user_connections)
+            await self._store_state(user_limits, expected, restored)
+
+    async def _start_restoration(self, session: Session, account_limit: int) -> None:
+        """Make the server end the refusal by itself if the agent stops."""
+        sleeping_session = await self._connector.open_session(ADMIN_USER)
+
+        async def run_statement() -> None:
+            with contextlib.closing(sleeping_session), contextlib.suppress(EngineError):
+                await sleeping_session.execute(_RESTORATION_STATEMENT, account_limit)
+
+        task = asyncio.create_task(run_statement())
+        self._restoration = sleeping_session, task
+        while not (
+            task.done()
+            or await session.list_threads("id = %s AND state = 'User sleep'", sleeping_session.thread_id)
+        ):
+            await asyncio.sleep(POLL_INTERVAL)
 
     def _find_user_limits(self, current: Limits) -> Limits:
         if (state := self._state) is None:

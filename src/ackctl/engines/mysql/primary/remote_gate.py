@@ -1,4 +1,4 @@
-"""Closes the gate of a deposed primary over TCP, when its own agent cannot."""
+"""Closes the gate of a deposed primary or a detached replica over TCP, when its own agent cannot."""
 
 import contextlib
 import ssl
@@ -32,7 +32,9 @@ async def ensure_fence_account(session: Session, context: InstanceContext) -> No
     await add_second_password(session, context, FENCE_USER)
 
 
-async def close_remote_gate(context: InstanceContext, address: str, incarnation: str) -> None:
+async def close_remote_gate(
+    context: InstanceContext, address: str, incarnation: str, *, is_replica: bool
+) -> None:
     host, port = parse_address(address)
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     # As for replication, the certificate identifies the cluster and not a host.
@@ -46,5 +48,6 @@ async def close_remote_gate(context: InstanceContext, address: str, incarnation:
             await log_in(connection)
         except MySQLError as error:
             raise StatementError(f"login of {FENCE_USER} at {address}", error) from None
-        if await session.read_value("SELECT @@server_uuid = %s AND NOT @@global.read_only", incarnation):
+        query = "SELECT @@server_uuid = %s AND NOT @@global.offline_mode AND (%s OR NOT @@global.read_only)"
+        if await session.read_value(query, incarnation, is_replica):
             await session.execute("SET GLOBAL offline_mode = ON")

@@ -24,6 +24,9 @@ _READERS_QUERY = f"""
             SELECT thread_id FROM performance_schema.events_transactions_current
             WHERE state = 'ACTIVE' AND timer_wait / 1e12 > %s
                 AND (autocommit = 'YES' OR isolation_level IN ('REPEATABLE READ', 'SERIALIZABLE')))
+        AND thread_id NOT IN (
+            SELECT thread_id FROM performance_schema.events_statements_current
+            WHERE end_event_id IS NULL AND timer_wait / 1e12 > %s)
 """
 """Omits each session whose statement or snapshot is older than the parameter, in seconds."""
 
@@ -68,6 +71,7 @@ class ReaderDrain:
             self._started_at, self._backup_session_ids = None, set()
             return
         self._started_at = self._started_at or time.monotonic()
-        readers = await session.execute(_READERS_QUERY, time.monotonic() - self._started_at)
+        duration = time.monotonic() - self._started_at
+        readers = await session.execute(_READERS_QUERY, duration, duration)
         self._backup_session_ids |= await list_explicit_lock_holders(session)
         await session.kill_threads({reader["id"] for reader in readers} - self._backup_session_ids)

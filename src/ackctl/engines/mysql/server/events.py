@@ -15,6 +15,7 @@ from ackctl.engines.mysql.connection.credentials import MARKER_USER
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
 
 NO_SUCH_TABLE_ERROR = 1146
+IS_EVENT_WORKER = "name = 'thread/sql/event_worker'"
 
 _SERVER_QUERY = """
     SELECT @@global.read_only AS is_read_only, @@global.offline_mode AS is_gate_closed,
@@ -70,25 +71,30 @@ def decide_event_status(event: Event, recorded_status: bool | None, now: int) ->
 
 async def stop_scheduler(session: Session) -> None:
     """An event with a privileged definer passes both offline_mode and read_only."""
+    await session.kill_threads(await _disable_scheduler(session))
+
+
+async def _disable_scheduler(session: Session) -> set[int]:
+    """Return the threads of the events that still run."""
     if await session.read_value("SELECT @@global.event_scheduler = 'ON'"):
         await session.execute("SET GLOBAL event_scheduler = OFF")
-        workers = await session.execute(
-            "SELECT processlist_id AS id FROM performance_schema.threads "
-            "WHERE name = 'thread/sql/event_worker' AND processlist_id IS NOT NULL"
-        )
-        await session.kill_threads([row["id"] for row in workers])
+    workers = await session.execute(
+        "SELECT processlist_id AS id FROM performance_schema.threads "
+        f"WHERE {IS_EVENT_WORKER} AND processlist_id IS NOT NULL"
+    )
+    return {row["id"] for row in workers}
 
 
 def _quote_identifier(name: str) -> str:
     return "`" + name.replace("`", "``") + "`"
 
 
-async def _alter_status(session: Session, event: Event, *, is_enabled: bool) -> None:
+async def _alter_status(session: Session, event: Event, *, is_enabled: bool | None) -> None:
     """ALTER EVENT also stores the session's account, character set, collation and time in the event."""
     user, _, host = event.definer.rpartition("@")
     statement = "ALTER DEFINER = {}@{} EVENT {}.{} {}".format(
         *map(_quote_identifier, (user, host, event.schema_name, event.name)),
-        "ENABLE" if is_enabled else "DISABLE",
+        {True: "ENABLE", False: "DISABLE", None: "DISABLE ON REPLICA"}[is_enabled],
     )
     try:
         await session.execute(
@@ -101,6 +107,13 @@ async def _alter_status(session: Session, event: Event, *, is_enabled: bool) -> 
     finally:
         if session.is_open:
             await session.execute("SET NAMES utf8mb4, SESSION timestamp = DEFAULT")
+
+
+async def _forget_due_statuses(session: Session, now: int) -> None:
+    """A former primary and a clone keep the status ENABLED while another primary runs the event."""
+    for event in (Event(**row) for row in await session.execute(_EVENT_QUERY)):
+        if event.is_enabled and event.execute_at is not None and event.execute_at <= now:
+            await _alter_status(session, event, is_enabled=None)
 
 
 async def _read_recorded_statuses(session: Session) -> dict[EventVersion, bool] | None:
@@ -124,6 +137,7 @@ class EventScheduler:
         self._session = session
         self._is_declared_on = is_declared_on
         self._needs_start = False
+        self._may_follow_other_primary = True
         self._recording: asyncio.Task[str | None] | None = None
         """It waits for acks. Its result is its error."""
 
@@ -140,9 +154,17 @@ class EventScheduler:
             self._recording.cancel()
 
     async def prepare_demotion(self) -> None:
-        """Stop the events and record their last changes. This can block behind waiting commits."""
+        """Stop the events and record their last changes. This can block behind waiting commits.
+
+        While the gate is open, it also waits for the end of the running events.
+        """
         async with self._session.acquire() as session:
-            await stop_scheduler(session)
+            self._needs_start = False
+            worker_ids = await _disable_scheduler(session)
+            if worker_ids and not await session.read_value("SELECT @@global.offline_mode"):
+                worker_ids = await session.wait_for_exit(worker_ids)
+            await session.kill_threads(worker_ids)
+        self._may_follow_other_primary = True
         await self._wait_for_recording()
         # A change that is not recorded is reported by the next primary.
         with contextlib.suppress(EngineError):
@@ -163,6 +185,14 @@ class EventScheduler:
                 await stop_scheduler(session)
             if server["is_read_only"] or not (is_serving or is_final):
                 return []
+            if (
+                may_run
+                and self._may_follow_other_primary
+                and (self._needs_start or server["is_scheduler_on"])
+            ):
+                if not server["is_scheduler_on"]:
+                    await _forget_due_statuses(session, server["now"])
+                self._may_follow_other_primary = False
             events = [Event(**row) for row in await session.execute(_EVENT_QUERY)]
             recorded = await _read_recorded_statuses(session) if events else {}
             statuses, warnings = await _restore_statuses(session, events, recorded or {}, server["now"])

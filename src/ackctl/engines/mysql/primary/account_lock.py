@@ -1,0 +1,73 @@
+"""Kills a server on which an account statement that waits for acks blocks the agent.
+
+That statement holds the ACL lock. The agent's sessions avoid the lock with a cached role, but any earlier
+account statement invalidates that cache. Each of their statements then waits, as does each replica's login.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+
+import structlog
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
+from ackctl.engines.mysql.connection.sessions import Connector, Session
+
+CLOSURE_TIMEOUT = 0.15
+"""The lease assumes that the gate closes within 0.25 s."""
+STATUS_TIMEOUT = 5.0
+"""Applies while the lease lasts or the gate is closed, when the acks may still arrive."""
+PROBE_INTERVAL = 0.05
+
+log = structlog.get_logger()
+
+
+class AccountLockWatchdog:
+    """Valid for one connection to the server."""
+
+    def __init__(self, session: Session, kill_server: Callable[[], None]) -> None:
+        self._session = session
+        self._kill_server = kill_server
+        self._overdue_operations: set[object] = set()
+        self._probes: asyncio.Task[None] | None = None
+
+    @contextlib.contextmanager
+    def watch_operation(self, timeout: float) -> Iterator[None]:
+        operation = object()
+        timer = asyncio.get_running_loop().call_later(timeout, self._start_probes, operation)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            self._overdue_operations.discard(operation)
+
+    def _start_probes(self, operation: object) -> None:
+        self._overdue_operations.add(operation)
+        if self._probes is None or self._probes.done():
+            self._probes = asyncio.create_task(self._probe_server())
+
+    async def _probe_server(self) -> None:
+        """Nothing cancels this, because no login could replace the session."""
+        with contextlib.suppress(EngineError):
+            while self._overdue_operations:
+                states = {
+                    (row["User"], row["State"] or "")
+                    for row in await self._session.execute("SHOW PROCESSLIST")
+                }
+                is_blocked = (ADMIN_USER, "Waiting for acl cache lock") in states
+                awaits_acks = any(state.startswith("Waiting for semi-sync ACK") for _, state in states)
+                if is_blocked and awaits_acks and self._overdue_operations:
+                    log.error(
+                        "server_killed", cause="an account statement waits for acks and blocks the agent"
+                    )
+                    self._kill_server()
+                    return
+                await asyncio.sleep(PROBE_INTERVAL)
+
+
+async def open_watchdog(connector: Connector, kill_server: Callable[[], None]) -> AccountLockWatchdog:
+    """Without a role, SHOW PROCESSLIST needs neither that cache nor the lock."""
+    session = await connector.open_session(ADMIN_USER)
+    await session.execute("SET ROLE NONE")
+    return AccountLockWatchdog(session, kill_server)

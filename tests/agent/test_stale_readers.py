@@ -1,0 +1,79 @@
+"""A replica stops serving when its rows can be arbitrarily old."""
+
+import asyncio
+
+from ackctl.agent.supervision import incarnation
+from ackctl.protocol import commands
+from ackctl.protocol.configuration import (
+    Manifest,
+    Predecessor,
+    Preparation,
+    PreparationKind,
+    Version,
+    WriteMode,
+)
+from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.recovery.identity import attach_manifest
+from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA
+from tests.support.engine_cluster import wait_until
+from tests.support.planned_cluster import PlannedCluster
+
+
+async def wait_for_health_status(agent, expected_status):
+    async def read_health_status():
+        async with agent.session.get(f"{agent.base_url}/replica?instance={REPLICA}") as response:
+            return response.status
+
+    await wait_until(read_health_status, lambda status: status == expected_status)
+
+
+async def test_primary_that_stays_read_only_loses_its_lease(agent):
+    await agent.create_cluster(REPLICA)
+    await wait_for_health_status(agent, 200)
+    await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 60))
+    await agent.change_role(PRIMARY, write_mode=WriteMode.READ_ONLY)
+    await agent.wait_until(REPLICA, lambda seen: seen.refuses_readers)
+    await wait_for_health_status(agent, 503)
+    await wait_until(agent.host.instances[PRIMARY].engine.read_status, lambda status: not status.is_gate_open)
+
+
+async def test_replica_whose_monitor_is_blocked_fails_its_health_check(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    await wait_for_health_status(agent, 200)
+    monkeypatch.setattr(incarnation, "OPERATION_TIMEOUT", None)
+    monkeypatch.setattr(incarnation, "abort_abandoned_clones", lambda *_: asyncio.Future())
+    await agent.send_configuration(REPLICA)
+    await wait_for_health_status(agent, 503)
+
+
+def test_promotion_names_the_replica_that_has_no_agent():
+    cluster = PlannedCluster(replicas=3)
+    assert not attach_manifest(cluster.record, "db-1").manifest.detached_replicas
+    cluster.unreachable.add("db-4")
+    cluster.run_for(5)
+    cluster.record = commands.request_switchover(cluster.record, "db-2", cluster.now)
+    cluster.run_for(5)
+    assert cluster.record.primary.instance == "db-2"
+    (replica,) = attach_manifest(cluster.record, "db-2").manifest.detached_replicas
+    assert replica.instance == "db-4"
+    cluster.unreachable.clear()
+    cluster.run_for(5)
+    assert not attach_manifest(cluster.record, "db-2").manifest.detached_replicas
+
+
+async def test_primary_closes_the_gate_of_a_detached_replica(agent):
+    await agent.create_cluster(REPLICA, SECOND_REPLICA)
+    seen = agent.observations[SECOND_REPLICA]
+    manifest = Manifest(
+        cluster_id=agent.configurations[PRIMARY].cluster_id,
+        version=Version(1, 100),
+        primary=(PRIMARY, agent.observations[PRIMARY].incarnation),
+        checkpoint=EMPTY_GTID_SET,
+        ack_count=1,
+        replica_count=2,
+        last_instance_number=3,
+        members=(),
+        detached_replicas=(Predecessor(SECOND_REPLICA, seen.incarnation, seen.peer_address),),
+    )
+    await agent.confirm_configuration(PRIMARY, manifest=manifest)
+    assert "gate_open=False" in await agent.wait_for_notice(SECOND_REPLICA, "drift")

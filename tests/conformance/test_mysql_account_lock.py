@@ -1,0 +1,36 @@
+"""An account statement that waits for acks can block every statement of the agent."""
+
+import contextlib
+
+import pytest
+
+from ackctl.engines.interface import EngineError
+from tests.support.engine_cluster import get_result, wait_until
+
+
+@pytest.mark.parametrize(
+    "run_operation",
+    [lambda engine: engine.set_gate(is_open=False), lambda engine: engine.read_status()],
+    ids=["closure", "status"],
+)
+async def test_server_is_killed_when_an_account_statement_blocks_the_agent(mysql_cluster, run_operation):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=1)
+    # A statement of the agent between the two account statements would refill its role cache.
+    primary.engine._connection.maintenance.cancel_tasks()
+    primary.engine._connection.donor_monitor.close()
+    async with primary.open_root_session() as monitor, primary.open_app_session() as reader:
+        await wait_until(
+            lambda: monitor.list_threads("user = 'ackctl_admin' AND command != 'Sleep'"), lambda ids: not ids
+        )
+        primary.start_task(
+            primary.execute_as_root(
+                "SET sql_log_bin = 0; GRANT SELECT ON sys.* TO app; SET sql_log_bin = 1; CREATE USER auditor"
+            )
+        )
+        await wait_until(
+            lambda: monitor.execute("SHOW PROCESSLIST"), lambda rows: "Waiting for semi-sync ACK" in str(rows)
+        )
+        with contextlib.suppress(EngineError):
+            await get_result(run_operation(primary.engine))
+        with pytest.raises(EngineError):
+            await reader.execute("SELECT 1")

@@ -1,0 +1,41 @@
+"""A change of the primary neither repeats an event nor, if it is planned, interrupts one."""
+
+from tests.support.engine_cluster import get_result, is_blocked, wait_until
+
+
+async def test_former_primary_does_not_run_an_event_that_became_due_under_another_one(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.engine.set_read_only(is_read_only=True)
+    await server.execute_as_root(
+        "SET GLOBAL super_read_only = OFF; CREATE EVENT app.once ON SCHEDULE AT NOW() + INTERVAL 1 SECOND "
+        "DO INSERT INTO app.items VALUES ('once', 'ran'); SET GLOBAL super_read_only = ON"
+    )
+    await wait_until(
+        lambda: server.execute_as_root("SELECT execute_at < NOW() FROM information_schema.events")
+    )
+    await server.promote(None)
+    await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
+    assert (
+        await server.execute_as_root("SELECT status FROM information_schema.events")
+        == "REPLICA_SIDE_DISABLED"
+    )
+    await server.wait_for_status(lambda status: "app.once does not run" in str(status.warnings))
+    assert await server.read_row("once") is None
+    await server.execute_as_root("ALTER EVENT app.once ON SCHEDULE AT NOW() + INTERVAL 1 SECOND ENABLE")
+    await wait_until(lambda: server.read_row("once"))
+
+
+async def test_planned_demotion_waits_for_a_running_event(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    async with server.open_root_session() as root:
+        await root.execute(
+            "DO GET_LOCK('pause', 0); CREATE EVENT app.settle ON SCHEDULE EVERY 1 SECOND DO "
+            "IF GET_LOCK('single', 0) THEN START TRANSACTION; INSERT INTO app.items VALUES ('debit', '1'); "
+            "DO GET_LOCK('pause', -1); INSERT INTO app.items VALUES ('credit', '1'); COMMIT; END IF"
+        )
+        await wait_until(lambda: root.list_threads("state = 'User lock'"))
+        assert any(session.is_writing for session in await server.engine.list_client_sessions())
+        demotion = server.start_task(server.engine.set_read_only(is_read_only=True))
+        assert await is_blocked(demotion)
+    await get_result(demotion)
+    assert await server.read_row("credit") == "1"
