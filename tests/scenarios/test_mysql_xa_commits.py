@@ -80,7 +80,7 @@ def test_commit_on_a_replica_blocks_the_cluster_and_keeps_the_copy(start_scenari
         execute_as_application(scenario, replica, "XA COMMIT 'a'")
         scenario.wait_for_events("xa_commit_on_replica")
         status = scenario.wait_for_status(
-            lambda item: item.state == "blocked" and "lost writes" in item.reason
+            lambda item: item.state == "blocked" and "had committed" in item.reason
         )
         assert replica in status.reason and scenario.get_events("delete_instance") == []
         execute_as_application(scenario, scenario.primary, "XA COMMIT 'a'")
