@@ -211,6 +211,10 @@ class Engine(ABC):
         """Return why no new instance can clone this one, with the remedy."""
         return None
 
+    def get_clone_check_command(self) -> list[str]:
+        """Return a command that fails, with the cause on stderr, if the received clone is damaged."""
+        return []
+
     async def find_clone_defect(self) -> str | None:
         """Return which data a completed clone lacks. Call before it applies a transaction."""
         return None

@@ -15,6 +15,7 @@ from ackctl.agent.transfer.recipient import ChainMembership
 from ackctl.agent.transfer.relay.tasks import run_until_first_exit
 from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays, stop_relays
 from ackctl.agent.transfer.throttle import CLONE_START_SHARE, Throttle
+from ackctl.agent.transfer.verification import find_clone_damage
 from ackctl.engines.interface import CloneStatus, EngineError, ProcessState
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
 from ackctl.protocol.disk import HostDisk
@@ -128,6 +129,9 @@ async def _store_event(instance: Instance, event: Event) -> None:
 
 
 async def _complete_copy(instance: Instance) -> None:
+    if not instance.has_process() and (damage := await find_clone_damage(instance)):
+        await _store_event(instance, AttemptFailed(f"the clone is unusable: {damage}; check its donor"))
+        return
     await instance.bases.delete_bases()
     await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
 

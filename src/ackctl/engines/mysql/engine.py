@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shlex
 import signal
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -31,8 +32,9 @@ from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.runner import BatchRunner, RetrySchedule, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
-from ackctl.engines.mysql.cloning import clone, deadlock, donor
+from ackctl.engines.mysql.cloning import clone, deadlock, donor, page_check
 from ackctl.engines.mysql.configuration import files, option_check
+from ackctl.engines.mysql.configuration.log_paths import REDO_OPTION
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
@@ -579,6 +581,10 @@ class MysqlEngine(Engine):
 
     def get_clone_precondition_error(self) -> str | None:
         return self._current_connection.donor_monitor.precondition_error if self._current_connection else None
+
+    def get_clone_check_command(self) -> list[str]:
+        paths = (self.context.data_directory, self._get_log_base(REDO_OPTION), self.context.keyring_path)
+        return [sys.executable, "-P", "-m", page_check.__name__, *map(str, paths)]
 
     async def find_clone_defect(self) -> str | None:
         return await self._connection.maintenance.omitted_data.find_clone_defect()

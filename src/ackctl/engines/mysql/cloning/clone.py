@@ -41,7 +41,8 @@ def list_page_files(data_directory: Path, *, is_receiving: bool) -> dict[str, Pa
     paths = {}
     for parent, _, file_names in os.walk(data_directory):
         prefix = Path(parent).relative_to(data_directory)
-        for file_name in file_names:
+        # A cloned file follows, and so replaces, the recipient's own.
+        for file_name in sorted(file_names):
             name = str(prefix / file_name.removesuffix(_CLONED_FILE_SUFFIX))
             is_own_file = _OWN_FILE_PATTERN.fullmatch(name) and not file_name.endswith(_CLONED_FILE_SUFFIX)
             if _PAGE_FILE_PATTERN.fullmatch(name) and not (is_receiving and is_own_file):

@@ -1,0 +1,131 @@
+"""Verifies the pages of a received clone before its recovery. MySQL copies a damaged page without an error.
+
+It runs as a process of its own, which prints the first damaged page.
+"""
+
+import contextlib
+import os
+import struct
+import sys
+import zlib
+from pathlib import Path
+
+import google_crc32c
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.cloning.clone import list_page_files
+from ackctl.engines.mysql.encryption.keyring_file import read_key
+
+_HEADER = struct.Struct(">I4xIIQH")
+"""The checksum, the previous and the next page, the LSN and the type."""
+_SPACE_HEADER_TYPE, _INDEX_TYPE, _RTREE_TYPE = 8, 17855, 17854
+_ENCRYPTED_TYPE, _ENCRYPTED_RTREE_TYPE = 15, 17
+_OPAQUE_TYPES = (14, 15, 16, 17)
+"""Transparently compressed or encrypted. The checksum covers the original content."""
+_DATA_OFFSET, _DESCRIPTORS_OFFSET = 38, 150
+_CHECKPOINT_LSN_OFFSET = 520
+_NO_CHECKSUM = 0xDEADBEEF
+_MAX_PAGE_SIZE = 65536
+_READ_SIZE = 1024**2
+
+
+def _compute_crc(data: bytes) -> int:
+    return int(google_crc32c.value(data))
+
+
+class _Tablespace:
+    def __init__(self, first_page: bytes, keyring_path: Path) -> None:
+        flags = int.from_bytes(first_page[54:58])
+        compressed_shift, logical_size = flags >> 1 & 15, 512 << (flags >> 6 & 15 or 5)
+        self.page_size = 512 << compressed_shift if compressed_shift else logical_size
+        self._is_compressed = bool(compressed_shift)
+        self._extent_size = max(64, 1024**2 // logical_size)
+        self._descriptor_size = 24 + self._extent_size // 4
+        self._cipher: Cipher[modes.CBC] | None = None
+        key_record = first_page[self._get_descriptor_offset(self.page_size) :]
+        if key_record.startswith(b"lCC"):
+            key_id = (
+                f"INNODBKey-{key_record[7:43].decode(errors='replace')}-{int.from_bytes(key_record[3:7])}"
+            )
+            # A keyring of another kind has no file.
+            with contextlib.suppress(EngineError):
+                master_cipher = Cipher(algorithms.AES(read_key(keyring_path, key_id)), modes.ECB())
+                secret = master_cipher.decryptor().update(key_record[43:107])
+                if _compute_crc(secret) == int.from_bytes(key_record[107:111]):
+                    self._cipher = Cipher(algorithms.AES(secret[:32]), modes.CBC(secret[32:48]))
+
+    def _get_descriptor_offset(self, page_index: int) -> int:
+        return _DESCRIPTORS_OFFSET + page_index // self._extent_size * self._descriptor_size
+
+    def is_allocated(self, descriptor_page: bytes, page_number: int) -> bool:
+        """A free extent has the state 0 or 1. The first of a page's two bits is set while it is free."""
+        offset = self._get_descriptor_offset(page_number % self.page_size)
+        byte_index, bit_index = divmod(page_number % self._extent_size * 2, 8)
+        is_free = descriptor_page[offset + 24 + byte_index] >> bit_index & 1
+        return descriptor_page[offset + 23] > 1 and not is_free
+
+    def decrypt_page(self, page: bytes) -> bytes:
+        """InnoDB encrypts the whole blocks, and then the last 32 bytes again."""
+        page_type = int.from_bytes(page[24:26])
+        if self._cipher is None or page_type not in (_ENCRYPTED_TYPE, _ENCRYPTED_RTREE_TYPE):
+            return page
+        data = page[_DATA_OFFSET:-32] + self._cipher.decryptor().update(page[-32:])
+        blocks = self._cipher.decryptor().update(data)
+        original_type = page[28:30] if page_type == _ENCRYPTED_TYPE else _RTREE_TYPE.to_bytes(2)
+        return b"".join((page[:24], original_type, page[26:_DATA_OFFSET], blocks, data[len(blocks) :]))
+
+    def is_damaged(self, page: bytes) -> bool:
+        checksum, *_, page_type = _HEADER.unpack_from(page)
+        if page_type in _OPAQUE_TYPES or checksum == _NO_CHECKSUM:
+            return False
+        if self._is_compressed:
+            crc = _compute_crc(page[4:16]) ^ _compute_crc(page[24:26]) ^ _compute_crc(page[34:])
+            return checksum not in (crc, zlib.adler32(page[4:16] + page[24:26] + page[34:], 0))
+        # The legacy algorithm stores two different checksums.
+        is_crc = page[:4] == page[-8:-4]
+        return page[20:24] != page[-4:] or (
+            is_crc and checksum != _compute_crc(page[4:26]) ^ _compute_crc(page[_DATA_OFFSET:-8])
+        )
+
+
+def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> int | None:
+    """An empty page is damaged only if it was linked before the checkpoint. Recovery fills the others."""
+    with path.open("rb", buffering=_READ_SIZE) as file:
+        first_page = os.pread(file.fileno(), _MAX_PAGE_SIZE, 0)
+        if int.from_bytes(first_page[24:26]) != _SPACE_HEADER_TYPE:
+            return None  # The server checks the first page at its start.
+        tablespace = _Tablespace(first_page, keyring_path)
+        page_size, empty_numbers = tablespace.page_size, []
+        page_count = path.stat().st_size // page_size
+        descriptor_page = empty_page = bytes(page_size)
+        are_linked = bytearray(page_count)
+        for number in range(page_count):
+            page = tablespace.decrypt_page(file.read(page_size))
+            if is_descriptor := number % page_size == 0:
+                descriptor_page = page
+                os.posix_fadvise(file.fileno(), 0, file.tell(), os.POSIX_FADV_DONTNEED)
+            is_allocated = tablespace.is_allocated(descriptor_page, number)
+            if page == empty_page:
+                empty_numbers += [number] if is_allocated else []
+            elif is_allocated or is_descriptor:
+                if tablespace.is_damaged(page):
+                    return number
+                _, *neighbors, lsn, page_type = _HEADER.unpack_from(page)
+                for neighbor in neighbors:
+                    if page_type == _INDEX_TYPE and lsn < checkpoint_lsn and neighbor < page_count:
+                        are_linked[neighbor] = True
+    return next((number for number in empty_numbers if are_linked[number]), None)
+
+
+def find_clone_damage(data_directory: Path, redo_directory: Path, keyring_path: Path) -> str | None:
+    with (redo_directory / "#innodb_redo.#clone/#ib_redo0").open("rb") as file:
+        checkpoint_lsn = int.from_bytes(os.pread(file.fileno(), 8, _CHECKPOINT_LSN_OFFSET))
+    for name, path in list_page_files(data_directory, is_receiving=True).items():
+        if (number := find_damaged_page(path, keyring_path, checkpoint_lsn)) is not None:
+            return f"page {number} of {name} is damaged"
+    return None
+
+
+if __name__ == "__main__":
+    sys.exit(find_clone_damage(*map(Path, sys.argv[1:])))

@@ -1,0 +1,91 @@
+"""A clone with a damaged page never becomes a copy."""
+
+import asyncio
+import os
+import subprocess
+
+import pytest
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.protocol.configuration import Bootstrap
+from tests.support.agent_harness import PRIMARY, REPLICA, AgentHarness
+from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
+
+pytestmark = pytest.mark.mysql
+
+LEAF_PAGE_NUMBER = 7
+
+
+def overwrite_bytes(path, offset, content):
+    """Return the previous content."""
+    with path.open("r+b", buffering=0) as file:
+        previous_content = os.pread(file.fileno(), len(content), offset)
+        os.pwrite(file.fileno(), content, offset)
+    return previous_content
+
+
+@pytest.mark.parametrize("page_size", [4096, 16384])
+async def test_check_accepts_each_format_and_finds_its_damage(tmp_path, mysqld_path, page_size):
+    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"innodb_page_size": str(page_size)}, encryption=True)
+    tables = {
+        "plain": ("ENCRYPTION = 'N'", page_size),
+        "encrypted": ("", page_size),
+        "compressed": ("ENCRYPTION = 'N' KEY_BLOCK_SIZE = 2", 2048),
+        "compressed_encrypted": ("KEY_BLOCK_SIZE = 2", 2048),
+    }
+    async with EngineCluster(tmp_path, mysqld_path, tmp_path / "template") as cluster:
+        (donor,), recipient = await asyncio.gather(
+            cluster.start_copies(1, settings=settings), cluster.start_recipient(settings=settings)
+        )
+        await donor.promote(ack_count=None)
+        for name, (options, _) in tables.items():
+            await donor.execute_as_root(
+                f"CREATE TABLE app.{name} (id INT AUTO_INCREMENT PRIMARY KEY, value BLOB) {options}; "
+                f"INSERT INTO app.{name} (value) VALUES {','.join(['(RANDOM_BYTES(200))'] * 2000)}; "
+                f"FLUSH TABLES app.{name} FOR EXPORT"
+            )
+        await donor.execute_as_root(
+            "CREATE TABLE app.others (shape POINT NOT NULL SRID 0, body TEXT, "
+            "SPATIAL (shape), FULLTEXT (body)); "
+            "INSERT INTO app.others VALUES (POINT(1, 2), REPEAT('word ', 10000))"
+        )
+        donor.engine.begin_shutdown()
+        await get_result(donor.engine.wait_for_exit())
+        await donor.start_process()
+        await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
+        await get_result(recipient.engine.wait_for_exit())
+
+        async def run_check():
+            command = recipient.engine.get_clone_check_command()
+            result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+            return result.returncode, result.stderr.strip()
+
+        assert await run_check() == (0, "")
+        for name, (_, size) in tables.items():
+            path, start = recipient.context.data_directory / f"app/{name}.ibd", LEAF_PAGE_NUMBER * size
+            for offset, content in ((start + 512, b"damage"), (start, bytes(512)), (start, bytes(size))):
+                intact_content = overwrite_bytes(path, offset, content)
+                assert await run_check() == (1, f"page {LEAF_PAGE_NUMBER} of app/{name}.ibd is damaged")
+                overwrite_bytes(path, offset, intact_content)
+
+
+async def test_damaged_page_fails_the_attempt_and_a_retry_replaces_it(tmp_path, mysqld_path, monkeypatch):
+    monkeypatch.setattr("tests.support.agent_harness.WAIT_TIMEOUT", 240.0)
+    agent = AgentHarness(tmp_path, mysqld_path=str(mysqld_path))
+    agent.engine_settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS)
+    await agent.start_agent()
+    try:
+        await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
+        path, offset = agent.get_directory(PRIMARY) / "data/sys/sys_config.ibd", 4 * 16384 + 512
+        intact_content = overwrite_bytes(path, offset, b"damage")
+        await agent.send_configuration(REPLICA, provisioning=agent.create_clone_order())
+        observation = await agent.wait_until(
+            REPLICA, lambda seen: seen.incarnation or (seen.clone and seen.clone.error)
+        )
+        assert "page 4 of sys/sys_config.ibd is damaged" in str(observation.error)
+
+        overwrite_bytes(path, offset, intact_content)
+        await agent.confirm_configuration(REPLICA, provisioning=agent.create_clone_order(attempt=2))
+    finally:
+        await agent.close()
