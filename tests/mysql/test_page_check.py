@@ -84,6 +84,7 @@ async def test_damaged_page_fails_the_attempt_and_a_retry_replaces_it(tmp_path, 
             REPLICA, lambda seen: seen.incarnation or (seen.clone and seen.clone.error)
         )
         assert "page 4 of sys/sys_config.ibd is damaged" in str(observation.error)
+        assert observation.clone.copied_bytes == 0
 
         overwrite_bytes(path, offset, intact_content)
         await agent.confirm_configuration(REPLICA, provisioning=agent.create_clone_order(attempt=2))

@@ -43,6 +43,7 @@ MIN_BASIS_SYNC_INTERVAL = 0.5
 MAX_FILE_SCAN_SHARE = 0.02
 """The part of the time that listing the received files may take. A cluster can have 100,000 of them."""
 MAX_RECIPIENT_START_COUNT = 3
+DAMAGE_ERROR_PREFIX = "the clone is unusable: "
 UNLIMITED_RATE = 2**40
 """The engine's own limit. The source relay paces the stream."""
 
@@ -73,6 +74,8 @@ async def provision_instance(instance: Instance) -> None:
     elif state.phase is ProvisioningPhase.FAILED and state.attempt == order.attempt:
         await instance.stop_process()
         kept_size = await asyncio.to_thread(instance.bases.measure_attempt, order.attempt)
+        if str(state.error).startswith(DAMAGE_ERROR_PREFIX):
+            kept_size = 0  # The planner would continue a partial copy from the same donor.
         progress = CloneProgress(attempt=order.attempt, copied_bytes=kept_size, error=state.error)
         instance.publish_observation(InstanceState.PROVISIONING, clone=progress, error=state.error)
         await instance.wait_for_wakeup(None)
@@ -130,7 +133,7 @@ async def _store_event(instance: Instance, event: Event) -> None:
 
 async def _complete_copy(instance: Instance) -> None:
     if not instance.has_process() and (damage := await find_clone_damage(instance)):
-        await _store_event(instance, AttemptFailed(f"the clone is unusable: {damage}; check its donor"))
+        await _store_event(instance, AttemptFailed(f"{DAMAGE_ERROR_PREFIX}{damage}; check its donor"))
         return
     await instance.bases.delete_bases()
     await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
