@@ -39,3 +39,12 @@ async def test_gap_is_closed_only_if_the_donor_committed_it_in_order(
 
     assert bool(await clone_gaps.close_clone_gaps(instance)) == is_discarded
     assert instance.engine.add_purged_set.mock_calls == ([mock.call(gap_set)] if is_closed else [])
+
+
+@pytest.mark.xfail(reason="GTID sets give no order between origins", strict=True)
+async def test_missing_last_transaction_of_the_previous_primary_is_found(monkeypatch):
+    donor_set, instance = GtidSet.parse("old:1-5,new:1-2"), mock.Mock(engine=mock.AsyncMock())
+    instance.configuration.manifest = SimpleNamespace(primary=(PRIMARY, "new"), checkpoint=donor_set)
+    instance.engine.read_status.return_value = SimpleNamespace(applied_set=GtidSet.parse("old:1-4,new:1-2"))
+    monkeypatch.setattr(clone_gaps, "_read_donor_set", mock.AsyncMock(return_value=donor_set))
+    assert await clone_gaps.close_clone_gaps(instance) or instance.engine.add_purged_set.called
