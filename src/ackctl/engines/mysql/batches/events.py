@@ -52,10 +52,17 @@ class Query(NamedTuple):
     """None if the transaction had not used it. MySQL's applier then keeps the previous one."""
 
 
+def split_query(body: bytes) -> tuple[bytes, bytes]:
+    """Return the default database and the statement. `body` starts at `QUERY_BODY_OFFSET`."""
+    name_size, _, variables_size = _QUERY_PREFIX.unpack_from(body)
+    start = _QUERY_PREFIX.size + variables_size
+    return body[start : start + name_size], body[start + name_size + 1 :]
+
+
 @functools.lru_cache(256)
 def parse_query(body: bytes) -> Query:
     """`body` starts at `QUERY_BODY_OFFSET`."""
-    name_size, error_code, variables_size = _QUERY_PREFIX.unpack_from(body)
+    _, error_code, variables_size = _QUERY_PREFIX.unpack_from(body)
     end = _QUERY_PREFIX.size + variables_size
     variables = dict(_iterate_status_variables(body[_QUERY_PREFIX.size : end]))
     if error_code or _SQL_MODE not in variables:
@@ -67,7 +74,7 @@ def parse_query(body: bytes) -> Query:
         f"auto_increment_increment = {increment}, auto_increment_offset = {offset}"
     )
     time_zone = variables[_TIME_ZONE][1:] if _TIME_ZONE in variables else None
-    return Query(body[end + name_size + 1 :], assignments, time_zone)
+    return Query(split_query(body)[1], assignments, time_zone)
 
 
 def _iterate_status_variables(data: bytes) -> Iterator[tuple[int, bytes]]:

@@ -56,7 +56,7 @@ def _create_formatter(column: Row) -> Formatter | None:
     return {"date": _format_date, "datetime": _format_datetime, "timestamp": _format_timestamp}.get(data_type)
 
 
-def _quote_name(name: str) -> str:
+def quote_name(name: str) -> str:
     return "`" + name.replace("`", "``") + "`"
 
 
@@ -103,8 +103,8 @@ async def read_indexes(session: Session, database: str, table: str) -> list[Inde
             if (formatter := _create_formatter(column))
         }
         if len(formatters) == len(columns) and (suffix or not own_columns[0]["non_unique"]):
-            names = ", ".join(_quote_name(column["name"]) for column in columns.values())
-            source = f"{_quote_name(database)}.{_quote_name(table)} FORCE INDEX ({_quote_name(name)})"
+            names = ", ".join(quote_name(column["name"]) for column in columns.values())
+            source = f"{quote_name(database)}.{quote_name(table)} FORCE INDEX ({quote_name(name)})"
             indexes.append(
                 Index(
                     f"SELECT COUNT(*) FROM {source} WHERE ({names}) IN", name == _PRIMARY_KEY_NAME, formatters

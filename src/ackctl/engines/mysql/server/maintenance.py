@@ -20,6 +20,7 @@ from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
+from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
 from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
@@ -80,6 +81,7 @@ class Maintenance:
                 ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
+                ("renumbered_rows", RenumberingCheck(self._context, self._session).examine_log),
                 ("unmanaged_copy", self._find_copies),
                 ("shutdown_guard", self._check_shutdown_guard),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),

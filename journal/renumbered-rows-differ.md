@@ -1,0 +1,18 @@
+# Replicas numbered the rows of a new key differently
+
+**Found by** an independent test of the core (a model).
+
+**Symptoms.** After `ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY` and an update, a switchover replaced one acknowledged row with another. The cluster was `ready`.
+
+**Cause.** Without a primary key, each server numbers the rows in its own order of insertion. The applier then finds a row by the new key alone. ackctl took equal GTID sets for equal rows.
+
+**Fix.** While `Com_alter_table` shows a statement, the primary's agent searches the new part of its log. If one has added such a column to a table that has several rows and
+no other primary key, it adds a GTID with the tag `renumbered_rows` to `gtid_purged`. The cluster is then exposed and its replicas are rebuilt, as after an imported dump.
+
+`sql_require_primary_key` was not tried: it would break applications, and leave existing tables as they are. A scan of the catalog would miss a table that is created and altered between two scans.
+
+**Cost.** Every replica is cloned again, also if the orders were equal, or the table got its rows between the statement and the check. Meanwhile a failover needs the primary's log, and an old replica cannot reconnect.
+
+**What remains.** A promotion before the agent's next check, which runs every 0.5 s. A table that is renamed before that check. Numbering by `MODIFY` or `CHANGE`, whose text is that of a common, harmless change.
+
+**Test.** `test_mysql_diverging_statements.py`.
