@@ -10,9 +10,7 @@ An agent without state also proved that its primary had exited, which then serve
 **Fix.** The agent classifies after the stop, and unreadable is `down`. A renewal of the stamps that meets an absent volume keeps the old stamps valid.
 An agent without state sets `is_unknown`, which proves no exit. The planner gives such a copy up only when a primary runs and the copy has left `ack_set`.
 
-An unknown replica still does not keep a restarted primary from resuming. Waiting for it would block every cluster whose primary restarts while an acker's disk is replaced.
-A loss then needs the primary's disk to be rolled back too.
-
 **Cost.** A replica on a new, empty disk is rebuilt a few seconds later, or after 10 s if it was the last acker.
+A primary that restarts meanwhile does not resume without it, as for a lost host.
 
 **Tests.** `tests/agent/test_storage_faults.py`, `tests/protocol/test_unusable_copies.py`.

@@ -1,5 +1,8 @@
 """Files that are missing from an instance's directories, or that do not belong there."""
 
+import struct
+from pathlib import Path
+
 import pytest
 
 from ackctl.engines.interface import EngineError, ProcessState
@@ -39,4 +42,13 @@ async def test_stray_file_is_not_taken_for_a_log(mysql_cluster, tmp_path):
 
     (primary.context.data_directory / "binlog.20270109").hardlink_to(tail.path)
     with pytest.raises(EngineError, match="is not the last file"):
+        await primary.engine.find_log_tail(order)
+
+
+async def test_malformed_last_event_is_an_engine_error(mysql_cluster):
+    primary, order = await start_primary_with_tail(mysql_cluster)
+    await primary.engine.stop()
+    with Path((await primary.engine.find_log_tail(order)).path).open("ab") as log:
+        log.write(struct.pack("<4xB4xI6x", 33, 19))  # A GTID event without a body.
+    with pytest.raises(EngineError, match="malformed event"):
         await primary.engine.find_log_tail(order)

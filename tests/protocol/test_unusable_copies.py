@@ -1,6 +1,5 @@
 """When a copy that its agent does not know, or that runs with a defect, is given up."""
 
-import pytest
 from msgspec.structs import replace
 
 from ackctl.protocol.observation import InstanceState
@@ -45,9 +44,6 @@ def test_only_acker_is_replaced_urgently_if_it_runs_with_a_defect():
     assert "schedule_replacement" in get_kinds(cluster.run_for(15, 0.1))
 
 
-@pytest.mark.xfail(
-    reason="a late volume cannot be told from a replaced disk, which must not block", strict=True
-)
 def test_restarted_primary_waits_for_an_unknown_acker():
     view = ClusterEvidence(*create_state([], {"db-2": UNKNOWN}))
     assert "db-2" in {instance.name for instance in view.get_possible_holders()}

@@ -5,13 +5,12 @@ from typing import TYPE_CHECKING
 
 from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME
 from ackctl.agent.shielding import shield_operation
+from ackctl.agent.storage import stamp_writer
 from ackctl.agent.timing import align_poll_interval
 from ackctl.engines import log_volumes
 
 if TYPE_CHECKING:
     from ackctl.agent.supervision.instance import Instance
-
-STAMP_INTERVAL = 1.0
 
 
 class LogDirectories:
@@ -21,9 +20,13 @@ class LogDirectories:
         self._has_failed = False
 
     async def renew_stamps_forever(self) -> None:
+        engine = self._instance.engine
+        has_layout = log_volumes.get_layout_path(engine.context.runtime_directory).exists()
+        if has_layout and (process := engine.find_process()):
+            stamp_writer.start_writer(self._instance.state_file.directory, process.pid)
         while True:
             await self.renew_stamps()
-            await asyncio.sleep(align_poll_interval(STAMP_INTERVAL))
+            await asyncio.sleep(align_poll_interval(stamp_writer.STAMP_INTERVAL))
 
     async def renew_stamps(self) -> None:
         """Also call after the process has ended, so that no snapshot from its last second matches."""
@@ -34,7 +37,7 @@ class LogDirectories:
     async def _write_stamps(self) -> None:
         async with self._lock:
             try:
-                await asyncio.to_thread(log_volumes.renew_stamps, self._instance.engine.context)
+                await asyncio.to_thread(stamp_writer.renew_stamps, self._instance.engine.context)
             except OSError as error:
                 if not self._has_failed:
                     self._instance.log.warning("stamp_not_renewed", error=str(error))

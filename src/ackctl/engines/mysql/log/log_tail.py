@@ -52,7 +52,10 @@ def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail
         if not header.startswith(_MAGIC):
             raise EngineError(f"{log_path} is damaged")
         for offset, event_type, size in iterate_events(log):
-            scan.add_event(log, offset, event_type, size)
+            try:
+                scan.add_event(log, offset, event_type, size)
+            except (struct.error, IndexError) as error:
+                raise EngineError(f"{log_path} has a malformed event at {offset=}") from error
     if scan.last_number < scan.first_number:
         return None
     if not header[_FILE_FLAGS_OFFSET] & _IN_USE_FLAG:

@@ -1,0 +1,33 @@
+"""The stamps of a server that outlives its agent."""
+
+import asyncio
+
+import pytest
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.log_volumes import DATA_STAMP_NAME
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.protocol.configuration import Bootstrap
+from tests.support.agent_harness import PRIMARY, AgentHarness
+from tests.support.engine_cluster import wait_until
+
+pytestmark = pytest.mark.mysql
+
+
+async def test_snapshot_from_a_time_without_an_agent_becomes_outdated(tmp_path, mysqld_path, monkeypatch):
+    monkeypatch.setattr("tests.support.agent_harness.WAIT_TIMEOUT", 240.0)
+    agent = AgentHarness(tmp_path, mysqld_path=str(mysqld_path))
+    agent.engine_settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"log_bin": "../logs/binlog"})
+    await agent.start_agent()
+    try:
+        await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
+        await agent.stop_agent()
+        path = agent.get_directory(PRIMARY) / "data" / DATA_STAMP_NAME
+        snapshot_stamps = set(path.read_text().split())
+        await wait_until(
+            lambda: asyncio.to_thread(path.read_text), lambda text: snapshot_stamps.isdisjoint(text.split())
+        )
+        await agent.start_agent()
+        await agent.confirm_configuration(PRIMARY)
+    finally:
+        await agent.close()
