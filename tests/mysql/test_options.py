@@ -1,5 +1,7 @@
 import pytest
 
+from ackctl.config.spec import ClusterSpec, MysqlSettings
+from ackctl.config.validation import ValidationError, validate_cluster, validate_fleet
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
 
 
@@ -54,3 +56,47 @@ def test_tuning_options_are_accepted():
     tuning_options |= {"innodb_flush_method": "o_direct", "plugin_load_add": "auth_socket.so"}
     tls_options = {"ssl_ca": "/ca.pem", "ssl_cert": "/server.pem", "ssl_key": "/server.key"}
     validate_mysql_options(SMALL_FOOTPRINT_OPTIONS | tuning_options | tls_options)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"loose_ssl_cert": "/server.pem", "loose-ssl-key": "/server.key"},
+        {"ssl_ca": "ca.pem", "ssl_cert": "/server.pem", "ssl_key": "/server.key"},
+        {"ssl_cipher": "ECDHE-RSA-AES256-GCM-SHA384", "loose_tls_version": "TLSv1.2"},
+        {"tls_version": ""},
+        {"tls_ciphersuites": ""},
+        {"performance_schema_instrument": "wait/%=OFF"},
+        {"performance-schema-instrument": "%=counted"},
+        {"performance_schema_consumer_thread_instrumentation": "OFF"},
+        {"performance_schema_max_metadata_locks": "0"},
+        {"performance_schema_events_statements_history_size": "0"},
+        {"innodb_temp_tablespaces_dir": "/mnt/temp"},
+        {"innodb_temp_data_file_path": "../../../ibtmp1:12M:autoextend"},
+        {"innodb_validate_tablespace_paths": "OFF"},
+        {"max_prepared_stmt_count": "0"},
+        {"protocol_compression_algorithms": "zstd"},
+        {"thread_handling": "no-threads"},
+        {"tc_heuristic_recover": "ROLLBACK"},
+    ],
+)
+def test_value_is_refused_unless_it_is_stored_already(options):
+    spec = ClusterSpec(engine="mysql", replicas=2, ack_count=1, ack_floor=1, mysql=MysqlSettings(options))
+    with pytest.raises(ValidationError, match=next(iter(options))):
+        validate_fleet({}, {"payments": spec})
+    validate_cluster("payments", spec)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"ssl_cipher": "ECDHE-ECDSA-AES256-GCM-SHA384", "tls_version": "TLSv1.2"},
+        {"ssl_cipher": "ECDHE-RSA-AES256-GCM-SHA384"},
+        {"performance_schema_instrument": "memory/%=OFF"},
+        {"performance_schema_instrument": "%=ON", "performance_schema_max_metadata_locks": "-1"},
+        {"innodb_temp_data_file_path": "ibtmp1:12M:autoextend:max:5G"},
+        {"protocol_compression_algorithms": "zstd,uncompressed"},
+    ],
+)
+def test_harmless_value_is_accepted(options):
+    validate_mysql_options(options)

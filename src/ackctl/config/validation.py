@@ -9,7 +9,7 @@ from msgspec import UNSET, Struct
 
 from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
 from ackctl.config.times import parse_window
-from ackctl.engines.mysql.configuration.options import validate_mysql_options
+from ackctl.engines.mysql.configuration.options import validate_mysql_options, validate_stored_options
 
 CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
 """Cluster names become directory and account names, so they are short and have one case."""
@@ -57,7 +57,9 @@ ENGINE_CAPABILITIES: dict[EngineName, EngineCapabilities] = {
 
 
 def validate_cluster(name: str, spec: ClusterSpec) -> None:
-    validate_fleet({}, {name: spec})
+    """Check a change of a stored spec, which can have options that only an earlier release has accepted."""
+    if problems := [f"{name}: {problem}" for problem in _find_cluster_problems(name, spec, is_stored=True)]:
+        raise ValidationError(*problems)
 
 
 def validate_fleet(hosts: Mapping[str, HostSpec], clusters: Mapping[str, ClusterSpec]) -> None:
@@ -90,7 +92,7 @@ def _find_host_problems(name: str, host: HostSpec) -> Iterator[str]:
     yield from _check_range("slots", host.slots, 1, MAX_SLOT_COUNT)
 
 
-def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
+def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = False) -> Iterator[str]:
     if not re.fullmatch(CLUSTER_NAME_PATTERN, name):
         yield (
             f"name={name!r} is invalid; use 1 to 40 lowercase letters, digits, '-' or '_', "
@@ -130,7 +132,7 @@ def _find_cluster_problems(name: str, spec: ClusterSpec) -> Iterator[str]:
     )
     yield from _check_range("sim.log_retention", spec.sim.log_retention, 0, _MAX_BYTES, "B")
     try:
-        validate_mysql_options(spec.mysql.options)
+        (validate_stored_options if is_stored else validate_mysql_options)(spec.mysql.options)
     except ValueError as error:
         yield str(error)
     if len(spec.labels) > MAX_LABEL_COUNT:

@@ -12,7 +12,12 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import AgentClient, FleetInventory
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.state.cache import StoreCache
-from ackctl.engines.mysql.configuration.options import OPTION_CHECK_PATH, OptionCheck, normalize_option_name
+from ackctl.engines.mysql.configuration.options import (
+    OPTION_CHECK_PATH,
+    TLS_OPTION_NAMES,
+    OptionCheck,
+    normalize_option_name,
+)
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.inventory import Inventory
@@ -32,10 +37,17 @@ async def check_changed_options(
         record = cluster.record if (cluster := cache.get_existing_cluster(name)) else None
         previous, member_hosts = _find_running_settings(record, inventory.get_inventory(name))
         options = spec.mysql.get_server_options()
-        if spec.engine == "mysql" and options.items() - previous.get_server_options().items():
+        if spec.engine == "mysql" and (
+            options.items() - previous.get_server_options().items() or _changes_tls_files(options, previous)
+        ):
             checks.append(checker.find_problem(name, options, previous, member_hosts & hosts.keys()))
     if problems := [problem for problem in await asyncio.gather(*checks) if problem]:
         raise ValidationError(*problems)
+
+
+def _changes_tls_files(options: dict[str, str], previous: MysqlSettings) -> bool:
+    changes = options.items() ^ previous.options.items()
+    return any(normalize_option_name(name) in TLS_OPTION_NAMES for name, _ in changes)
 
 
 def _find_running_settings(
@@ -71,13 +83,21 @@ class _OptionChecker:
         """Every member's host that answers must accept the options. Without members, one host is enough."""
         accepted_names = frozenset(map(normalize_option_name, previous.options))
         hosts = sorted(member_hosts) or itertools.islice(self._addresses, SAMPLE_HOST_COUNT)
-        answers = await self._collect_answers(hosts, OptionCheck(options, accepted_names))
+        tls_cluster = name if member_hosts and _changes_tls_files(options, previous) else ""
+        answers = await self._collect_answers(hosts, OptionCheck(options, accepted_names, tls_cluster))
         rejections = [(host, error) for host, error in answers.items() if error]
         if rejections and (member_hosts or len(rejections) == len(answers)):
             host, error = rejections[0]
+            action = (
+                "ssl_ca must trust both the present and the new certificate before a restart changes ssl_cert"
+                if "ssl_ca=" in error
+                else "correct the option, or give it the prefix loose_ if its plugin or component "
+                "is not installed yet"
+            )
+            return f"{name}: mysqld on {host} rejects mysql.options: {error.rstrip('.')}; {action}"
+        if tls_cluster and (silent_hosts := ", ".join(sorted(member_hosts - answers.keys()))):
             return (
-                f"{name}: mysqld on {host} rejects mysql.options: {error.rstrip('.')}; correct the option, "
-                "or give it the prefix loose_ if its plugin or component is not installed yet"
+                f"{name}: the agents on {silent_hosts} must check the TLS files; start them and apply again"
             )
         if member_hosts and not answers:
             return f"{name}: no agent of its instances could check mysql.options; start one and apply again"

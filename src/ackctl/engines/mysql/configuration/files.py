@@ -22,8 +22,8 @@ from ackctl.engines.mysql.configuration.options import (
     is_option_enabled,
     is_option_permitted,
     normalize_option_name,
-    remove_disabled_switches,
-    validate_mysql_options,
+    remove_refused_values,
+    validate_stored_options,
 )
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
@@ -34,6 +34,7 @@ from ackctl.engines.mysql.connection.credentials import (
     derive_password,
     get_instance_number,
 )
+from ackctl.engines.mysql.connection.password_hash import format_identification
 from ackctl.engines.mysql.encryption.keyring import get_linked_options
 from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -144,7 +145,7 @@ def write_option_file(path: Path, group: str, options: Mapping[str, object]) -> 
 def _get_declared_options(context: InstanceContext) -> dict[str, str]:
     assert isinstance(context.settings, MysqlSettings)
     try:
-        validate_mysql_options(remove_disabled_switches(context.settings.options))
+        validate_stored_options(context.settings.options)
     except ValueError as error:
         raise EngineError(str(error)) from None
     declared_options = context.settings.get_server_options()
@@ -178,7 +179,7 @@ def get_user_options(context: InstanceContext) -> dict[str, str]:
         name: value for name, value in _get_declared_options(context).items() if name not in DEFAULT_LOG_PATHS
     }
     imported_server = load_imported_server(context.runtime_directory)
-    return remove_disabled_switches(imported_server.add_own_options(options) if imported_server else options)
+    return remove_refused_values(imported_server.add_own_options(options) if imported_server else options)
 
 
 def get_server_options(context: InstanceContext) -> dict[str, str]:
@@ -299,13 +300,17 @@ def write_unfenced_option_files(context: InstanceContext, script: str, options: 
     sync_directory(context.runtime_directory)
 
 
+def read_started_options(context: InstanceContext) -> dict[str, str]:
+    return {
+        match[1]: "ON" if match[2] is None else re.sub(r"\\(.)", r"\1", match[2])
+        for match in _OPTION_LINE_PATTERN.finditer((context.runtime_directory / OPTION_FILE_NAME).read_text())
+    }
+
+
 def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
     """Return the user's options that differ from those of the last start, with None for a removed one."""
     directory = context.runtime_directory.absolute()
-    started_options = {
-        match[1]: "ON" if match[2] is None else re.sub(r"\\(.)", r"\1", match[2])
-        for match in _OPTION_LINE_PATTERN.finditer((directory / OPTION_FILE_NAME).read_text())
-    }
+    started_options = read_started_options(context)
     # Only the empty recipient of a clone reads clone_max_concurrency.
     fixed_names = {"clone_max_concurrency", *_get_fixed_options(context), *get_linked_options(context)}
     options = get_user_options(context)
@@ -322,7 +327,7 @@ def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
 
 def list_account_statements(context: InstanceContext) -> list[str]:
     def identify(user: str) -> str:
-        return f"IDENTIFIED BY '{derive_password(context, user)}'"
+        return format_identification(derive_password(context, user))
 
     return [
         f"CREATE USER IF NOT EXISTS {ADMIN_USER}@localhost {identify(ADMIN_USER)}",

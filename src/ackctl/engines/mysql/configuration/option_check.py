@@ -8,7 +8,12 @@ from pathlib import Path
 
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS
-from ackctl.engines.mysql.configuration.options import normalize_option_name, validate_mysql_options
+from ackctl.engines.mysql.configuration.options import (
+    TLS_OPTION_NAMES,
+    normalize_option_name,
+    validate_mysql_options,
+)
+from ackctl.engines.mysql.configuration.tls_files import TlsFiles, find_handshake_error
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.encryption.keyring import find_keyring_conflict
 
@@ -39,6 +44,10 @@ def find_option_error(program: str, options: Mapping[str, str], known_names: Col
     options = {normalize_option_name(name): value for name, value in options.items()}
     if conflict := find_keyring_conflict(program, options):
         return conflict
+    if "ssl_ca" in options:
+        tls_files = TlsFiles._make(options[name] for name in TLS_OPTION_NAMES)
+        if handshake_error := find_handshake_error(tls_files, tls_files):
+            return handshake_error
     options = {
         f"loose_{name}" if name in known_names else name: value
         for name, value in options.items()

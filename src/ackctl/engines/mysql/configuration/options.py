@@ -1,5 +1,7 @@
 """The MySQL server options that ackctl fixes, and the validation of a user's additional options."""
 
+import fnmatch
+import posixpath
 import re
 from collections.abc import Mapping
 
@@ -115,11 +117,40 @@ _REASONS_BY_PATTERN = {
         "|performance_schema|performance_schema_max_thread_(classes|instances)|replica_net_timeout"
     ): "the agent depends on its own value",
 }
+_INSTRUMENTATION_REASON = "the agent reads locks, statements and transactions from performance_schema"
+_REQUIRED_INSTRUMENTS = (
+    "wait/lock/metadata/sql/mdl",
+    "transaction",
+    "statement/abstract/query",
+    "statement/sql/xa_commit",
+)
+_REQUIRED_CONSUMERS = (
+    "global_instrumentation",
+    "thread_instrumentation",
+    "statements_digest",
+    "events_statements_current",
+    "events_statements_history",
+    "events_transactions_current",
+)
 _REASONS_BY_REQUIRED_SWITCH = {
     "innodb_native_foreign_keys": "REPLACE on a parent row would delete its child rows only on the replicas",
     "innodb_validate_tablespace_paths": "a server would not notice at its start that a table is unreadable",
+    **{f"performance_schema_consumer_{name}": _INSTRUMENTATION_REASON for name in _REQUIRED_CONSUMERS},
 }
-"""These options may only be ON. A spec that an earlier release has stored can have another value."""
+"""These options may only be ON."""
+_REASONS_BY_ASSIGNMENT_PATTERN = {
+    (
+        "performance_schema_(max_metadata_locks=(?!-1$).*|max_(stage|statement)_classes=.*"
+        "|(digests|events_statements_history|setup_actors)_size=0+)"
+    ): _INSTRUMENTATION_REASON,
+    "max_prepared_stmt_count=0+": "the agent changes the accounts of a replica with prepared statements",
+    "protocol_compression_algorithms=(?!.*uncompressed).*|thread_handling=(no.*|1)": (
+        "the agent could not open its sessions"
+    ),
+    "(help|version|validate_config|tc_heuristic_recover|keyring_migration_.*)=(?!(off|false|0)$).*": (
+        "the server would exit at each start"
+    ),
+}
 _NAME_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9_.-]*")
 _MODIFIER_PATTERN = re.compile(r"(loose|skip|disable|enable|maximum|plugin)_")
 """Each option of a plugin, InnoDB included, has a second name with the prefix `plugin_`."""
@@ -132,6 +163,8 @@ class OptionCheck(Struct, frozen=True):
     options: dict[str, str]
     accepted_names: frozenset[str]
     """The names that the cluster has already. Only their values are checked."""
+    tls_cluster: str = ""
+    """The cluster whose TLS files these options change."""
 
 
 def normalize_option_name(name: str) -> str:
@@ -147,18 +180,73 @@ def _list_aliases(name: str) -> list[str]:
     return [*aliases, *(_list_aliases(name.partition(".")[2]) if "." in name else ())]
 
 
-def _find_disabled_switch(name: str, value: str) -> str | None:
-    is_enabled = value.upper() in ("ON", "TRUE", "1") and not re.search("skip|disable", name.lower())
-    switches = _REASONS_BY_REQUIRED_SWITCH.keys() & _list_aliases(name)
-    return None if is_enabled else min(switches, default=None)
+def _disables_required_instrument(assignment: str) -> bool:
+    pattern, _, state = (part.strip(" /") for part in assignment.lower().partition("="))
+    return state not in ("on", "true", "1", "yes") and (
+        pattern.startswith("statement/")
+        or bool(fnmatch.filter(_REQUIRED_INSTRUMENTS, pattern.replace("%", "*")))
+    )
 
 
-def remove_disabled_switches(options: Mapping[str, str]) -> dict[str, str]:
-    return {name: value for name, value in options.items() if not _find_disabled_switch(name, value)}
+def _is_outside_instance(path: str) -> bool:
+    return posixpath.normpath(path).startswith(("/", "../.."))
+
+
+def _explain_refused_value(name: str, value: str) -> str | None:
+    """A spec that an earlier release has stored can have such a value. Its servers start without it."""
+    aliases = _list_aliases(name)
+    match aliases[-1]:
+        case switch if switch in _REASONS_BY_REQUIRED_SWITCH:
+            if value.upper() not in ("ON", "TRUE", "1") or re.search("skip|disable", name.lower()):
+                return _REASONS_BY_REQUIRED_SWITCH[switch]
+        case "ssl_ca" | "ssl_cert" | "ssl_key" if len(aliases) > 1:
+            return "the members verify each other only against the TLS options that have no prefix"
+        case "performance_schema_instrument" if _disables_required_instrument(value):
+            return _INSTRUMENTATION_REASON
+        case "innodb_temp_tablespaces_dir" | "innodb_temp_data_file_path":
+            if any(map(_is_outside_instance, value.split(";"))):
+                return "servers that share a host would delete each other's temporary tablespaces"
+    for pattern, reason in _REASONS_BY_ASSIGNMENT_PATTERN.items():
+        if re.fullmatch(pattern, f"{aliases[-1]}={value.lower()}"):
+            return reason
+    return None
+
+
+def remove_refused_values(options: Mapping[str, str]) -> dict[str, str]:
+    return {name: value for name, value in options.items() if not _explain_refused_value(name, value)}
+
+
+def _validate_tls_options(options: Mapping[str, str]) -> None:
+    values = {_list_aliases(name)[-1]: value for name, value in options.items()}
+    for name in TLS_OPTION_NAMES:
+        if not values.get(name, "/").startswith("/"):
+            raise ValueError(
+                f"mysql.options.{name}={values[name]!r} is relative to the data directory, "
+                "and a clone does not copy that file; use an absolute path"
+            )
+    versions = values.get("tls_version", "TLSv1.3")
+    if "1.3" in versions:
+        name, pattern, expected = "tls_ciphersuites", "GCM|CHACHA20", "a GCM or ChaCha20 suite"
+    elif "1.2" in versions and "ssl_cert" not in values:
+        name, pattern, expected = "ssl_cipher", "ECDSA", "an ECDSA cipher for the cluster's certificate"
+    else:
+        name, pattern, expected = "tls_version", r"1\.2", "TLSv1.2 or TLSv1.3"
+    if name in values and not re.search(pattern, values[name]):
+        raise ValueError(f"mysql.options.{name}={values[name]!r} would prevent replication; add {expected}")
 
 
 def validate_mysql_options(options: Mapping[str, str]) -> None:
     """Raise `ValueError` for the first option that is malformed or would break a guarantee."""
+    for name, value in options.items():
+        if reason := _explain_refused_value(name, value):
+            raise ValueError(f"mysql.options.{name}={value!r} cannot be set: {reason}; remove it")
+    validate_stored_options(options)
+    _validate_tls_options(options)
+
+
+def validate_stored_options(options: Mapping[str, str]) -> None:
+    """Apply only the rules that every release has applied before it stored a spec."""
+    options = remove_refused_values(options)
     for name, value in options.items():
         if not _NAME_PATTERN.fullmatch(name):
             raise ValueError(f"mysql.options has the name {name!r}; expected {_NAME_PATTERN.pattern}")
@@ -170,9 +258,6 @@ def validate_mysql_options(options: Mapping[str, str]) -> None:
         for pattern, reason in _REASONS_BY_PATTERN.items():
             if any(re.fullmatch(pattern, alias) for alias in aliases):
                 raise ValueError(f"mysql.options.{name} cannot be set: {reason}; remove it")
-        if switch := _find_disabled_switch(name, value):
-            reason = _REASONS_BY_REQUIRED_SWITCH[switch]
-            raise ValueError(f"mysql.options.{name}={value!r} cannot be set: {reason}; remove it")
         is_durable_method = value.lower() in map(str.lower, _DURABLE_FLUSH_METHODS)
         if "innodb_flush_method" in aliases and value and not is_durable_method:
             raise ValueError(
@@ -198,7 +283,7 @@ def is_option_permitted(name: str) -> bool:
     if name in DEFAULT_LOG_PATHS:
         return False
     try:
-        validate_mysql_options(remove_disabled_switches({name: ""}))
+        validate_stored_options({name: ""})
     except ValueError:
         return False
     return True

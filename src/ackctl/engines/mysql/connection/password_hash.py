@@ -1,13 +1,23 @@
-"""Compares a password with an account's stored hash. A failed test login could lock or delay the account."""
+"""Computes and compares the stored hashes of accounts. A failed test login could lock or delay an account."""
 
+import functools
 import hashlib
 import re
+import secrets
 
 _HASH_PATTERN = re.compile(
     rb"\$(?:A\$(?P<rounds>[0-9A-F]{3})|5)\$(?P<salt>.{20})\$?(?P<digest>.{43})", re.DOTALL
 )
 """The formats of caching_sha2_password, which has its rounds in thousands, and of sha256_password."""
 _ALPHABET = b"./0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
+
+
+@functools.lru_cache(maxsize=1024)
+def format_identification(password: str) -> str:
+    """Return the clause that sets `password`. It has only the hash, which no password policy can refuse."""
+    salt = secrets.token_hex(10)
+    digest = _encode_digest(_compute_digest(password.encode(), salt.encode(), 5000)).decode()
+    return f"IDENTIFIED WITH caching_sha2_password AS '$A$005${salt}{digest}'"
 
 
 def matches_hash(password: str, authentication_string: bytes) -> bool:

@@ -11,6 +11,7 @@ from ackctl.engines.mysql.configuration.options import (
     UNLIMITED_CONNECTIONS,
 )
 from ackctl.engines.mysql.connection.credentials import derive_password
+from ackctl.engines.mysql.connection.password_hash import format_identification
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_replica_threads
@@ -72,10 +73,10 @@ async def _drop_accounts(writer: StatementWriter, rows: list[Row]) -> None:
 
 async def _create_accounts(writer: StatementWriter, context: InstanceContext, users: Collection[str]) -> None:
     names = ", ".join(["%s"] * len(users))
+    accounts = ", ".join(f"%s {format_identification(derive_password(context, user))}" for user in users)
     await writer.execute(
-        f"CREATE USER {', '.join(['%s IDENTIFIED BY %s'] * len(users))} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
-        "PASSWORD EXPIRE NEVER ACCOUNT LOCK",
-        *(value for user in users for value in (user, derive_password(context, user))),
+        f"CREATE USER {accounts} REQUIRE SSL {UNLIMITED_CONNECTIONS} PASSWORD EXPIRE NEVER ACCOUNT LOCK",
+        *users,
     )
     for user in users:
         await add_second_password(writer, context, user)

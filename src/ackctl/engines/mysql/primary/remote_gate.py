@@ -11,6 +11,7 @@ from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.configuration.options import UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.connection.credentials import derive_password
+from ackctl.engines.mysql.connection.password_hash import format_identification
 from ackctl.engines.mysql.connection.sessions import Session, StatementError, log_in
 from ackctl.engines.mysql.server.password_rotation import add_second_password
 from ackctl.transport.addresses import parse_address
@@ -23,11 +24,11 @@ async def ensure_fence_account(session: Session, context: InstanceContext) -> No
     query = "SELECT @@global.super_read_only OR EXISTS (SELECT 1 FROM mysql.global_grants WHERE user = %s)"
     if await session.read_value(query, FENCE_USER) or await list_backup_lock_holders(session):
         return
+    identification = format_identification(derive_password(context, FENCE_USER))
     await session.execute(
-        f"CREATE USER IF NOT EXISTS {FENCE_USER} IDENTIFIED BY %s REQUIRE SSL {UNLIMITED_CONNECTIONS} "
+        f"CREATE USER IF NOT EXISTS {FENCE_USER} {identification} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
         "PASSWORD EXPIRE NEVER; "
-        f"GRANT SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN ON *.* TO {FENCE_USER}",
-        derive_password(context, FENCE_USER),
+        f"GRANT SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN ON *.* TO {FENCE_USER}"
     )
     await add_second_password(session, context, FENCE_USER)
 

@@ -13,7 +13,7 @@ from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
-from ackctl.engines.mysql.connection.password_hash import matches_hash
+from ackctl.engines.mysql.connection.password_hash import format_identification, matches_hash
 from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica import replication
@@ -44,17 +44,16 @@ def _get_label(secrets: tuple[str, ...]) -> str:
 async def set_passwords(session: StatementWriter, context: InstanceContext, user: str, host: str) -> None:
     """The password in use stays valid throughout. The last statement labels the account as updated."""
     secrets = secret_file.read_secrets(context).accepted
-    used_password, *other_passwords = (derive_password(context, user, secret) for secret in secrets)
+    used_clause, *other_clauses = (
+        format_identification(derive_password(context, user, secret)) for secret in secrets
+    )
     # The server's policy would refuse a password that the account already has.
     await session.execute(
-        "ALTER USER %s@%s IDENTIFIED BY %s PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY",
-        user,
-        host,
-        used_password,
+        f"ALTER USER %s@%s {used_clause} PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY", user, host
     )
-    change = "IDENTIFIED BY %s RETAIN CURRENT PASSWORD" if other_passwords else "DISCARD OLD PASSWORD"
+    change = f"{other_clauses[0]} RETAIN CURRENT PASSWORD" if other_clauses else "DISCARD OLD PASSWORD"
     label = msgspec.json.encode({"ackctl_secrets": _get_label(secrets)}).decode()
-    await session.execute(f"ALTER USER %s@%s {change} ATTRIBUTE %s", user, host, *other_passwords, label)
+    await session.execute(f"ALTER USER %s@%s {change} ATTRIBUTE %s", user, host, label)
 
 
 async def add_second_password(session: StatementWriter, context: InstanceContext, user: str) -> None:

@@ -29,7 +29,11 @@ from ackctl.transport.addresses import format_address
 
 _FILE_SOURCES = ("GLOBAL", "SERVER", "EXPLICIT", "EXTRA", "USER")
 _WILDCARD_ADDRESSES = {"*", "0.0.0.0", "::"}
-_SECRET_PATTERN = re.compile(r"(loose_)?report_password|.*_(pwd|secret_id|token)")
+_SECRET_PATTERN = re.compile(
+    r"(?!.*(native|sha2|sha256|validate|expired)_password$)"
+    r".*[_.](password|passwd|passphrase|pwd|pin|secret|secret_id|secret_key|token)"
+)
+"""The exceptions are switches."""
 _FACT_QUERIES = """
     SELECT variable_name AS name, variable_source AS source, variable_path AS path
         FROM performance_schema.variables_info WHERE variable_source != 'COMPILED';

@@ -11,6 +11,8 @@ from ackctl.engines.mysql.configuration.options import normalize_option_name
 
 _FILE_ARGUMENTS = ("--defaults-file", "--defaults-extra-file")
 _ARGUMENT_SEPARATOR = re.compile(r" (?=--[A-Za-z])")
+_MASKED_LINE = "--password=*****"
+"""Stands for any option whose name begins with `password`. Each is a variable, which the server reports."""
 
 
 def read_option_lines(process: psutil.Process) -> list[tuple[str, str]]:
@@ -38,6 +40,7 @@ def read_option_lines(process: psutil.Process) -> list[tuple[str, str]]:
     if result.returncode:
         raise EngineError(f"mysqld --print-defaults cannot read the option files: {result.stderr.strip()}")
     file_lines = _ARGUMENT_SEPARATOR.split(result.stdout.partition("\n")[2].removesuffix(" \n"))
+    file_lines = [line for line in file_lines if line != _MASKED_LINE]
     assignments = [line[2:].partition("=") for line in (*file_lines, *arguments) if line.startswith("--")]
     return [
         (normalize_option_name(name), value if has_value else "ON") for name, has_value, value in assignments

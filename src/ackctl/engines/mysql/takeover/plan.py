@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from ackctl.config.spec import ClusterSpec, MysqlSettings
-from ackctl.config.validation import ValidationError, validate_cluster
+from ackctl.config.validation import ValidationError, validate_fleet
 from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     REPLICA_USER_PREFIX,
@@ -130,7 +130,7 @@ class ImportPlan:
         self, cluster: str, spec: ClusterSpec, admin_accounts: Collection[str]
     ) -> Iterator[Finding]:
         try:
-            validate_cluster(cluster, spec)
+            validate_fleet({}, {cluster: spec})
         except ValidationError as error:
             yield from (Finding("blocker", "spec", self._primary_host, text) for text in error.problems)
         for host, facts in self._facts.items():
