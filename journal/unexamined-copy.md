@@ -1,6 +1,6 @@
 # A copy that missed an accepted loss was deleted unread
 
-**Found by** an independent test (a model), once. The model reproduces it.
+**Found by** an independent test (a model), once, and again in 3 of 3 runs on MySQL by a second one.
 
 **Symptom.** A replica was down during `failover --accept-data-loss`. It returned with the only copy of 800 writes, and was never reported as errant.
 

@@ -48,10 +48,25 @@ def test_rollback_behind_the_agents_last_observation_blocks_the_failover(start_s
             assert status.reason_code == "failover_unsafe"
 
 
+def test_rollback_without_the_agent_blocks_the_failover(start_scenario):
+    with start_scenario(**SETTINGS) as scenario:
+        primary, acker = scenario.primary, scenario.replicas[0]
+        with isolate_other_replica(scenario), scenario.inject(faults.Kill(f"agent:{acker}")):
+            scenario.inject(faults.SnapshotDisk(acker))
+            scenario.wait_for_writes(200)
+            outage = scenario.inject(faults.PowerLoss(f"host:{primary}"))
+            scenario.inject(faults.RestoreDisk(acker, is_in_place=True))
+        with outage:
+            scenario.wait_for_status(
+                lambda status: status.state == "blocked" and f"{acker} restarted" in status.reason
+            )
+        assert scenario.wait_until_ready().primary == primary
+
+
 def test_writes_that_an_unobserved_rollback_loses_are_reported_and_their_copy_kept(start_scenario, engine):
     with pytest.raises(ExperimentFailedError) as failure, start_scenario(**SETTINGS) as scenario:
         primary, acker = scenario.primary, scenario.replicas[0]
-        with isolate_other_replica(scenario), scenario.inject(faults.Kill(f"agent:{acker}")):
+        with isolate_other_replica(scenario), scenario.inject(faults.Pause(f"agent:{acker}")):
             scenario.inject(faults.SnapshotDisk(acker))
             assert scenario.write(primary) == SUCCESS
             scenario.wait_for_writes(200)
