@@ -69,7 +69,7 @@ def test_canary_that_closes_its_gate_changes_no_other_cluster(start_fleet):
     assert "are left to it" in fleet.run_command("apply", path).stdout
 
     fleet.run_command("rollout", "cancel", name, "--revert")
-    fleet.run_command("rollout", "wait", name)
+    assert "was reverted" in run_refused_command(fleet, "rollout", "wait", name)
     assert [(item.generation, item.spec.replace_after) for item in fleet.get_statuses()] == [
         (generation, 600) for generation in (1, 3, 1)
     ]

@@ -2,6 +2,7 @@
 
 import re
 import sys
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,7 @@ from ackctl.api import types
 from ackctl.api.rollouts import RolloutOptions
 from ackctl.cli import options, render
 from ackctl.cli.errors import EXIT_FAILED, CommandFailedError
+from ackctl.cli.outcomes import find_unmet_results
 from ackctl.cli.render_changes import format_change
 from ackctl.cli.rollout_options import add_rollout_options, omit_unused_default, revert_option
 from ackctl.cli.rollouts import follow_rollout
@@ -55,11 +57,14 @@ def submit_change(
     timeout: float | None = None,
     is_done: Callable[[types.ClusterStatus], bool] | None = None,
     **fields: Any,
-) -> list[types.ClusterStatus]:
-    """Send a request with `fields` and print the result. Return the clusters that `wait` found ready."""
+) -> None:
+    """Send a request with `fields` and print the result. With `wait`, fail unless it takes effect."""
     options.check_wait_options(wait, timeout)
     client = options.create_client(config)
-    response = client.call(route, route.request_type(**fields))
+    if fields.get("idempotency_key") is None:
+        fields["idempotency_key"] = uuid.uuid4().hex  # It identifies the events of this request.
+    request = route.request_type(**fields)
+    response = client.call(route, request)
     click.echo(render.format_json(response) if as_json else format_change(response, verbose))
     if response.plan and any(cluster.blocked_reason for cluster in response.plan.clusters):
         sys.exit(EXIT_FAILED)
@@ -69,16 +74,21 @@ def submit_change(
         if result.kind == "cluster" and result.outcome != "scheduled"
     }
     if fields.get("dry_run") or not wait:
-        return []
+        return
     timeout = follow_rollout(client, response.rollout, timeout, uses_stderr=as_json)
     if not generations:
-        return []
+        return
     is_resize = route.request_type in (types.ApplyRequest, types.ResizeRequest)
     changed_names = (item.name for item in response.results if is_resize and item.outcome == "changed")
     target = WaitTarget(generations=generations, is_done=is_done, resized_names=frozenset(changed_names))
     ready = wait_until_ready(client, target, timeout)
+    if problems := [
+        f"{status.name}: {problem}; see: ackctl events {status.name}"
+        for status in ready
+        for problem in find_unmet_results(client, request, generations[status.name], status)
+    ]:
+        raise CommandFailedError("\n".join(problems))
     click.echo(format_completion(ready, generations), err=as_json)
-    return ready
 
 
 @click.command("validate")
@@ -203,19 +213,7 @@ def replace_instance(cluster: str, **arguments: Any) -> None:
 @change_options
 def request_switchover(cluster: str, target: str | None, **arguments: Any) -> None:
     """Promote a caught-up replica while the primary is healthy. Writes stall briefly."""
-    old_primaries = {}
-    if arguments["wait"]:
-        response = options.create_client(arguments["config"]).call(
-            types.STATUS, types.Selection(clusters=(cluster,))
-        )
-        old_primaries = {status.name: status.primary for status in response.clusters}
-    for status in submit_change(types.SWITCHOVER, clusters=(cluster,), target=target, **arguments):
-        # A switchover that was rolled back also ends in the state `ready`.
-        if status.primary != target if target else status.primary == old_primaries.get(status.name):
-            raise CommandFailedError(
-                f"{status.name}: the switchover did not complete and the primary is {status.primary}; "
-                f"see: ackctl events {status.name}"
-            )
+    submit_change(types.SWITCHOVER, clusters=(cluster,), target=target, **arguments)
 
 
 @click.command("failover")

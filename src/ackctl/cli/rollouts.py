@@ -24,7 +24,7 @@ _control_options = options.combine_decorators(
 
 
 def wait_for_rollout(client: Client, name: str, timeout: float | None) -> RolloutStatus:
-    """Return once the rollout is completed or awaits its revert. Raise `CommandFailedError` if it stops."""
+    """Return once the rollout has changed every cluster. Raise `CommandFailedError` if it will not."""
     deadline = math.inf if timeout is None else time.monotonic() + timeout
     request = types.RolloutsRequest(rollout=name)
     with open_display(is_progress=True) as display:
@@ -38,6 +38,7 @@ def wait_for_rollout(client: Client, name: str, timeout: float | None) -> Rollou
                 display(f"waiting: {problem}", None)
             else:
                 if rollout.phase in ("holding", "completed"):
+                    _require_changed_clusters(rollout)
                     return rollout
                 problem = click.unstyle(format_rollout_headline(rollout))
                 if rollout.state in ("halted", "paused", "cancelled"):
@@ -50,6 +51,17 @@ def wait_for_rollout(client: Client, name: str, timeout: float | None) -> Rollou
             time.sleep(POLL_INTERVAL)
 
 
+def _require_changed_clusters(rollout: RolloutStatus) -> None:
+    if rollout.ready_at is None:
+        raise CommandFailedError(f"rollout {rollout.name} was reverted before every cluster had changed")
+    if problems := [
+        f"rollout {rollout.name} skipped {cluster.name}: {cluster.skip_cause}"
+        for cluster in rollout.clusters
+        if cluster.state == "skipped"
+    ]:
+        raise CommandFailedError("\n".join(problems))
+
+
 def follow_rollout(
     client: Client, rollout: RolloutStatus | None, timeout: float | None, *, uses_stderr: bool
 ) -> float | None:
@@ -58,8 +70,6 @@ def follow_rollout(
         return timeout
     started_at = time.monotonic()
     rollout = wait_for_rollout(client, rollout.name, timeout)
-    if rollout.ready_at is None:
-        raise CommandFailedError(f"rollout {rollout.name} was reverted before every cluster had changed")
     click.echo(format_rollout_headline(rollout), err=uses_stderr)
     return None if timeout is None else max(0.0, timeout - (time.monotonic() - started_at))
 

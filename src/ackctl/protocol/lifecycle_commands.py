@@ -20,7 +20,8 @@ def request_restart(record: ClusterRecord) -> ClusterRecord:
             for name, instance in record.instances.items()
             if not instance.is_removed and not restart.is_spare(name)
         }
-        restart = replace(restart, phases=phases)
+        repeated_names = tuple(name for name, phase in phases.items() if phase is RestartPhase.REJOINING)
+        restart = replace(restart, phases=phases, repeated_names=repeated_names)
     return (
         record
         if restart == record.restart

@@ -266,6 +266,8 @@ class Restart(Struct, frozen=True, forbid_unknown_fields=True):
     """The cluster has one replica more than declared, so that K ackers remain."""
     failure: tuple[str, str] | None = None
     """The instance at which the restart has halted, and the cause."""
+    repeated_names: tuple[str, ...] = ()
+    """These were `REJOINING` at a later command, so they restart once more."""
 
     def awaits(self, name: str) -> bool:
         return self.phases.get(name, RestartPhase.DONE) is not RestartPhase.DONE

@@ -209,7 +209,8 @@ class RolloutSubmission:
             hosts = tuple(dict.fromkeys(self._request.hosts))
             changes = dict.fromkeys(list_drained_clusters(self._cache, hosts), HostDrain(hosts))
         for name in specs.keys() - self._overlap.unchanged_names:
-            if (record := clusters[name].record).is_managed and record.spec != specs[name]:
+            record = clusters[name].record
+            if record.is_managed and not record.is_tombstone and record.spec != specs[name]:
                 changes[name] = compare_specs(record.spec, specs[name])
         return dict(sorted(changes.items(), key=lambda item: (clusters[item[0]].record.is_paused, item[0])))
 

@@ -12,7 +12,14 @@ from ackctl.protocol.steps.promotion import StartSwitchover
 
 def _set_phase(record: ClusterRecord, name: str, phase: RestartPhase) -> ClusterRecord:
     assert record.restart
-    return replace(record, restart=replace(record.restart, phases=record.restart.phases | {name: phase}))
+    if phase is RestartPhase.DONE and name in record.restart.repeated_names:
+        phase = RestartPhase.PENDING
+    restart = replace(
+        record.restart,
+        phases=record.restart.phases | {name: phase},
+        repeated_names=tuple(other for other in record.restart.repeated_names if other != name),
+    )
+    return replace(record, restart=restart)
 
 
 class SetRestartSpare(Step, frozen=True):

@@ -1,0 +1,104 @@
+"""The exit codes of `--wait`, against scripted responses."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.api import types as api
+from ackctl.api.rollouts import RolloutClusterStatus, RolloutsResponse
+from ackctl.cli import options
+from ackctl.cli.main import main
+from tests.support.api_statuses import ROLLOUT, create_status
+
+READY = create_status("db", generation=2)
+SUPERSEDED = replace(READY, generation=3)
+COMPLETED = replace(ROLLOUT, state="completed", phase="completed", ready_at=1.8e9)
+
+
+@pytest.fixture
+def run_command(monkeypatch, capsys):
+    """Return the error output of a command that exits with 1, or None if it exits with 0."""
+
+    def run(line, status=READY, later_kinds=(), rollout=None):
+        arguments, events = line.split(), []
+
+        def add_event(kind, **details):
+            fields = {"time": 0, "cluster": "db", "message": "", "actor": "", "details": details}
+            events.append(api.Event(sequence=len(events), kind=kind, **fields))
+
+        def call(route, request, deadline=None):
+            if route is api.EVENTS:
+                return api.EventsResponse(events=[e for e in events if e.kind in request.kinds], cursor=0)
+            if route is api.ROLLOUTS:
+                return RolloutsResponse(rollouts=(rollout,))
+            if route in (api.WAIT, api.STATUS):
+                return api.WaitResponse(clusters=(status,), is_ready=True)
+            add_event("promote")
+            add_event(arguments[0], generation=2, replicas=3, idempotency_key=request.idempotency_key)
+            for kind in later_kinds:
+                add_event(kind)
+            result = api.ChangeResult(kind="cluster", name="db", outcome="changed", generation=2)
+            return api.ChangeResponse(results=(result,))
+
+        monkeypatch.setattr(options, "create_client", lambda _: SimpleNamespace(call=call))
+        with pytest.raises(SystemExit) as exit_info:
+            main(arguments)
+        assert exit_info.value.code in (0, 1)
+        return capsys.readouterr().err if exit_info.value.code else None
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("line", "status", "kind", "expected"),
+    [
+        ("failover db", READY, "abort_failover", "the failover did not complete"),
+        ("failover db", READY, "resume_primary", "the failover did not complete"),
+        ("switchover db", READY, "abort_switchover", "the switchover did not complete"),
+        ("resize db --ack-count 2", SUPERSEDED, "cancel", "ack_count=1, expected 2"),
+        ("resize db --replicas +1", SUPERSEDED, "cancel", "replicas=2, expected 3"),
+        ("resize db --remove db-2", SUPERSEDED, "cancel", "db-2 is still a member"),
+        ("replace db db-2", SUPERSEDED, "cancel", "db-2 is still a member"),
+        ("restart db", SUPERSEDED, "cancel", "the restart was cancelled"),
+        ("delete db --confirm db", SUPERSEDED, "cancel", "expected deleted"),
+        ("release db --confirm db", SUPERSEDED, "cancel", "expected released"),
+        ("rotate-passwords db", replace(SUPERSEDED, state="deleted"), "delete", "it was deleted"),
+        ("hold db db-9", READY, "stop_instance", "db-9 was removed"),
+    ],
+)
+def test_wait_fails_if_the_change_has_not_happened(run_command, line, status, kind, expected):
+    assert expected in run_command(f"{line} --wait", status, [kind, "complete_resize"])
+
+
+@pytest.mark.parametrize(
+    ("line", "kinds"),
+    [
+        ("failover db", ["promote"]),
+        ("switchover db --idempotency-key repeated", ["promote"]),
+        ("resize db --replicas 2", ["apply"]),
+        ("restart db", ["complete_resize", "cancel"]),
+    ],
+)
+def test_wait_succeeds_if_a_later_command_keeps_the_result(run_command, line, kinds):
+    assert run_command(f"{line} --wait", SUPERSEDED, kinds) is None
+
+
+def test_apply_fails_if_its_spec_was_withdrawn(run_command, tmp_path):
+    path = tmp_path / "fleet.toml"
+    path.write_text('[clusters.db]\nengine = "sim"\nreplicas = 3\nack_count = 1\nack_floor = 1')
+    assert "replicas=2, expected 3" in run_command(f"apply {path} --wait", SUPERSEDED)
+
+
+def test_restart_fails_if_an_option_is_still_pending(run_command):
+    status = replace(READY, instances=(replace(READY.instances[0], pending_options=("port",)),))
+    assert "db-1 needs another restart for port" in run_command("restart db --wait", status)
+
+
+def test_rollout_wait_fails_after_a_revert_or_a_skip(run_command):
+    assert run_command("rollout wait name", rollout=COMPLETED) is None
+    assert "was reverted" in run_command("rollout wait name", rollout=replace(COMPLETED, ready_at=None))
+    skipped = RolloutClusterStatus(name="db", state="skipped", skip_cause="superseded")
+    assert "db: superseded" in run_command(
+        "rollout wait name", rollout=replace(COMPLETED, clusters=(skipped,))
+    )

@@ -1,0 +1,17 @@
+"""A restart reaches every instance, and ends."""
+
+from ackctl.protocol.lifecycle_commands import request_restart
+from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, get_kinds
+
+
+def list_restarted_instances(steps):
+    return sorted(step.instance for step in steps if step.kind == "restart_instance")
+
+
+def test_second_restart_includes_the_instance_that_is_starting():
+    cluster = PlannedCluster()
+    cluster.record = request_restart(cluster.record)
+    assert any("restart_instance" in get_kinds(cluster.run_for(ROUND_TRIP_SECONDS / 2)) for _ in range(500))
+    cluster.record = request_restart(cluster.record)
+    assert list_restarted_instances(cluster.run_for(10)) == ["db-1", "db-2", "db-3"]
+    assert cluster.outcome.reason.code == "converged"
