@@ -1,5 +1,6 @@
 """The exit codes of `--wait`, against scripted responses."""
 
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.rollouts import RolloutClusterStatus, RolloutsResponse
-from ackctl.cli import options
+from ackctl.cli import options, rollouts, waiting
 from ackctl.cli.main import main
 from tests.support.api_statuses import ROLLOUT, create_status
 
@@ -102,3 +103,28 @@ def test_rollout_wait_fails_after_a_revert_or_a_skip(run_command):
     assert "db: superseded" in run_command(
         "rollout wait name", rollout=replace(COMPLETED, clusters=(skipped,))
     )
+
+
+def test_wait_fails_for_a_paused_cluster_that_is_degraded_or_in_a_rollout(run_command, monkeypatch):
+    clock = SimpleNamespace(monotonic=itertools.count().__next__, sleep=lambda _: None)
+    monkeypatch.setattr(waiting, "time", clock)
+    monkeypatch.setattr(rollouts, "time", clock)
+    status = replace(READY, state="degraded", is_paused=True)
+    assert "timed out" not in run_command("resize db --replicas 2 --wait --timeout 1h", status)
+    rollout = replace(ROLLOUT, state="changing", clusters=(RolloutClusterStatus(name="db", state="pending"),))
+    assert "paused clusters: db" in run_command("rollout wait name --timeout 1h", status, rollout=rollout)
+
+
+def test_repeated_command_with_relative_times_sends_an_equal_request(monkeypatch):
+    requests = []
+
+    def call(_route, request):
+        requests.append(request)
+        return api.ChangeResponse(results=())
+
+    monkeypatch.setattr(options, "create_client", lambda _: SimpleNamespace(call=call))
+    line = "resize db --replicas 3 --ready-by +6h --revert-at +1d --idempotency-key ticket"
+    for _ in range(2):
+        with pytest.raises(SystemExit):
+            main(line.split())
+    assert requests[0] == requests[1]

@@ -21,6 +21,11 @@ def enqueue_clone(resources, record, now):
     resources.set_queued_clones(record.name, (resources.create_queue_entry(record, recipient, donor, now),))
 
 
+def fail_hosts(resources, times):
+    for host, time in times.items():
+        resources.mark_host_unreachable(host, time)
+
+
 def get_holds(resources, hosts, replace_after=0):
     return [resources.get_rebuild_hold(host, replace_after) for host in hosts.split()]
 
@@ -111,24 +116,31 @@ def test_repair_that_waits_for_its_host_leaves_the_fleet_budget_to_others():
 
 def test_only_hosts_that_fail_together_hold_rebuilds():
     resources = create_resources("a1 a2 a3 b1", mass_failure_hosts=3, mass_failure_grace=500)
-    resources.unreachable_since = {"b1": 0.0, "a1": 1000.0, "a2": 1001.0}
+    fail_hosts(resources, {"b1": 0.0, "a1": 1000.0, "a2": 1001.0})
     assert get_holds(resources, "a1") == [0]
-    resources.unreachable_since["a3"] = 1002.0
+    fail_hosts(resources, {"a3": 1002.0})
     assert get_holds(resources, "a1 a2 b1") == [1500.0, 1501.0, 0]
     resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
+    assert get_holds(resources, "a1 a2") == [1500.0, 0]
+
+
+def test_host_that_was_draining_before_its_failure_makes_no_mass_failure():
+    resources = create_resources("a1 a2 a3", mass_failure_hosts=3)
+    resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
+    fail_hosts(resources, dict.fromkeys(resources.hosts, 1000.0))
     assert get_holds(resources, "a1 a2") == [0, 0]
 
 
 def test_hosts_that_return_from_a_mass_failure_get_time_to_attach():
     resources = create_resources("a1 a2 a3 b1 b2 b3", mass_failure_hosts=3, mass_failure_grace=500)
-    resources.unreachable_since = {"a1": 1000.0, "a2": 1000.0, "a3": 1000.0}
+    fail_hosts(resources, {"a1": 1000.0, "a2": 1000.0, "a3": 1000.0})
     resources.mark_host_reachable("a1", 1100.0)
-    assert get_holds(resources, "a1 a2 a3 b1") == [1220.0, 1220.0, 1220.0, 0]
+    assert get_holds(resources, "a1 a2 a3 b1") == [1220.0, 1500.0, 1500.0, 0]
 
 
 def test_controller_that_was_isolated_holds_rebuilds_in_its_own_zone():
     resources = create_resources("a1 a2 b1 b2 c1 c2")
-    resources.unreachable_since = dict.fromkeys(("a1", "a2", "b1", "b2"), 1000.0)
+    fail_hosts(resources, dict.fromkeys(("a1", "a2", "b1", "b2"), 1000.0))
     resources.mark_host_reachable("a1", 1100.0)
     assert get_holds(resources, "c1 c2") == [1220.0, 1220.0]
 

@@ -12,6 +12,7 @@ from ackctl.api import types as api
 from ackctl.api.rollouts import RolloutOptions
 from ackctl.controller.agents.client import FleetInventory
 from ackctl.controller.http.command_service import ChangeService
+from ackctl.controller.http.errors import RequestError
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import CLUSTER_PREFIX, HOST_PREFIX, StoredCluster, create_put
 from ackctl.protocol.commands import create_record
@@ -22,6 +23,7 @@ from ackctl.store.interface import Put
 from tests.support.controller_records import SPEC, create_resources
 
 RAISED_SPEC = replace(SPEC, ack_count=2, ack_floor=2)
+HOSTS = "a1 b1 c1 a2 b2 c2"
 CANARY = RolloutOptions(canary_count=1)
 
 
@@ -32,7 +34,7 @@ class StoredFleet:
 
         self.cache = cache
         agents = SimpleNamespace(read_inventory=read_inventory)
-        self._service = ChangeService(cache, create_resources("a1 b1 c1"), None, agents)
+        self._service = ChangeService(cache, create_resources(HOSTS), None, agents)
 
     async def execute_change(self, route, **fields):
         return await self._service.execute_change(route, route.request_type(**fields), "alice")
@@ -51,7 +53,7 @@ class StoredFleet:
 @pytest.fixture
 async def fleet(tmp_path):
     store = await open_store(StoreSettings(path=str(tmp_path / "store.db")))
-    hosts = create_resources("a1 b1 c1").hosts
+    hosts = create_resources(HOSTS).hosts
     await store.compare_and_swap({}, [create_put(HOST_PREFIX + name, host) for name, host in hosts.items()])
     cache = StoreCache(store)
     watch = asyncio.create_task(cache.follow_store())
@@ -68,3 +70,44 @@ async def test_apply_with_a_rollout_creates_a_cluster_under_a_freed_name_at_once
     response = await fleet.execute_change(api.APPLY, clusters={"db": SPEC}, rollout=CANARY)
     assert response.rollout is None
     assert not fleet.get_record("db").is_tombstone
+
+
+@pytest.mark.parametrize("rollout", [None, CANARY])
+@pytest.mark.parametrize("selection", [{"clusters": ("db*",)}, {"labels": ("tier=gold",)}])
+async def test_repeated_key_leaves_a_newer_cluster_alone(fleet, selection, rollout):
+    spec = replace(RAISED_SPEC, labels={"tier": "gold"})
+    fields = selection | {"ack_floor": 1, "idempotency_key": "ticket", "rollout": rollout}
+    await fleet.create_cluster("db", spec)
+    response = await fleet.execute_change(api.RESIZE, **fields)
+    await fleet.create_cluster("db-new", spec)
+    assert (await fleet.execute_change(api.RESIZE, **fields)).results == response.results
+    assert fleet.get_record("db-new").spec == spec
+
+
+async def test_retire_is_repeatable_only_with_its_key(fleet):
+    await fleet.execute_change(api.CORDON, hosts=("a1",))
+    response = await fleet.execute_change(api.RETIRE, hosts=("a1",), idempotency_key="ticket")
+    assert await fleet.execute_change(api.RETIRE, hosts=("a1",), idempotency_key="ticket") == response
+    with pytest.raises(RequestError, match="no host matches"):
+        await fleet.execute_change(api.RETIRE, hosts=("a1",))
+
+
+async def list_apply_warnings(fleet, replicas):
+    return (await fleet.execute_change(api.APPLY, clusters={"db": replace(SPEC, replicas=replicas)})).warnings
+
+
+async def test_apply_warns_of_a_resize_that_precedes_a_cancelled_one(fleet):
+    await fleet.create_cluster("db", SPEC)
+    for replicas in (3, 8):
+        await fleet.execute_change(api.RESIZE, clusters=("db",), replicas=replicas)
+    await fleet.execute_change(api.CANCEL, clusters=("db",))
+    assert await list_apply_warnings(fleet, 2) == ("db: this file undoes a resize: replicas 3->2",)
+
+
+async def test_apply_warns_of_a_resize_that_follows_one_which_the_file_has_taken_over(fleet):
+    await fleet.create_cluster("db", SPEC)
+    await fleet.execute_change(api.RESIZE, clusters=("db",), replicas=5)
+    response = await fleet.execute_change(api.APPLY, clusters={"db": replace(SPEC, replicas=5)})
+    assert (response.results[0].outcome, response.warnings) == ("unchanged", ())
+    await fleet.execute_change(api.RESIZE, clusters=("db",), replicas=3)
+    assert await list_apply_warnings(fleet, 5) == ("db: this file undoes a resize: replicas 3->5",)

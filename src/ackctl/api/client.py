@@ -105,7 +105,8 @@ class Client:
         addresses = self._settings.controllers
         retry_deadline = min(deadline, time.monotonic() + self._settings.retry_timeout)
         timeout = self._settings.request_timeout + getattr(request, "timeout", 0.0)
-        has_deadline = getattr(getattr(request, "rollout", None), "ready_by", None)
+        rollout = getattr(request, "rollout", None)
+        has_deadline = getattr(rollout, "ready_by", None) or getattr(rollout, "ready_after", None)
         if (
             getattr(request, "dry_run", False)
             or has_deadline

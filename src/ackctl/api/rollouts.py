@@ -36,6 +36,14 @@ class RolloutOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     ] = None
     ready_by: Timestamp | None = None
     revert_at: Timestamp | None = None
+    ready_after: Annotated[
+        Timestamp | None, Meta(description="Instead of `ready_by`: seconds from the request's first attempt.")
+    ] = None
+    revert_after: Annotated[Timestamp | None, Meta(description="Likewise, instead of `revert_at`.")] = None
+
+    @property
+    def has_schedule(self) -> bool:
+        return {self.ready_by, self.revert_at, self.ready_after, self.revert_after} != {None}
 
 
 class RolloutClusterStatus(Struct, frozen=True, kw_only=True):

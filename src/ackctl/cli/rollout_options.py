@@ -1,9 +1,8 @@
 """The options that make `resize`, `apply` or `drain` a rollout."""
 
 import functools
-import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import click
 
@@ -13,9 +12,17 @@ from ackctl.config.times import parse_time
 from ackctl.config.units import parse_duration
 from ackctl.config.validation import ValidationError
 
+_DURATION_FIELDS = {"ready_by": "ready_after", "revert_at": "revert_after"}
 
-def _parse_time(text: str) -> float:
-    return parse_time(text, time.time())
+
+class _RelativeTime(NamedTuple):
+    seconds: float
+
+
+def _parse_time(text: str) -> float | _RelativeTime:
+    """The controller resolves a relative time, so that a repeated command sends an equal request."""
+    seconds = parse_time(text, now=0.0)
+    return _RelativeTime(seconds) if text.strip().startswith("+") else seconds
 
 
 _add_options = options.combine_decorators(
@@ -71,6 +78,9 @@ def add_rollout_options(command: Callable[..., None]) -> Callable[..., None]:
 
     @functools.wraps(command)
     def run_command(all_at_once: bool, **arguments: Any) -> None:
+        for time_field, duration_field in _DURATION_FIELDS.items():
+            if isinstance(arguments.get(time_field), _RelativeTime):
+                arguments[duration_field] = arguments.pop(time_field).seconds
         names = arguments.keys() & RolloutOptions.__struct_fields__
         rollout = RolloutOptions(**{name: arguments.pop(name) for name in names})
         if all_at_once and rollout != RolloutOptions():

@@ -14,6 +14,7 @@ from ackctl.cli import options, render
 from ackctl.cli.display import open_display
 from ackctl.cli.errors import CommandFailedError
 from ackctl.cli.render_rollouts import format_rollout, format_rollout_headline
+from ackctl.cli.waiting import BLOCKED_TIMEOUT
 from ackctl.config.units import format_duration
 
 POLL_INTERVAL = 0.25
@@ -27,14 +28,16 @@ def wait_for_rollout(client: Client, name: str, timeout: float | None) -> Rollou
     """Return once the rollout has changed every cluster. Raise `CommandFailedError` if it will not."""
     deadline = math.inf if timeout is None else time.monotonic() + timeout
     request = types.RolloutsRequest(rollout=name)
+    progressed_at = time.monotonic()
     with open_display(is_progress=True) as display:
         while True:
             try:
                 (rollout,) = client.call(types.ROLLOUTS, request, deadline=deadline).rollouts
+                paused_names = _find_awaited_pauses(client, rollout, deadline)
             except ApiError as error:
                 if error.code != "unavailable":
                     raise
-                problem = str(error)
+                problem, progressed_at = str(error), time.monotonic()
                 display(f"waiting: {problem}", None)
             else:
                 if rollout.phase in ("holding", "completed"):
@@ -43,12 +46,32 @@ def wait_for_rollout(client: Client, name: str, timeout: float | None) -> Rollou
                 problem = click.unstyle(format_rollout_headline(rollout))
                 if rollout.state in ("halted", "paused", "cancelled"):
                     raise CommandFailedError(problem)
+                if not paused_names:
+                    progressed_at = time.monotonic()
+                elif time.monotonic() - progressed_at >= BLOCKED_TIMEOUT:
+                    raise CommandFailedError(
+                        f"{problem}\nit waits for paused clusters: {render.format_names(paused_names)}"
+                    )
                 display(format_rollout_headline(rollout), rollout.state)
             if timeout is not None and time.monotonic() >= deadline:
                 raise CommandFailedError(
                     f"timed out after {format_duration(timeout)}; nothing is cancelled\n{problem}"
                 )
             time.sleep(POLL_INTERVAL)
+
+
+def _find_awaited_pauses(client: Client, rollout: RolloutStatus, deadline: float) -> list[str]:
+    """Return the clusters that `rollout` waits for, if every one of them is paused."""
+
+    def list_clusters(state: str) -> list[str]:
+        return [cluster.name for cluster in rollout.clusters if cluster.state == state]
+
+    def is_paused(name: str) -> bool:
+        response = client.call(types.STATUS, types.Selection(clusters=(name,)), deadline=deadline)
+        return response.clusters[0].is_paused
+
+    names = list_clusters("changing") or list_clusters("pending")
+    return names if rollout.state in ("changing", "reverting") and all(map(is_paused, names)) else []
 
 
 def _require_changed_clusters(rollout: RolloutStatus) -> None:

@@ -60,7 +60,7 @@ def wait_until_ready(client: Client, target: WaitTarget, timeout: float | None) 
             else:
                 problem = _describe_pending(clusters, pending)
                 display(_format_progress(clusters, pending), _get_progress_key(pending))
-                if not pending or any(cluster.state not in ("blocked", "paused") for cluster in pending):
+                if not pending or any(map(_can_progress, pending)):
                     progressed_at = time.monotonic()
             now = time.monotonic()
             if now - progressed_at >= BLOCKED_TIMEOUT:
@@ -96,6 +96,10 @@ def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
     if cluster.name in target.resized_names and cluster.state == "degraded":
         is_done |= cluster.completed_generation == cluster.generation
     return is_done and cluster.generation >= target.generations.get(cluster.name, 0)
+
+
+def _can_progress(cluster: ClusterStatus) -> bool:
+    return not (cluster.is_paused or cluster.state in ("blocked", "paused"))
 
 
 def _get_progress_key(pending: Sequence[ClusterStatus]) -> object:

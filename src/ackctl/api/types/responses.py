@@ -136,6 +136,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     reason: str
     reason_code: str = ""
     next_action: str | None = None
+    is_paused: Annotated[bool, Meta(description="Also set while `state` is `degraded` or `blocked`.")] = False
     generation: int
     completed_generation: int = 0
     spec: ClusterSpec

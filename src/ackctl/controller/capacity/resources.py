@@ -49,6 +49,8 @@ class FleetResources:
         self.unchecked_hosts: set[str] = set()
         self.limits = FleetLimits()
         self.unreachable_since: dict[str, float] = {}
+        self._mass_failures: dict[str, float] = {}
+        """By host, its last value in `unreachable_since` that belonged to a mass failure."""
         self._recovery_deadlines: dict[str, float] = {}
         self.mysqld_versions: dict[str, str] = {}
         self.cpu = CpuLedger()
@@ -67,6 +69,7 @@ class FleetResources:
         copy = FleetResources()
         copy.hosts, copy.limits = dict(self.hosts), self.limits
         copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
+        copy._mass_failures = dict(self._mass_failures)
         copy.mysqld_versions = dict(self.mysqld_versions)
         copy.unchecked_hosts = set(self.unchecked_hosts)
         copy.space = self.space.copy_ledger()
@@ -343,6 +346,19 @@ class FleetResources:
         hosts = {name for name, host in self.hosts.items() if not host.is_draining}
         return 2 * len(hosts & self.unreachable_since.keys()) <= len(hosts)
 
+    def mark_host_unreachable(self, host: str, now: float) -> None:
+        """An outage is classified as it begins, so that the drain or return of one host affects no other."""
+        self.unreachable_since[host] = now
+        failures = {name: time for name, time in self.unreachable_since.items() if not self.is_draining(name)}
+        times = sorted(failures.values())
+        for name, time in failures.items():
+            start = bisect.bisect_left(times, time - MASS_FAILURE_WINDOW)
+            if (
+                bisect.bisect_right(times, time + MASS_FAILURE_WINDOW) - start
+                >= self.limits.mass_failure_hosts
+            ):
+                self._mass_failures[name] = time
+
     def mark_host_reachable(self, host: str, now: float) -> None:
         if (self._get_outage_hold(host) or now) > now:
             # For the other controllers, the hosts that failed are those that an isolated one still reached.
@@ -361,14 +377,7 @@ class FleetResources:
 
     def _get_outage_hold(self, host: str) -> float | None:
         failed_at = self.unreachable_since.get(host)
-        if failed_at is None or self.is_draining(host):
-            return None
-        outage_size = sum(
-            abs(other_failed_at - failed_at) <= MASS_FAILURE_WINDOW
-            for other_host, other_failed_at in self.unreachable_since.items()
-            if not self.is_draining(other_host)
-        )
-        if outage_size < self.limits.mass_failure_hosts:
+        if failed_at is None or self.is_draining(host) or self._mass_failures.get(host) != failed_at:
             return None
         return failed_at + self.limits.mass_failure_grace
 

@@ -38,8 +38,9 @@ class ChangeService:
         await self._cache.catch_up(STORE_TIMEOUT)
         submission = RolloutSubmission(self._cache, request, actor)
         context = CommandContext(self._cache, self._agents, submission.deferral)
-        edits = submission.filter_edits(await COMMAND_HANDLERS[route](context, request))
         transaction = IdempotentRequest(self._cache, self._resources, request, actor, route.path)
+        edits = await transaction.restrict_selection(await COMMAND_HANDLERS[route](context, request))
+        edits = submission.filter_edits(edits)
         try:
             await transaction.validate_edits(edits)
         except ValidationError as error:
@@ -63,6 +64,7 @@ class ChangeService:
                 edits += (create_no_op_edit(self._cache, name) for name in names)
             return submission.complete_response(await self._preview_edits(transaction, edits))
         edits = submission.filter_edits(edits)
+        await transaction.commit_selection()
         # Hosts and limits come first, so that no cluster is placed among a part of the hosts.
         results = await transaction.commit_edits([edit for edit in edits if edit.kind != "cluster"])
         await submission.commit_rollouts()

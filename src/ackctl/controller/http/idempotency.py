@@ -11,7 +11,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from ackctl.api.types import Change, ChangeResult
+from ackctl.api.types import Change, ChangeResult, ClusterChange
 from ackctl.config.validation import ValidationError
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.errors import RequestError
@@ -59,7 +59,39 @@ class IdempotentRequest:
         self._fingerprint = compute_fingerprint(path, request)
         self._get_v1_fingerprint = functools.cache(lambda: compute_v1_fingerprint(path, request))
         self._stored_requests: dict[str, Entry] = {}
+        self._request = request
+        self._unstored_selection: tuple[str, ...] | None = None
         self.valid_edits: list[Edit] = []
+
+    async def restrict_selection(self, edits: list[Edit]) -> list[Edit]:
+        """Omit the clusters that a pattern or label has begun to match since the first attempt."""
+        request, names = self._request, tuple(edit.name for edit in edits)
+        if self._idempotency_key is None or not isinstance(request, ClusterChange):
+            return edits
+        if not request.labels and set(request.clusters) == set(names):
+            return edits
+        if (stored_names := await self._read_selection()) is None:
+            self._unstored_selection = names
+            return edits
+        return [edit for edit in edits if edit.name in stored_names]
+
+    async def commit_selection(self) -> None:
+        """Call this before the first commit of the request."""
+        if (names := self._unstored_selection) is None:
+            return
+        value = StoredRequest(time=time.time(), fingerprint=self._fingerprint, selected_names=names)
+        put = create_put(self._get_selection_key(), value)
+        is_stored = await self._cache.commit_transaction({put.key: ABSENT}, [put], None)
+        if not is_stored and await self._read_selection() != set(names):
+            message = f"another attempt with idempotency_key={self._idempotency_key} selected other clusters"
+            raise RequestError("unavailable", message)
+
+    async def _read_selection(self) -> set[str] | None:
+        entry = await self._cache.store.read_key(self._get_selection_key())
+        return set(decode_entry(entry, StoredRequest).selected_names) if entry else None
+
+    def _get_selection_key(self) -> str:
+        return f"{REQUEST_PREFIX}{self._idempotency_key}/selection/{self._fingerprint}"
 
     async def validate_edits(self, edits: Sequence[Edit]) -> None:
         """Raise an error with the problems of all edits, before any of them is stored."""
@@ -89,6 +121,8 @@ class IdempotentRequest:
 
     def create_result(self, edit: Edit, value: StoredValue | None) -> ChangeResult:
         previous = self._get_table(edit).values.get(edit.name)
+        if isinstance(previous, StoredCluster) and isinstance(value, StoredCluster):
+            previous = replace(previous, resized_counts=value.resized_counts)
         return ChangeResult(
             kind=edit.kind,
             name=edit.name or edit.kind,
@@ -125,7 +159,7 @@ class IdempotentRequest:
                     return result
                 raise
             result = self.create_result(edit, value)
-            if result.outcome == "unchanged" and self._idempotency_key is None:
+            if self._idempotency_key is None and value == self._get_table(edit).values.get(edit.name):
                 return result
             # An unchanged result is stored too: its delayed retry must not undo a later change.
             if await self._commit_value(

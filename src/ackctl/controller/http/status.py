@@ -93,7 +93,8 @@ def create_cluster_status(
         state=assessment.state,
         reason=assessment.reason,
         reason_code=assessment.reason_code,
-        next_action=assessment.next_action,
+        next_action=_get_next_action(record, assessment),
+        is_paused=record.is_paused,
         generation=record.generation,
         completed_generation=record.completed_generation,
         spec=record.spec,
@@ -126,6 +127,13 @@ def create_cluster_status(
             if not instance.is_removed or instance.configuration.lifecycle is Lifecycle.RELEASED
         ),
     )
+
+
+def _get_next_action(record: ClusterRecord, assessment: Assessment) -> str | None:
+    if not (record.is_paused and assessment.state == "degraded") or assessment.reason_code == "paused":
+        return assessment.next_action
+    advice = f"the cluster is paused, so no instance is added until `ackctl resume {record.name}`"
+    return "; ".join(filter(None, (assessment.next_action, advice)))
 
 
 def _create_instance_status(

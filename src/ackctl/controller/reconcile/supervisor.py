@@ -73,7 +73,7 @@ class Supervisor:
         if is_reachable:
             self.resources.mark_host_reachable(host, time.time())
         else:
-            self.resources.unreachable_since[host] = time.time()
+            self.resources.mark_host_unreachable(host, time.time())
             self.resources.cpu.set_shortage(host, None)
         self._wake_host_clusters(host)
 

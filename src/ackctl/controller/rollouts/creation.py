@@ -52,7 +52,18 @@ def is_additive(change: Change) -> bool:
     )
 
 
+def _resolve_times(options: RolloutOptions, now: float) -> RolloutOptions:
+    times = {}
+    for name, duration in (("ready_by", options.ready_after), ("revert_at", options.revert_after)):
+        if duration is not None:
+            if getattr(options, name) is not None:
+                raise ValidationError(f"{name} is given both as a time and as a duration; omit one")
+            times[name] = now + duration
+    return msgspec.structs.replace(options, **times)
+
+
 def validate_options(request: RolloutRequest, options: RolloutOptions, now: float) -> None:
+    options = _resolve_times(options, now)
     for name, value in (("ready_by", options.ready_by), ("revert_at", options.revert_at)):
         if value is not None and value <= now:
             raise ValidationError(f"{name}={format_time(value)} has passed; it is {format_time(now)}")
@@ -72,7 +83,7 @@ def create_rollout(
     request: RolloutRequest, changes: Mapping[str, Change], limits: FleetLimits, actor: str, now: float
 ) -> Rollout:
     """The clusters start in the order of `changes`, after the named canaries."""
-    options = request.rollout or RolloutOptions()
+    options = _resolve_times(request.rollout or RolloutOptions(), now)
     if unknown_names := sorted(set(options.canary_clusters) - changes.keys()):
         raise ValidationError(f"canary_clusters names {unknown_names[0]}, which this command does not change")
     keys = {name: msgspec.json.encode(change) for name, change in changes.items()}

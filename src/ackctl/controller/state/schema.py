@@ -1,6 +1,7 @@
 """The keys and values that controllers keep in the store."""
 
 import time
+from collections.abc import Collection
 from typing import Any, Final, Literal, TypeVar
 
 import msgspec
@@ -109,6 +110,11 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
             measurement = replace(measurement, is_cancelled=not (record.previous_spec or record.decommission))
         return replace(self, record=record, resized_counts=counts, resize_measurement=measurement)
 
+    def forget_resizes(self, kept_fields: Collection[str]) -> "StoredCluster":
+        """A fleet file has declared the counts, except for `kept_fields`."""
+        counts = {field: pair for field, pair in self.resized_counts.items() if field in kept_fields}
+        return replace(self, resized_counts=counts)
+
     @staticmethod
     def migrate_v1(document: Document) -> None:
         migrate_record_v1(document["record"])
@@ -149,7 +155,9 @@ class StoredRequest(StoredValue, frozen=True, kw_only=True):
 
     time: float
     fingerprint: str
-    result: ChangeResult
+    result: ChangeResult | None = None
+    selected_names: tuple[str, ...] = ()
+    """Instead of `result`, in one more value: the clusters that its patterns and labels first matched."""
 
 
 class NewEvent(Struct, frozen=True):

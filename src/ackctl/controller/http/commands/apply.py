@@ -98,6 +98,7 @@ def _create_edits(
             if (merged_spec := context.deferral.merge_spec(name, spec, cache.clusters.values)) != spec:
                 validate_cluster(name, spec := merged_spec)
             cluster = cluster.declare_record(declare_stored_cluster(cluster.record, spec), is_resize=False)
+            cluster = cluster.forget_resizes(context.deferral.fields_by_cluster.get(name, ()))
         return cluster, create_command_event("apply", cluster.record, {})
 
     def declare_host(name: str, spec: HostSpec) -> tuple[StoredHost, NewEvent]:

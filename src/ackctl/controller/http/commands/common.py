@@ -44,7 +44,7 @@ def create_cluster_edits(
         check_generation(name, cluster, request.expected_generation)
         is_skipped = name not in request.clusters and _is_excluded_from_patterns(command, cluster.record)
         record = cluster.record if is_skipped else change_record(cluster.record)
-        cluster = cluster.declare_record(record, is_resize=command == "resize")
+        cluster = cluster.declare_record(record, is_resize=command in ("resize", "cancel"))
         return cluster, create_command_event(command, record, arguments)
 
     names = select_clusters(cache.clusters.values, request.clusters, request.labels)

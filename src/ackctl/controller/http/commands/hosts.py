@@ -68,8 +68,7 @@ def _find_released_cluster(context: CommandContext, host: str) -> str | None:
 async def _refuse_awaited_hosts(context: CommandContext, request: api.HostsRequest) -> None:
     """While a cluster awaits hosts or a recovery, the store does not know what an unreachable host runs."""
     cache = context.cache
-    require_known_hosts(request.hosts, cache.hosts.values)
-    hosts = {name: cache.hosts.values[name] for name in request.hosts}
+    hosts = {name: cache.hosts.values[name] for name in request.hosts if name in cache.hosts.values}
     unchecked_hosts = {name for name, host in hosts.items() if host.agent_id is None}
     cluster_names = [
         name
