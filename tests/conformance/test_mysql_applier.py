@@ -339,9 +339,8 @@ async def test_preparation_for_a_promotion_causes_no_deadlock_of_the_applier(mys
         await reader.execute("BEGIN; SELECT 1 FROM app.items WHERE name = 'first' FOR SHARE")
         assert await primary.write_row("first", "changed") and await primary.write_row("second")
         await wait_until(lambda: reader.list_threads("state LIKE %s", "Waiting for preceding%"))
-        preparation = replica.start_task(replica.engine.prepare_promotion(frozenset({primary.name})))
-        await wait_until(lambda: reader.list_threads("info REGEXP '^STOP|super_read_only = ON$'"))
-    await get_result(preparation)
+        await get_result(replica.engine.prepare_promotion(frozenset({primary.name})))
+        assert await reader.list_threads("state LIKE %s", "Waiting for preceding%")
     await replica.wait_until_applied(primary)
     query = "SELECT count_transactions_retries FROM performance_schema.replication_applier_status"
     assert await replica.execute_as_root(query) == 0

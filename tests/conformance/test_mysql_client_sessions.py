@@ -43,3 +43,24 @@ async def test_agent_that_stops_at_the_connection_limit_leaves_accounts_their_co
         await wait_until(lambda: root.read_value("SELECT @@global.max_user_connections = 1"))
         await server.engine.disconnect()
         await wait_until(lambda: root.read_value("SELECT @@global.max_user_connections = 3"))
+
+
+async def test_drain_ends_a_reader_that_shares_only_its_name_with_an_operator(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.execute_as_root("CREATE USER app@'192.0.2.1'; GRANT PROCESS ON *.* TO app@'192.0.2.1'")
+    async with server.open_app_session() as reader:
+        await server.engine.set_draining(is_draining=True)
+        with pytest.raises(EngineError):
+            await reader.execute("SELECT 1")
+
+
+async def test_drain_ends_a_reader_that_has_released_its_table_lock(mysql_cluster, monkeypatch):
+    monkeypatch.setattr("ackctl.engines.mysql.replica.readers.UNLOCKED_BACKUP_TIMEOUT", 0.0)
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    async with server.open_app_session() as reader:
+        await reader.execute("LOCK TABLES items READ")
+        await server.engine.set_draining(is_draining=True)
+        await reader.execute("UNLOCK TABLES")
+        await server.engine.set_draining(is_draining=True)
+        with pytest.raises(EngineError):
+            await reader.execute("SELECT 1")

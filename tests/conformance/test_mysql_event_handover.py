@@ -1,5 +1,7 @@
 """A change of the primary neither repeats an event nor, if it is planned, interrupts one."""
 
+import pytest
+
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
 
@@ -39,3 +41,18 @@ async def test_planned_demotion_waits_for_a_running_event(mysql_cluster):
         assert await is_blocked(demotion)
     await get_result(demotion)
     assert await server.read_row("credit") == "1"
+
+
+@pytest.mark.xfail(strict=True, reason="MySQL schedules a recurring event from the start of its scheduler")
+async def test_recurring_event_that_is_due_during_a_switchover_runs(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.engine.set_read_only(is_read_only=True)
+    await server.execute_as_root(
+        "SET GLOBAL super_read_only = OFF; "
+        "CREATE EVENT app.daily ON SCHEDULE EVERY 1 DAY DO INSERT INTO app.items VALUES ('daily', 'ran'); "
+        "CREATE EVENT app.tick ON SCHEDULE EVERY 1 SECOND DO INSERT INTO app.items VALUES (UUID(), 'tick'); "
+        "SET GLOBAL super_read_only = ON; DO SLEEP(2)"
+    )
+    await server.promote(None)
+    await wait_until(lambda: server.execute_as_root("SELECT COUNT(*) > 2 FROM app.items"))
+    assert await server.read_row("daily") == "ran"

@@ -30,7 +30,7 @@ from ackctl.engines.interface import (
 from ackctl.engines.log_volumes import find_volume_error
 from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.runner import BatchRunner, RetrySchedule, finish_batches
-from ackctl.engines.mysql.clients import client_sessions, locks
+from ackctl.engines.mysql.clients import client_sessions, locks, procedure_calls
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, deadlock, donor, page_check
 from ackctl.engines.mysql.configuration import files, option_check
@@ -447,12 +447,14 @@ class MysqlEngine(Engine):
             await self._connection.maintenance.events.prepare_demotion()
         async with self._connection.control.acquire() as session:
             await replication.discard_partial_transaction(session)
-            if not is_read_only:
+            if is_read_only:
+                await procedure_calls.enable_super_read_only(
+                    session, self._connection.read_only, self._connection.status
+                )
+            else:
                 await replication.prepare_channel(session, self.context)
-            # The first assignment also sets read_only, and the second also clears super_read_only.
-            await session.execute(
-                "SET GLOBAL super_read_only = ON" if is_read_only else "SET GLOBAL read_only = OFF"
-            )
+                # This also clears super_read_only.
+                await session.execute("SET GLOBAL read_only = OFF")
             self._keeps_readers = False
             if not is_read_only:
                 self._connection.maintenance.events.request_start()

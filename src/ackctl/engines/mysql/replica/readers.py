@@ -5,6 +5,9 @@ import time
 from ackctl.engines.mysql.clients.locks import list_explicit_lock_holders
 from ackctl.engines.mysql.connection.sessions import Session
 
+UNLOCKED_BACKUP_TIMEOUT = 10.0
+"""mysqldump holds no lock between two databases."""
+
 _REFUSAL_PREFIX = "SET /* ackctl: draining */"
 _OPERATORS_QUERY = """
     WITH RECURSIVE operators (user, host) AS (
@@ -16,10 +19,17 @@ _OPERATORS_QUERY = """
 """
 """The accounts of administrators, backups and monitoring, by their own privileges or those of their roles."""
 OPERATOR_USERS_QUERY = f"SELECT user FROM ({_OPERATORS_QUERY}) AS accounts"
+_HAS_READER_ACCOUNT = f"""(
+    SELECT (user, host) NOT IN (SELECT user, host FROM ({_OPERATORS_QUERY}) AS accounts) FROM mysql.user
+    WHERE user = processlist_user AND (processlist_host LIKE host OR INSTR(host, '/'))
+    ORDER BY host = processlist_host DESC, LENGTH(host) DESC LIMIT 1)
+"""
+"""The server does not show a session's account, so the most specific host that can match decides."""
 _READERS_QUERY = f"""
     SELECT processlist_id AS id
     FROM performance_schema.threads
-    WHERE connection_type IS NOT NULL AND processlist_user NOT IN ({OPERATOR_USERS_QUERY})
+    WHERE connection_type IS NOT NULL
+        AND (processlist_user NOT IN ({OPERATOR_USERS_QUERY}) OR {_HAS_READER_ACCOUNT})
         AND thread_id NOT IN (
             SELECT thread_id FROM performance_schema.events_transactions_current
             WHERE state = 'ACTIVE' AND timer_wait / 1e12 > %s
@@ -59,8 +69,8 @@ class ReaderDrain:
 
     def __init__(self) -> None:
         self._started_at: float | None = None
-        self._backup_session_ids: set[int] = set()
-        """These have locked tables. mysqldump holds no lock between two databases."""
+        self._lock_times: dict[int, float] = {}
+        """By session ID: when it last held a table lock."""
 
     async def set_draining(self, session: Session, *, is_enabled: bool) -> None:
         init_connect = await session.read_value("SELECT @@global.init_connect") or ""
@@ -68,10 +78,14 @@ class ReaderDrain:
         if (expected_value := refusal + remove_refusal(init_connect)) != init_connect:
             await session.execute("SET GLOBAL init_connect = %s", expected_value)
         if not is_enabled:
-            self._started_at, self._backup_session_ids = None, set()
+            self._started_at, self._lock_times = None, {}
             return
         self._started_at = self._started_at or time.monotonic()
         duration = time.monotonic() - self._started_at
         readers = await session.execute(_READERS_QUERY, duration, duration)
-        self._backup_session_ids |= await list_explicit_lock_holders(session)
-        await session.kill_threads({reader["id"] for reader in readers} - self._backup_session_ids)
+        now = time.monotonic()
+        self._lock_times |= dict.fromkeys(await list_explicit_lock_holders(session), now)
+        backup_ids = {
+            key for key, locked_at in self._lock_times.items() if now - locked_at <= UNLOCKED_BACKUP_TIMEOUT
+        }
+        await session.kill_threads({reader["id"] for reader in readers} - backup_ids)

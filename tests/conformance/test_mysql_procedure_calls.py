@@ -1,0 +1,50 @@
+"""Error 1290 tells a client that nothing was committed, so a CALL that has committed must not get it."""
+
+import pytest
+
+from ackctl.engines.mysql.connection.sessions import StatementError
+from tests.support.engine_cluster import get_result, wait_until
+
+PAYMENT = "INSERT INTO app.items VALUES (CONCAT('payment-', request), '')"
+AUDIT = "INSERT INTO app.items VALUES (CONCAT('audit-', request), '')"
+PAUSE = "DO SLEEP(0.1)"
+
+
+async def collect_call_errors(mysql_cluster, definer, body):
+    """Return the error of each client's last CALL, and whether that CALL has committed its payment."""
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.execute_as_root(
+        f"CREATE DEFINER = {definer} PROCEDURE app.pay(request INT) BEGIN {body}; END"
+    )
+
+    async def call_until_error(request):
+        async with server.open_app_session() as session:
+            while True:
+                try:
+                    await session.execute("CALL pay(%s)", request := request + 1)
+                except StatementError as error:
+                    return error.code, await server.read_row(f"payment-{request}") is not None
+
+    clients = [server.start_task(call_until_error(index * 10**6)) for index in range(8)]
+    await wait_until(lambda: server.execute_as_root("SELECT COUNT(*) > 30 FROM app.items"))
+    await get_result(server.engine.set_read_only(is_read_only=True))
+    return {await get_result(client) for client in clients}
+
+
+@pytest.mark.parametrize("definer", ["app", "root@localhost"])
+@pytest.mark.parametrize(
+    "body",
+    [
+        f"{PAYMENT}; {PAUSE}; {AUDIT}",
+        f"START TRANSACTION; {PAYMENT}; {PAUSE}; COMMIT; START TRANSACTION; {AUDIT}; COMMIT",
+    ],
+    ids=["autocommit", "transactions"],
+)
+async def test_call_that_has_committed_is_not_refused(mysql_cluster, definer, body):
+    assert (1290, True) not in await collect_call_errors(mysql_cluster, definer, body)
+
+
+@pytest.mark.parametrize("definer", ["app", "root@localhost"])
+async def test_call_of_one_transaction_keeps_its_session(mysql_cluster, definer):
+    body = f"START TRANSACTION; {PAYMENT}; {PAUSE}; {AUDIT}; COMMIT"
+    assert await collect_call_errors(mysql_cluster, definer, body) == {(1290, False)}
