@@ -184,6 +184,15 @@ def test_clone_restarts_within_seconds_once_its_stream_and_the_donors_host_are_s
     assert cluster.record.instances[RECIPIENT].clone_order.donor.instance != donor
 
 
+def test_clone_that_waits_for_an_unresponsive_donor_restarts_within_seconds():
+    cluster, donor = start_clone()
+    progress = CloneProgress(attempt=1, copied_bytes=1000, is_idle=True)
+    cluster.overrides[RECIPIENT] = create_clone_fields(ActivityState.BLOCKED) | {"clone": progress}
+    cluster.overrides[donor] = {"state": InstanceState.UNRESPONSIVE}
+    assert "fail_clone" in cluster.list_kinds(10)
+    assert cluster.record.instances[RECIPIENT].clone_order.donor.instance != donor
+
+
 def fail_attempt(cluster, copy_seconds):
     """Return the steps until the next attempt runs."""
     attempt = cluster.record.instances[RECIPIENT].clone_order.attempt

@@ -10,7 +10,8 @@ from ackctl.lab.experiment import Experiment, Traffic
 from ackctl.lab.waiting import wait_until
 from tests.support.fleet_files import format_fleet_file
 from tests.support.old_release import upgrade_process
-from tests.support.scenario import CLUSTER, TIMEOUT, Scenario
+from tests.support.scenario import CLUSTER, TIMEOUT, Scenario, assert_throughout
+from tests.support.stored_records import read_record
 
 ENGINES = ["sim", pytest.param("mysql", marks=pytest.mark.mysql)]
 
@@ -108,6 +109,7 @@ def test_controllers_that_are_upgraded_first_wait_for_the_agents(start_old_scena
     scenario.resize(replicas=3)
     status = scenario.wait_for_status(lambda status: status.reason_code == "agent_outdated")
     assert (status.state, len(status.instances)) == ("blocked", 3)
+    assert_throughout(3, lambda: read_record(fleet, CLUSTER).primary_instance.unhealthy_since is None)
     upgrade_nodes(scenario, "agent")
     assert len(scenario.wait_until_ready().instances) == 4
     assert_no_repair(scenario)

@@ -247,6 +247,8 @@ class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     target: str | None = None
     """None leaves the choice to the planner."""
     gated_at: float | None = None
+    is_automatic: bool = False
+    """The planner has started it, for a replacement or a restart."""
 
 
 class RestartPhase(StrEnum):

@@ -173,6 +173,17 @@ class Reconciler:
         primary = self.link.get_observations(record).get(record.primary.instance)
         return bool(record.failover or record.switchover or primary is None or not primary.is_gate_open)
 
+    def _may_outdated_primary_serve(self) -> bool:
+        """A pass would start the timeout that must cover the restart of the primary's agent."""
+        record, observations = self._get_cluster().record, self.get_observations().values()
+        primary = record.primary_instance
+        return (
+            primary is not None
+            and primary.placement.host in self.link.get_outdated_hosts()
+            and not (record.failover or record.switchover)
+            and (not observations or any(item.is_source_connected for item in observations))
+        )
+
     def _cancel_timer(self) -> None:
         if self._timer:
             self._timer.cancel()
@@ -211,7 +222,7 @@ class Reconciler:
                 self.schedule_pass(RESEND_INTERVAL)
         if self.link.get_pending_hosts():
             return None
-        if self.link.get_outdated_hosts() and not self._is_urgent():
+        if self.link.get_outdated_hosts() and (not self._is_urgent() or self._may_outdated_primary_serve()):
             # The instances of an outdated agent are unobserved, and the planner would rebuild them.
             return self.schedule_pass(RESEND_INTERVAL)
 

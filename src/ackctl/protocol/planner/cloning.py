@@ -146,7 +146,8 @@ def _plan_donor_loss(
     donor = view.record.instances[order.donor.instance]
     if not (progress.is_idle or activity.state is ActivityState.STALLED):
         return None
-    if observation := view.observations.get(donor.name):
+    observation = view.observations.get(donor.name)
+    if observation and observation.state is not InstanceState.UNRESPONSIVE:
         has_exited = observation.state is InstanceState.DOWN and activity.state is not ActivityState.BLOCKED
         return (
             _fail_clone(recipient, order, progress, "the donor's process has exited") if has_exited else None
@@ -155,9 +156,8 @@ def _plan_donor_loss(
         return None
     timeout = max(MIN_DONOR_LOSS_TIMEOUT, DONOR_LOSS_TIMEOUT_SHARE * progress.copy_seconds)
     if view.now >= (deadline := donor.unhealthy_since + timeout):
-        return _fail_clone(
-            recipient, order, progress, f"the donor's host was unreachable for {timeout:.0f} s"
-        )
+        cause = "the donor was unresponsive" if observation else "the donor's host was unreachable"
+        return _fail_clone(recipient, order, progress, f"{cause} for {timeout:.0f} s")
     return Wait(CloneStalled(recipient.name, donor.name, timeout), deadline)
 
 

@@ -44,7 +44,7 @@ from ackctl.protocol.reasons import (
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.recovery.modes import find_awaited_hosts, find_unmanaged_reason
 from ackctl.protocol.resources import Resources
-from ackctl.protocol.steps import DiscardInstance, Promote
+from ackctl.protocol.steps import AbortSwitchover, DiscardInstance, Promote
 from ackctl.protocol.view import ClusterView
 
 
@@ -81,6 +81,10 @@ def _plan_write_start(context: Context) -> Decisions:
 def _plan_switchover(context: Context) -> Decisions:
     view, request = context.view, context.view.record.switchover
     if request and context.role.write_mode is not WriteMode.READ_ONLY:
+        if request.is_automatic and view.record.is_paused:
+            yield AbortSwitchover("the cluster is paused")
+        if request.is_automatic and not (context.primary.replacement_cause or view.record.restart):
+            yield AbortSwitchover("its replacement or restart has ended")
         yield from restart.refuse_newer_target(view, request)
         yield from switchover.plan_switchover_preparation(view, request)
 

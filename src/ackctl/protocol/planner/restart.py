@@ -47,6 +47,8 @@ def plan_current_instance(view: ClusterView) -> Decisions:
             window = record.spec.switchover_window
             if window and not parse_window(window).is_open(view.now):
                 yield PostponeRestart(name, "switchover_window has closed")
+            if record.is_paused:
+                yield PostponeRestart(name, "the cluster is paused")
             # Each further attempt could stall the writes again.
             yield HaltRestart(name, "its switchover was rolled back")
 

@@ -14,7 +14,7 @@ def confine_switchovers(view: ClusterView, decisions: Decisions) -> Decisions:
         yield from decisions
         return
     # Only an operator who overrides the window requests a switchover outside it.
-    if switchover and window.is_open(switchover.requested_at):
+    if switchover and (switchover.is_automatic or window.is_open(switchover.requested_at)):
         yield AbortSwitchover(f"switchover_window={text!r} has closed")
     opens_at = window.find_open_time(view.now)
     wait = Wait(AwaitingSwitchoverWindow(view.record.name, format_time(opens_at)), opens_at)

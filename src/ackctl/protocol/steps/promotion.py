@@ -250,7 +250,7 @@ class EnableWrites(Step, frozen=True):
 
 class StartSwitchover(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return replace(record, switchover=Switchover(requested_at=now))
+        return replace(record, switchover=Switchover(requested_at=now, is_automatic=True))
 
     def describe(self) -> str:
         return "switchover starts, because the primary is being replaced"

@@ -89,7 +89,9 @@ class StartRestartSwitchover(StartSwitchover, frozen=True):
         return "start_switchover"
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = replace(record, switchover=Switchover(requested_at=now, target=self.target))
+        record = replace(
+            record, switchover=Switchover(requested_at=now, target=self.target, is_automatic=True)
+        )
         return _set_phase(record, self.instance, RestartPhase.DEMOTING)
 
     def describe(self) -> str:
