@@ -10,17 +10,22 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.rollouts import RolloutOptions
+from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import FleetInventory
 from ackctl.controller.http.command_service import ChangeService
 from ackctl.controller.http.errors import RequestError
+from ackctl.controller.rollouts.changes import apply_change
+from ackctl.controller.rollouts.writer import commit_rollout
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import CLUSTER_PREFIX, HOST_PREFIX, StoredCluster, create_put
 from ackctl.protocol.commands import create_record
 from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.record import Decommission
 from ackctl.store import StoreSettings, open_store
 from ackctl.store.interface import Put
 from tests.support.controller_records import SPEC, create_resources
+from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 RAISED_SPEC = replace(SPEC, ack_count=2, ack_floor=2)
 HOSTS = "a1 b1 c1 a2 b2 c2"
@@ -111,3 +116,74 @@ async def test_apply_warns_of_a_resize_that_follows_one_which_the_file_has_taken
     assert (response.results[0].outcome, response.warnings) == ("unchanged", ())
     await fleet.execute_change(api.RESIZE, clusters=("db",), replicas=3)
     assert await list_apply_warnings(fleet, 5) == ("db: this file undoes a resize: replicas 3->5",)
+
+
+LOWERING = {"clusters": ("db",), "ack_count": 1, "ack_floor": 1}
+
+
+async def start_lowering(fleet, options, state="pending"):
+    """Return a rollout that lowers the floor of `db`. In a later `state`, that resize is complete."""
+    await fleet.create_cluster("db")
+    await fleet.execute_change(api.RESIZE, **LOWERING, rollout=options)
+    (rollout,) = fleet.cache.list_unfinished_rollouts()
+    if state != "pending":
+        await fleet.create_cluster("db", SPEC)
+    assert await commit_rollout(fleet.cache, rollout, rollout.replace_states({"db": state}), "")
+    return fleet.cache.list_unfinished_rollouts()[0]
+
+
+@pytest.mark.parametrize("options", [None, CANARY])
+@pytest.mark.parametrize(
+    ("route", "fields"), [(api.RESIZE, LOWERING), (api.APPLY, {"clusters": {"db": SPEC}})]
+)
+async def test_retry_does_not_bypass_a_halt(fleet, route, fields, options):
+    rollout = await start_lowering(fleet, CANARY)
+    assert await commit_rollout(fleet.cache, rollout, rollout.halt_after_restore(), "")
+    await fleet.execute_change(route, **fields, rollout=options)
+    assert fleet.get_record("db").spec == RAISED_SPEC
+    assert fleet.cache.list_unfinished_rollouts() == [rollout.halt_after_restore()]
+
+
+@pytest.mark.parametrize(
+    ("route", "fields"),
+    [
+        (api.RESIZE, LOWERING),
+        (api.RESIZE, {"clusters": ("db",), "ack_floor": 1}),
+        (api.APPLY, {"clusters": {"db": SPEC}}),
+    ],
+)
+async def test_repeated_schedule_keeps_the_revert(fleet, route, fields):
+    rollout = await start_lowering(fleet, RolloutOptions(revert_at=2**32), "done")
+    await fleet.execute_change(route, **fields, rollout=RolloutOptions(revert_at=2**32))
+    with pytest.raises(RequestError, match="has scheduled"):
+        await fleet.execute_change(route, **fields, rollout=RolloutOptions(revert_at=2**32 + 1))
+    assert fleet.cache.list_unfinished_rollouts() == [rollout]
+
+
+async def test_cancel_of_a_complete_change_is_refused_and_keeps_the_revert(fleet):
+    rollout = await start_lowering(fleet, CANARY, "changing")
+    with pytest.raises(ValidationError, match="no resize is in progress"):
+        await fleet.execute_change(api.CANCEL, clusters=("db",))
+    assert fleet.cache.list_unfinished_rollouts() == [rollout]
+
+
+async def test_cancel_of_a_restart_keeps_the_revert(fleet):
+    rollout = await start_lowering(fleet, RolloutOptions(revert_at=2**32), "done")
+    await fleet.put_record(request_restart(fleet.get_record("db")))
+    await fleet.execute_change(api.CANCEL, clusters=("db",))
+    assert fleet.cache.list_unfinished_rollouts() == [rollout]
+
+
+async def test_uncordon_withdraws_the_replacements_of_a_staged_drain(fleet):
+    cluster = PlannedCluster(HOSTS)
+    hosts = (cluster.record.primary_instance.placement.host,)
+    await fleet.put_record(cluster.record)
+    await fleet.execute_change(api.DRAIN, hosts=hosts, rollout=CANARY)
+    (rollout,) = fleet.cache.list_unfinished_rollouts()
+    cluster.record = apply_change(cluster.record, rollout.get_change("db"))
+    assert "start_clone" in get_kinds(cluster.run_for(0.5))
+    await fleet.put_record(cluster.record)
+    await fleet.execute_change(api.UNCORDON, hosts=hosts)
+    cluster.record = fleet.get_record("db")
+    assert "promote" not in get_kinds(cluster.run_for(10))
+    assert list(cluster.record.instances) == ["db-1", "db-2", "db-3"]

@@ -275,3 +275,18 @@ def test_start_precedes_the_last_switchover_window_before_the_deadline():
     )
     rollout = update_schedule(SimulatedRollout("a", ready_by=40 * HOUR).rollout, durations, 0)
     assert 24 * HOUR < rollout.start_at < 25 * HOUR
+
+
+@pytest.mark.parametrize(("canary_clusters", "expected"), [((), "b"), (("a",), "")])
+def test_paused_canary_is_replaced_unless_it_is_named(canary_clusters, expected):
+    run = SimulatedRollout("ab", canary_clusters=canary_clusters)
+    run.records["a"] = commands.set_paused(run.records["a"], True)
+    assert run.advance_time() == expected
+
+
+def test_paused_canary_does_not_stop_the_revert_of_other_clusters():
+    run = SimulatedRollout("ab", canary_clusters=("a",), canary_duration=0, revert_at=HOUR)
+    run.advance_time()
+    assert run.complete_resizes("a") == run.complete_resizes("b") == "ab"
+    run.records["a"] = commands.set_paused(run.records["a"], True)
+    assert run.advance_time(HOUR) == "a"

@@ -1,5 +1,7 @@
 """Operators' changes to a record. They declare intent only; the planner takes the steps."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from ackctl.config.spec import ClusterSpec
@@ -124,12 +126,14 @@ def request_removal(record: ClusterRecord, instance: str) -> ClusterRecord:
     return _store_request(record, instance, RequestedRemoval())
 
 
-def request_replacement(record: ClusterRecord, instance: str, to_host: str | None = None) -> ClusterRecord:
+def request_replacement(
+    record: ClusterRecord, instance: str, to_host: str | None = None, *, is_drain: bool = False
+) -> ClusterRecord:
     if (holder := record.instances.get(instance)) and holder.needs_deletion_permit:
         require_managed(record)
         record = record_updates.update_instance(record, instance, is_loss_accepted=True)
         return start_generation(record, record.spec)
-    replaced, request = _get_instance(record, instance), RequestedReplacement(to_host)
+    replaced, request = _get_instance(record, instance), RequestedReplacement(to_host, is_drain=is_drain)
     if not is_in_declared_size(record, instance):
         raise CommandError(
             f"{record.name}: {instance} is being removed; raise replicas to add a new instance"
@@ -148,6 +152,26 @@ def request_replacement(record: ClusterRecord, instance: str, to_host: str | Non
                 usage = "is requested for the successor of" if is_reserved else "already runs"
                 raise CommandError(f"{record.name}: host {to_host} {usage} {other.name}; choose another host")
     return _store_request(record, instance, request)
+
+
+def withdraw_drain(record: ClusterRecord, hosts: Collection[str]) -> ClusterRecord:
+    """Withdraw the replacements that a rollout has requested on `hosts`, unless their removal has begun."""
+    updated = record
+    for name, instance in record.instances.items() if record.is_managed and not record.decommission else ():
+        is_drained = isinstance(instance.request, RequestedReplacement) and instance.request.is_drain
+        if (
+            is_drained
+            and instance.placement.host in hosts
+            and not (instance.is_leaving or instance.is_removed)
+        ):
+            updated = record_updates.update_instance(updated, name, request=None)
+            if (
+                instance is record.primary_instance
+                and record.switchover
+                and record.switchover.gated_at is None
+            ):
+                updated = replace(updated, switchover=None)
+    return record if updated is record else start_generation(updated, record.spec)
 
 
 def cancel_resize(record: ClusterRecord) -> ClusterRecord:

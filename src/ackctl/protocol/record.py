@@ -68,6 +68,8 @@ class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True, fo
     to_host: str | None = None
     has_host_failed: bool = False
     """The successor could not be provisioned on `to_host`. The attempts continue, on no other host."""
+    is_drain: bool = False
+    """The rollout of a drain has requested it, so `uncordon` withdraws it."""
 
 
 class RequestedRemoval(Struct, frozen=True, tag=True, forbid_unknown_fields=True):

@@ -40,7 +40,7 @@ def apply_change(record: ClusterRecord, change: Change) -> ClusterRecord:
     if isinstance(change, HostDrain):
         for instance in list_drained_instances(record, change):
             if not (instance.replacement_cause or instance.is_leaving):
-                record = commands.request_replacement(record, instance.name)
+                record = commands.request_replacement(record, instance.name, is_drain=True)
         return record
     values = read_values(record.spec, change.after)
     if values == change.after:

@@ -107,6 +107,7 @@ def create_rollout(
             for name in (*options.canary_clusters, *changes)
         },
         canary_count=min(canary_count, len(changes)),
+        canary_clusters=options.canary_clusters,
         canary_duration=DEFAULT_CANARY_DURATION if canary_duration is None else canary_duration,
         max_concurrent=min(options.max_concurrent or max_concurrent, len(changes)),
         max_latency=options.max_latency,

@@ -105,12 +105,16 @@ def have_canaries_passed(rollout: Rollout, now: float) -> bool:
 
 def list_next_clusters(rollout: Rollout, records: Mapping[str, ClusterRecord], now: float) -> list[str]:
     """Return the pending clusters that start as soon as `max_concurrent` admits them."""
-    names = rollout.list_clusters("pending")
+
+    def can_start(name: str) -> bool:
+        return name in records and records[name].is_managed and not records[name].is_paused
+
+    # Another cluster replaces a paused canary, unless the operator has named it for the change.
+    named_canaries = () if rollout.phase == "reverting" else rollout.canary_clusters
+    names = [name for name in rollout.list_clusters("pending") if name in named_canaries or can_start(name)]
     if not have_canaries_passed(rollout, now):
         names = names[: max(0, rollout.canary_count - len(rollout.list_clusters("changing", "done")))]
-    return [
-        name for name in names if (record := records.get(name)) and record.is_managed and not record.is_paused
-    ][: rollout.max_concurrent]
+    return list(filter(can_start, names))[: rollout.max_concurrent]
 
 
 def _start_clusters(rollout: Rollout, inputs: RolloutInputs) -> Rollout:

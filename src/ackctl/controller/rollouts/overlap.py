@@ -53,7 +53,6 @@ def defer_to_rollouts(
     the file has the old values. A record that awaits its recovery has outdated values, and takes the file's.
     """
     specs, deferral = request.clusters, Deferral()
-    has_options = request.rollout not in (None, RolloutOptions())
     for rollout in rollouts:
         is_scheduled_resize = (
             rollout.has_schedule and rollout.command == "resize" and rollout.phase != "reverting"
@@ -67,7 +66,8 @@ def defer_to_rollouts(
             ):
                 continue
             values = read_values(specs[name], change.after)
-            is_repeated = values == change.after and not has_options
+            if is_repeated := values == change.after:
+                _require_equal_schedule(request.rollout, rollout, name)
             if is_repeated or (is_scheduled_resize and values == change.before):
                 deferral.fields_by_cluster.setdefault(name, set()).update(change.after)
                 deferral.names_by_rollout.setdefault(rollout.name, set()).add(name)
@@ -87,7 +87,7 @@ def find_overlap(
         kept_names, superseded_names = set(deferred_names.get(rollout.name, ())), []
         for name in sorted((specs.keys() & rollout.entries.keys()) - kept_names):
             state = rollout.entries[name].state
-            if state == "skipped" or not _is_conflicting(request, rollout.get_change(name)):
+            if state == "skipped" or not _is_conflicting(request, rollout.get_change(name), specs[name]):
                 continue
             if isinstance(request, api.ApplyRequest) and not clusters[name].record.is_managed:
                 continue
@@ -96,6 +96,7 @@ def find_overlap(
                     message = f"{name}: rollout {rollout.name} has yet to change it; give an absolute count"
                     raise RequestError("conflict", message)
                 if _is_repeated_resize(request, rollout, clusters[name].record, specs[name]):
+                    _require_equal_schedule(request.rollout, rollout, name)
                     kept_names.add(name)
                     overlap.unchanged_names.add(name)
                     continue
@@ -118,21 +119,41 @@ def _get_resized_fields(request: api.ResizeRequest) -> set[str]:
     return fields | {"replicas"} if request.remove or request.replica_delta is not None else fields
 
 
-def _is_conflicting(request: api.Change, change: Change) -> bool:
+def _is_conflicting(request: api.Change, change: Change, spec: ClusterSpec) -> bool:
     if not isinstance(change, SpecChange):
         return isinstance(request, api.CancelRequest)
     if isinstance(request, api.ResizeRequest):
         return not _get_resized_fields(request).isdisjoint(change.after)
-    return isinstance(request, api.ApplyRequest | api.CancelRequest)
+    if isinstance(request, api.CancelRequest):
+        # The cancellation of other work, such as a restart, leaves the change to its revert.
+        return read_values(spec, change.after) != change.after
+    return isinstance(request, api.ApplyRequest)
+
+
+def create_schedule_conflict(rollout: Rollout, names: Iterable[str]) -> RequestError:
+    return RequestError(
+        "conflict",
+        f"{summarize_items(names)}: rollout {rollout.name} has scheduled a change of the same "
+        f"values; wait for it, or run `ackctl rollout cancel {rollout.name}`, with --revert to undo it",
+    )
+
+
+def _require_equal_schedule(options: RolloutOptions | None, rollout: Rollout, name: str) -> None:
+    """Values that are left to `rollout` follow its times, so a request must not ask for others."""
+    if options and options.has_schedule:
+        is_relative = (options.ready_after, options.revert_after) != (None, None)
+        if is_relative or (options.ready_by, options.revert_at) != (rollout.ready_by, rollout.revert_at):
+            raise create_schedule_conflict(rollout, [name])
 
 
 def _is_repeated_resize(
     request: api.ResizeRequest, rollout: Rollout, record: ClusterRecord, spec: ClusterSpec
 ) -> bool:
     change = rollout.get_change(record.name)
+    is_immediate = request.rollout in (None, RolloutOptions())
+    overrides_schedule = is_immediate and rollout.has_schedule and not rollout.is_stopped
     return (
-        request.rollout == RolloutOptions()
-        and not (request.remove or rollout.has_schedule)
+        not (request.remove or overrides_schedule)
         and isinstance(change, SpecChange)
         and spec == replace_values(record.spec, change.after)
     )

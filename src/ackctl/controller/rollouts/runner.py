@@ -16,7 +16,7 @@ from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.queries import QueryService
 from ackctl.controller.reconcile.reconciler import ReconcilerContext
 from ackctl.controller.reconcile.sharding import Membership
-from ackctl.controller.rollouts.changes import apply_change
+from ackctl.controller.rollouts.changes import apply_change, list_drained_instances
 from ackctl.controller.rollouts.decisions import RolloutInputs, advance_rollout, list_next_clusters
 from ackctl.controller.rollouts.estimator import PASS_INTERVAL, estimate_durations
 from ackctl.controller.rollouts.health import OUTAGE_EVENT_KINDS
@@ -167,8 +167,16 @@ class RolloutRunner:
         is_started = rollout.is_in_progress and rollout.entries[name].state == "changing"
         if not is_started or rollout.is_stopped or cluster is None or not cluster.record.is_managed:
             return
+        hosts, change, revisions = self._cache.hosts, rollout.get_change(name), self._get_expected_revisions()
+        # An `uncordon` withdraws only the replacements that precede it.
+        for instance in (
+            list_drained_instances(cluster.record, change) if isinstance(change, HostDrain) else ()
+        ):
+            if (host := instance.placement.host) not in hosts.values or not hosts.values[host].is_cordoned:
+                return
+            revisions[HOST_PREFIX + host] = hosts.get_revision(host)
         try:
-            record = apply_change(cluster.record, rollout.get_change(name))
+            record = apply_change(cluster.record, change)
         except (ValidationError, CommandError):
             return  # The next decision skips the cluster.
         if record != cluster.record:
@@ -179,7 +187,7 @@ class RolloutRunner:
                 Command(),
                 rollout.actor,
                 [create_command_event(rollout.command, record, {"rollout": rollout.name})],
-                other_revisions=self._get_expected_revisions(),
+                other_revisions=revisions,
             )
 
     async def _mark_hosts_draining(self, rollout: Rollout) -> bool:

@@ -57,6 +57,7 @@ class Rollout(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     entries: dict[str, RolloutEntry]
     """By cluster, in the order of their starts."""
     canary_count: int
+    canary_clusters: tuple[str, ...] = ()
     canary_duration: float
     max_concurrent: int
     max_latency: float | None = None

@@ -16,11 +16,12 @@ from ackctl.controller.http.fingerprint import compute_fingerprint
 from ackctl.controller.http.idempotency import MAX_ATTEMPT_COUNT, Edit
 from ackctl.controller.http.queries import QueryService
 from ackctl.controller.rollouts import creation
-from ackctl.controller.rollouts.changes import compare_specs, list_drained_instances
+from ackctl.controller.rollouts.changes import compare_specs, is_change_complete, list_drained_instances
 from ackctl.controller.rollouts.estimator import estimate_durations
 from ackctl.controller.rollouts.overlap import (
     Deferral,
     Overlap,
+    create_schedule_conflict,
     defer_to_rollouts,
     find_ignored_specs,
     find_overlap,
@@ -28,7 +29,7 @@ from ackctl.controller.rollouts.overlap import (
 )
 from ackctl.controller.rollouts.schedule import find_deadline_problem, update_schedule
 from ackctl.controller.rollouts.state import Change, HostDrain, Rollout
-from ackctl.controller.rollouts.status import create_rollout_status, summarize_items
+from ackctl.controller.rollouts.status import create_rollout_status
 from ackctl.controller.rollouts.writer import commit_rollout, get_event_cursor
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost, StoredValue
@@ -142,7 +143,11 @@ class RolloutSubmission:
 
         def compute_value() -> tuple[StoredValue | None, NewEvent]:
             record = self._cache.clusters.values[edit.name].record
-            is_started = record.completed_generation < record.generation
+            is_started = record.completed_generation < record.generation or any(
+                is_change_complete(record, rollout.get_change(edit.name))
+                for rollout in self._other_rollouts
+                if (entry := rollout.entries.get(edit.name)) and entry.state == "changing"
+            )
             return (edit if is_started else create_no_op_edit(self._cache, edit.name)).compute_value()
 
         return dataclasses.replace(edit, compute_value=compute_value)
@@ -169,6 +174,7 @@ class RolloutSubmission:
         changes = self._find_changes(specs)
         if options != RolloutOptions():
             creation.validate_options(request, options, time.time())
+            self._protect_schedules()
         elif rollout := self._find_repeated_drain():
             self._rollout, self._is_stored = rollout, True
             return
@@ -217,11 +223,7 @@ class RolloutSubmission:
     def _protect_schedules(self) -> None:
         for rollout in self._other_rollouts:
             if rollout.has_schedule and (names := self._overlap.superseded_names.get(rollout.name)):
-                raise RequestError(
-                    "conflict",
-                    f"{summarize_items(names)}: rollout {rollout.name} has scheduled a change of the same "
-                    f"values; wait for it, or run `ackctl rollout cancel {rollout.name}`",
-                )
+                raise create_schedule_conflict(rollout, names)
 
     def _convert_to_cordon(self, edit: Edit) -> Edit:
         def cordon_host() -> tuple[StoredHost, NewEvent]:

@@ -10,11 +10,14 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT
 from ackctl.controller.http.commands.common import (
     CommandContext,
+    create_command_event,
     find_instances,
 )
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts
-from ackctl.controller.state.schema import NewEvent, StoredHost
+from ackctl.controller.rollouts.submission import list_drained_clusters
+from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost
+from ackctl.protocol.commands import withdraw_drain
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.recovery.modes import find_awaited_hosts
 
@@ -26,9 +29,22 @@ async def handle_cordon(context: CommandContext, request: api.CordonRequest) -> 
 
 
 async def handle_uncordon(context: CommandContext, request: api.UncordonRequest) -> list[Edit]:
+    def withdraw_replacements(name: str) -> tuple[StoredCluster, NewEvent]:
+        cluster = cache.clusters.values[name]
+        record = withdraw_drain(cluster.record, request.hosts)
+        return cluster.declare_record(record, is_resize=False), create_command_event("uncordon", record, {})
+
+    cache = context.cache
+    # A rollout can request further replacements until the hosts are stored.
+    drains = [rollout for rollout in cache.list_unfinished_rollouts() if rollout.command == "drain"]
     return _create_host_edits(
         context, "uncordon", request, lambda _, host: replace(host, is_cordoned=False, is_draining=False)
-    )
+    ) + [
+        Edit("cluster", name, functools.partial(withdraw_replacements, name))
+        for name in list_drained_clusters(cache, request.hosts)
+        if any(name in drain.entries for drain in drains)
+        or withdraw_replacements(name)[0] != cache.clusters.values[name]
+    ]
 
 
 async def handle_drain(context: CommandContext, request: api.DrainRequest) -> list[Edit]:
