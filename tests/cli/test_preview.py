@@ -1,5 +1,7 @@
 """Dry runs in virtual time. `test_commands.py` compares a plan with a real resize."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -243,3 +245,17 @@ def test_paused_cluster_takes_no_step():
     (plan,) = fleet.preview_resize("pay", replicas=3).clusters
     assert (plan.steps, plan.blocked_reason) == ((), None)
     assert "paused" in plan.warnings[0]
+
+
+def test_plan_is_blocked_if_no_donor_has_disk_space():
+    fleet, query_counter = ModeledFleet("pay"), itertools.count()
+
+    def can_donate(_record, _donor):
+        if next(query_counter) > 10_000:
+            pytest.fail("the dry run does not end")
+        return False
+
+    fleet.resources.space.can_donate = can_donate
+    (plan,) = fleet.preview_resize("pay", replicas=3).clusters
+    assert "waits for the donor's disk space" in plan.blocked_reason
+    assert plan.warnings == ()

@@ -1,5 +1,7 @@
 """A restart reaches every instance, and ends."""
 
+import pytest
+
 from ackctl.protocol.lifecycle_commands import request_restart
 from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, get_kinds
 
@@ -14,4 +16,15 @@ def test_second_restart_includes_the_instance_that_is_starting():
     assert any("restart_instance" in get_kinds(cluster.run_for(ROUND_TRIP_SECONDS / 2)) for _ in range(500))
     cluster.record = request_restart(cluster.record)
     assert list_restarted_instances(cluster.run_for(10)) == ["db-1", "db-2", "db-3"]
+    assert cluster.outcome.reason.code == "converged"
+
+
+@pytest.mark.parametrize("name", [f"db{number}" for number in range(6)])
+@pytest.mark.parametrize("replicas", [2, 3])
+def test_restart_with_cross_zone_acks_ends(name, replicas):
+    """The name decides between equal hosts."""
+    cluster = PlannedCluster(name=name, replicas=replicas, ack_count=2, cross_zone_acks=True)
+    instance_names = sorted(cluster.record.instances)
+    cluster.record = request_restart(cluster.record)
+    assert list_restarted_instances(cluster.run_for(20)) == instance_names
     assert cluster.outcome.reason.code == "converged"

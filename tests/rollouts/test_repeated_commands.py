@@ -20,7 +20,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import CLUSTER_PREFIX, HOST_PREFIX, StoredCluster, create_put
 from ackctl.protocol.commands import create_record
 from ackctl.protocol.configuration import Disposition
-from ackctl.protocol.lifecycle_commands import request_restart
+from ackctl.protocol.lifecycle_commands import request_decommission, request_restart
 from ackctl.protocol.record import Decommission
 from ackctl.store import StoreSettings, open_store
 from ackctl.store.interface import Put
@@ -187,3 +187,23 @@ async def test_uncordon_withdraws_the_replacements_of_a_staged_drain(fleet):
     cluster.record = fleet.get_record("db")
     assert "promote" not in get_kinds(cluster.run_for(10))
     assert list(cluster.record.instances) == ["db-1", "db-2", "db-3"]
+
+
+async def test_deletion_of_a_lost_cluster_is_blocked_until_its_hosts_are_retired(fleet):
+    cluster = PlannedCluster(HOSTS)
+    hosts = tuple(instance.placement.host for instance in cluster.record.instances.values())
+    cluster.unreachable = set(cluster.record.instances)
+    await fleet.put_record(cluster.record)
+    await fleet.execute_change(api.CORDON, hosts=hosts)
+    with pytest.raises(ValidationError, match="is in use"):
+        await fleet.execute_change(api.RETIRE, hosts=hosts)
+    cluster.record = request_decommission(cluster.record, Disposition.DELETION)
+    for host in hosts:
+        cluster.run_for(1)
+        assert cluster.outcome.reason.code == "deletion_unconfirmed"
+        await fleet.put_record(cluster.record)
+        await fleet.execute_change(api.RETIRE, hosts=(host,))
+        cluster.record = fleet.get_record("db")
+        del cluster.resources.hosts[host]
+    cluster.run_for(1)
+    assert cluster.record.is_tombstone

@@ -1,5 +1,7 @@
 """The commands that restart, delete and release a cluster. `cancel_change` withdraws each."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from ackctl.protocol.account_secrets import AccountSecrets, RotationPhase
@@ -58,6 +60,23 @@ def request_decommission(record: ClusterRecord, disposition: Disposition) -> Clu
         raise CommandError(f"{record.name}: a restart is in progress; wait for it, or cancel it")
     decommission = Decommission(disposition, is_final=record.is_ended)
     return replace(record, decommission=decommission, generation=record.generation + 1, previous_spec=None)
+
+
+def is_stopped_for_deletion(record: ClusterRecord) -> bool:
+    return (
+        record.is_managed and record.decommission is not None and record.decommission.stopped_at is not None
+    )
+
+
+def give_up_hosts(record: ClusterRecord, hosts: Collection[str]) -> ClusterRecord:
+    """Let a deletion proceed although `hosts` will never confirm the stop."""
+    if not (record.decommission and is_stopped_for_deletion(record)):
+        return record
+    used_hosts = {
+        instance.placement.host for instance in record.instances.values() if not instance.is_removed
+    }
+    retired_hosts = tuple(sorted(used_hosts.intersection(hosts).union(record.decommission.retired_hosts)))
+    return replace(record, decommission=replace(record.decommission, retired_hosts=retired_hosts))
 
 
 def cancel_change(record: ClusterRecord) -> ClusterRecord:

@@ -21,6 +21,14 @@ class DeletionPaused(Paused, frozen=True):
     )
 
 
+class DeletionUnconfirmed(Reason, frozen=True):
+    message_template = "the deletion waits for the agents on {hosts}"
+    action_template = (
+        "start them, or run `ackctl cordon` and `ackctl retire` for hosts that are lost for good"
+    )
+    hosts: tuple[str, ...]
+
+
 class ClusterDeleted(Decommissioned, frozen=True):
     message_template = "ackctl holds nothing of this cluster, and `apply` would create a new one"
 

@@ -286,6 +286,8 @@ class Decommission(Struct, frozen=True, forbid_unknown_fields=True):
     stopped_at: float | None = None
     """The start of `removal_retention`."""
     is_final: bool = False
+    retired_hosts: tuple[str, ...] = ()
+    """An operator has given up these unreachable hosts after the stop."""
 
 
 class HistorySummary(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

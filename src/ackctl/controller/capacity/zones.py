@@ -71,7 +71,8 @@ def _find_avoided_zone(record: ClusterRecord, replica_counts: Counter[str]) -> s
         return None
     zone, spec = primary.placement.zone, record.spec
     if spec.cross_zone_acks:
-        return zone if replica_counts.total() - replica_counts[zone] < spec.ack_count else None
+        required_count = spec.ack_count + bool(record.restart and record.restart.has_spare)
+        return zone if replica_counts.total() - replica_counts[zone] < required_count else None
     # A new replica acks before K rises, unless there is a spare acker (`ClusterView.is_ack_eligible`).
     can_stand_by = record.ack_count < spec.ack_count < len(record.durability.active_members)
     ack_counts = (spec.ack_count,) if can_stand_by else (record.ack_count, spec.ack_count)

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.api.types import FleetPlan
+from ackctl.controller.capacity.claims import FLEET_CLONE_POOL
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.preview.dry_run import ClusterRun
@@ -64,10 +65,11 @@ def preview_changes(
         pending = {name: run for name, run in runs.items() if not run.is_complete}
         if has_progressed:
             continue
-        if not resources.queue:
+        if not resources.queue or not _can_budgets_bind(resources):
             break
         for clone in resources.queue:
-            runs[clone.cluster].add_warning(_BUDGET_WARNING)
+            if FLEET_CLONE_POOL in clone.pools:
+                runs[clone.cluster].add_warning(_BUDGET_WARNING)
         _double_clone_budgets(resources)
     plans = tuple(run.create_plan(resources) for run in runs.values())
     available_sizes = {
@@ -119,6 +121,14 @@ def _run_until_idle(
             for admissible_name in resources.find_admissible_clusters(runs.__contains__):
                 schedule_run(admissible_name, now)
     return now
+
+
+def _can_budgets_bind(resources: FleetResources) -> bool:
+    """A clone can also wait for what no budget provides, such as its donor's disk space."""
+    limits = resources.limits
+    clone_count = resources.ledger.count_claims(FLEET_CLONE_POOL) + len(resources.queue)
+    # Each clone has two ends.
+    return min(limits.clones_per_host, limits.clones_per_zone, limits.clones_per_fleet) < 2 * clone_count
 
 
 def _double_clone_budgets(resources: FleetResources) -> None:

@@ -111,12 +111,15 @@ class ClusterRun:
             # A write is on the primary and on K replicas, so it survives the loss of any K copies.
             tolerated_failures=self._min_ack_count,
             warnings=(*self._warnings, *self._find_warnings(resources)),
-            blocked_reason=self._error or self._describe_block(),
+            blocked_reason=self._error or self._describe_block(resources),
         )
 
-    def _describe_block(self) -> str | None:
+    def _describe_block(self, resources: FleetResources) -> str | None:
         if self._reason is None or isinstance(self._reason, Converged | Paused):
             return None
+        for clone in resources.queue:
+            if clone.cluster == self._record.name and (budget := resources.find_exhausted_budget(clone)):
+                return f"the clone of {clone.instance} waits for {budget}"
         next_action = self._reason.next_action
         return self._reason.describe() + (f"; next action: {next_action}" if next_action else "")
 

@@ -7,6 +7,7 @@ from ackctl.protocol.lifecycle_reasons import (
     ClusterReleased,
     ClusterStopped,
     DeletionPaused,
+    DeletionUnconfirmed,
     ReleasePending,
 )
 from ackctl.protocol.observation import InstanceState
@@ -15,7 +16,7 @@ from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.preparation import explain_hold
 from ackctl.protocol.planner.settings import is_reconnecting, plan_reconnection
 from ackctl.protocol.planner.tracking import plan_notices
-from ackctl.protocol.reasons import AwaitingConfirmation, Wait
+from ackctl.protocol.reasons import AwaitingConfirmation, Blocked, Wait
 from ackctl.protocol.record import Decommission
 from ackctl.protocol.resources import Resources, get_retention_deadline
 from ackctl.protocol.steps import CompleteResize, FailClone, ForgetInstance
@@ -56,6 +57,14 @@ def _complete_generation(view: ClusterView) -> Decisions:
         yield CompleteResize(view.record.generation)
 
 
+def _explain_unconfirmed(view: ClusterView, names: tuple[str, ...]) -> Wait | Blocked:
+    if view.record.disposition is Disposition.DELETION and view.observations.keys().isdisjoint(names):
+        return Blocked(
+            DeletionUnconfirmed(tuple(view.record.instances[name].placement.host for name in names))
+        )
+    return Wait(AwaitingConfirmation(names))
+
+
 def _plan_retention(view: ClusterView, decommission: Decommission, resources: Resources) -> Decisions:
     record = view.record
     if decommission.stopped_at is None:
@@ -65,7 +74,7 @@ def _plan_retention(view: ClusterView, decommission: Decommission, resources: Re
         yield StopCluster(record.spec.removal_retention)
         return
     if unconfirmed_names := view.get_unconfirmed_stops():
-        yield Wait(AwaitingConfirmation(unconfirmed_names))
+        yield _explain_unconfirmed(view, unconfirmed_names)
         return
     deadline = get_retention_deadline(record, decommission.stopped_at, view.now, resources)
     if record.is_paused:
@@ -101,7 +110,7 @@ def _plan_completion(view: ClusterView, decommission: Decommission, resources: R
         elif not is_released and (is_deletion or instance.configuration.lifecycle is Lifecycle.RELEASED):
             unconfirmed_names.append(name)
     if unconfirmed_names:
-        yield Wait(AwaitingConfirmation(tuple(unconfirmed_names)))
+        yield _explain_unconfirmed(view, tuple(unconfirmed_names))
     else:
         yield from _complete_generation(view)
         yield Wait(ClusterDeleted() if is_deletion else ClusterReleased())

@@ -183,10 +183,18 @@ def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
     )
 
 
+def _has_ackers_without_primary(view: ClusterView, target: InstanceRecord) -> bool:
+    """Return whether `target` would have K ackers in other zones while the former primary restarts."""
+    zones = [item.placement.zone for item in view.get_retained_instances() if item is not view.primary]
+    return sum(zone != target.placement.zone for zone in zones) >= view.record.spec.ack_count
+
+
 def _plan_demotion(
     view: ClusterView, restart: Restart, primary: InstanceRecord, resources: Resources
 ) -> Decision:
     targets = get_switchover_targets(view)
+    if view.record.spec.cross_zone_acks:
+        targets = [target for target in targets if _has_ackers_without_primary(view, target)] or targets
     # Of several new instances, all but one stay.
     if sum(restart.is_spare(instance.name) for instance in view.instances) == 1:
         targets = [target for target in targets if not restart.is_spare(target.name)] or targets

@@ -315,7 +315,8 @@ class ClusterEvidence:
         )
 
     def get_unconfirmed_stops(self) -> tuple[str, ...]:
-        """Rule 17: an unreachable member is exempt only if the confirmed stops prevent every commit."""
+        """Rule 17: an unreachable member is exempt if nothing can commit, or if its host is retired."""
+        retired_hosts = self.record.decommission.retired_hosts if self.record.decommission else ()
         observed = [instance for instance in self.instances if instance.name in self.observations]
         durability = self.record.durability
         may_commit = (
@@ -326,6 +327,7 @@ class ClusterEvidence:
         return tuple(
             instance.name
             for instance in (observed if observed and not may_commit else self.instances)
+            if instance.name in self.observations or instance.placement.host not in retired_hosts
             if (observation := self.get_current_observation(instance)) is None
             or observation.state not in (InstanceState.STOPPED, InstanceState.DELETED)
         )

@@ -10,6 +10,7 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT
 from ackctl.controller.http.commands.common import (
     CommandContext,
+    RecordChange,
     create_command_event,
     find_instances,
 )
@@ -19,6 +20,7 @@ from ackctl.controller.rollouts.submission import list_drained_clusters
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost
 from ackctl.protocol.commands import withdraw_drain
 from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.lifecycle_commands import give_up_hosts, is_stopped_for_deletion
 from ackctl.protocol.recovery.modes import find_awaited_hosts
 
 HostChange = Callable[[str, StoredHost], StoredHost | None]
@@ -29,21 +31,16 @@ async def handle_cordon(context: CommandContext, request: api.CordonRequest) -> 
 
 
 async def handle_uncordon(context: CommandContext, request: api.UncordonRequest) -> list[Edit]:
-    def withdraw_replacements(name: str) -> tuple[StoredCluster, NewEvent]:
-        cluster = cache.clusters.values[name]
-        record = withdraw_drain(cluster.record, request.hosts)
-        return cluster.declare_record(record, is_resize=False), create_command_event("uncordon", record, {})
-
-    cache = context.cache
+    cache, withdraw_replacements = context.cache, functools.partial(withdraw_drain, hosts=request.hosts)
     # A rollout can request further replacements until the hosts are stored.
     drains = [rollout for rollout in cache.list_unfinished_rollouts() if rollout.command == "drain"]
     return _create_host_edits(
         context, "uncordon", request, lambda _, host: replace(host, is_cordoned=False, is_draining=False)
     ) + [
-        Edit("cluster", name, functools.partial(withdraw_replacements, name))
+        _create_cluster_edit(context, "uncordon", name, withdraw_replacements)
         for name in list_drained_clusters(cache, request.hosts)
         if any(name in drain.entries for drain in drains)
-        or withdraw_replacements(name)[0] != cache.clusters.values[name]
+        or withdraw_replacements(record := cache.clusters.values[name].record) != record
     ]
 
 
@@ -56,8 +53,10 @@ async def handle_drain(context: CommandContext, request: api.DrainRequest) -> li
 
 async def handle_retire(context: CommandContext, request: api.RetireRequest) -> list[Edit]:
     def retire_host(name: str, host: StoredHost) -> None:
+        records = [cache.clusters.values[cluster].record for cluster in list_drained_clusters(cache, [name])]
+        is_lost = name in hosts and name not in inventory.answering_hosts
         if not host.is_cordoned or any(
-            not instance.is_removed for instance in find_instances(context.cache, name)
+            record.is_managed and not (is_lost and is_stopped_for_deletion(record)) for record in records
         ):
             raise ValidationError(f"host {name} is in use; run `ackctl drain {name} --wait` first")
         if name in inventory.answering_hosts and (cluster := _find_released_cluster(context, name)):
@@ -67,13 +66,33 @@ async def handle_retire(context: CommandContext, request: api.RetireRequest) -> 
             )
 
     await _refuse_awaited_hosts(context, request)
+    cache = context.cache
+    stopped_names = [
+        name
+        for name in list_drained_clusters(cache, request.hosts)
+        if is_stopped_for_deletion(cache.clusters.values[name].record)
+    ]
     hosts = {
         name: host
-        for name, host in context.cache.hosts.values.items()
-        if name in request.hosts and _find_released_cluster(context, name)
+        for name, host in cache.hosts.values.items()
+        if name in request.hosts and (stopped_names or _find_released_cluster(context, name))
     }
     inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
-    return _create_host_edits(context, "retire", request, retire_host)
+    return _create_host_edits(context, "retire", request, retire_host) + [
+        _create_cluster_edit(context, "retire", name, lambda record: give_up_hosts(record, request.hosts))
+        for name in stopped_names
+    ]
+
+
+def _create_cluster_edit(
+    context: CommandContext, command: str, name: str, change_record: RecordChange
+) -> Edit:
+    def compute_value() -> tuple[StoredCluster, NewEvent]:
+        cluster = context.cache.clusters.values[name]
+        record = change_record(cluster.record)
+        return cluster.declare_record(record, is_resize=False), create_command_event(command, record, {})
+
+    return Edit("cluster", name, compute_value)
 
 
 def _find_released_cluster(context: CommandContext, host: str) -> str | None:
