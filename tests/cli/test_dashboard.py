@@ -226,3 +226,27 @@ async def test_login_failure_explains_the_password_and_opens_no_dialog_for_a_scr
         assert "read_only_token_file" in await response.text() and "WWW-Authenticate" in response.headers
         response = await session.get("/v1/status", headers={"Sec-Fetch-Mode": "cors"})
         assert response.status == 401 and "WWW-Authenticate" not in response.headers
+
+
+async def test_badges_show_what_has_happened(page, fleet):
+    completed = replace(ROLLOUT, state="completed", phase="completed", ready_by=1.9e9, ready_at=1.8e9)
+    rollouts = (
+        replace(completed, name="whole", cluster_counts={"done": 2}),
+        replace(completed, name="skipped", cluster_counts={"done": 1, "skipped": 1}),
+        replace(completed, name="ignored", cluster_counts={"done": 1, "ignored": 1}),
+        replace(completed, name="undone", ready_at=None, revert_at=1.9e9, is_reverted=True),
+    )
+    host = replace(FLEET.hosts[0], is_cordoned=True, is_draining=True)
+    fleet.summary = replace(FLEET, rollouts=rollouts, hosts=(host, replace(host, name="db-2", instances=())))
+    fleet.clusters = [create_status("wallet", "degraded", writes="unknown")]
+    await expect(page.locator(".rollout")).to_have_count(4)
+    await expect(page.locator(".row")).to_have_count(1)
+    badges = await page.locator(".rollout .badge").all_text_contents()
+    assert badges == ["completed", "incomplete", "incomplete", "reverted"]
+    await expect(page.locator(".rollout .ready")).to_have_count(1)
+    await expect(page.locator(".rollout", has_text="on time")).to_have_count(1)
+    await expect(page.locator("#rollouts")).not_to_contain_text("reverts")
+    await expect(page.locator(".row .badge")).to_have_text("writes unknown")
+    await expect(page.locator("#counts")).to_contain_text("1 with writes unknown")
+    await page.get_by_text("2 of 2 hosts reachable").click()
+    await expect(page.locator(".hosts .badge")).to_have_text(["draining", "drained"])

@@ -12,7 +12,13 @@ from ackctl.config.times import parse_window
 from ackctl.config.validation import ValidationError
 from ackctl.controller.rollouts.changes import apply_change, compare_specs
 from ackctl.controller.rollouts.creation import create_rollout, is_additive
-from ackctl.controller.rollouts.decisions import RolloutInputs, advance_rollout, pause_rollout, resume_rollout
+from ackctl.controller.rollouts.decisions import (
+    RolloutInputs,
+    advance_rollout,
+    cancel_rollout,
+    pause_rollout,
+    resume_rollout,
+)
 from ackctl.controller.rollouts.schedule import (
     MIN_ESTIMATE_INTERVAL,
     Durations,
@@ -21,6 +27,7 @@ from ackctl.controller.rollouts.schedule import (
     update_schedule,
 )
 from ackctl.controller.rollouts.state import HostDrain, Rollout
+from ackctl.controller.rollouts.status import create_rollout_status
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.lifecycle_commands import request_decommission
@@ -290,3 +297,17 @@ def test_paused_canary_does_not_stop_the_revert_of_other_clusters():
     assert run.complete_resizes("a") == run.complete_resizes("b") == "ab"
     run.records["a"] = commands.set_paused(run.records["a"], True)
     assert run.advance_time(HOUR) == "a"
+
+
+@pytest.mark.parametrize(
+    ("revert_at", "reverts", "expected_time"), [(HOUR, False, None), (HOUR, True, 5), (None, True, None)]
+)
+def test_status_after_a_cancellation_shows_whether_and_when_it_reverted(revert_at, reverts, expected_time):
+    run = SimulatedRollout("a", revert_at=revert_at)
+    run.advance_time(5)
+    run.rollout = cancel_rollout(run.rollout, run.now, reverts=reverts)
+    run.advance_time()
+    run.complete_resizes("a")
+    status = create_rollout_status(run.rollout, run.now)
+    assert (status.revert_at, "are reverted" in status.reason) == (expected_time, reverts)
+    assert status.is_reverted == reverts

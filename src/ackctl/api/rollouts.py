@@ -79,7 +79,8 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
     ] = None
     ready_by: float | None = None
     ready_at: Annotated[float | None, Meta(description="When the last cluster finished the change.")] = None
-    revert_at: float | None = None
+    revert_at: Annotated[float | None, Meta(description="None once the rollout is cancelled.")] = None
+    is_reverted: Annotated[bool, Meta(description="The rollout has completed by undoing its change.")] = False
     deadline_problem: Annotated[
         str | None, Meta(description="Set while `ready_by` is slipping, and after it was missed.")
     ] = None

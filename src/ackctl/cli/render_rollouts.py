@@ -11,7 +11,10 @@ _STATE_COLORS = {"halted": "red", "paused": "magenta", "holding": "green", "comp
 
 
 def format_rollout_headline(rollout: RolloutStatus) -> str:
-    state = click.style(rollout.state, fg=_STATE_COLORS.get(rollout.state, "cyan"))
+    counts, color = rollout.cluster_counts, _STATE_COLORS.get(rollout.state, "cyan")
+    if color == "green" and (rollout.is_reverted or counts.get("skipped") or counts.get("ignored")):
+        color = "yellow"
+    state = click.style(rollout.state, fg=color)
     terms = [f"rollout {rollout.name} is {state}: {rollout.reason}"]
     if rollout.deadline_problem:
         terms.append(f"{click.style('late:', fg='red')} {rollout.deadline_problem}")

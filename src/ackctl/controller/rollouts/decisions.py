@@ -179,4 +179,5 @@ def cancel_rollout(rollout: Rollout, now: float, *, reverts: bool) -> Rollout:
         name = rollout.halt.cluster if rollout.halt else None
         first_entries = {name: rollout.entries[name]} if name else {}
         rollout = _begin_revert(replace(rollout, entries=first_entries | rollout.entries, canary_count=0))
+        rollout = replace(rollout, revert_at=rollout.revert_at and min(rollout.revert_at, now))
     return replace(rollout, is_paused=False, halt=None)

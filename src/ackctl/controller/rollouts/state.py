@@ -81,6 +81,11 @@ class Rollout(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return self.phase in ("completed", "cancelled")
 
     @property
+    def is_reverted(self) -> bool:
+        """Without `revert_at`, a rollout completes when it is ready, so only a revert ends it earlier."""
+        return self.phase == "completed" and (self.ready_at is None or self.revert_at is not None)
+
+    @property
     def is_stopped(self) -> bool:
         return self.is_paused or self.halt is not None
 

@@ -39,9 +39,11 @@ def _describe_progress(rollout: Rollout, now: float) -> str:
         return rollout.halt.detail
     if rollout.phase == "scheduled":
         return f"it starts at {format_time(rollout.start_at)}"
-    terms = [f"{len(rollout.list_clusters('done'))} of {len(rollout.entries)} clusters are done"]
-    if skipped_names := rollout.list_clusters("skipped"):
-        terms.append(f"skipped: {summarize_items(skipped_names)}")
+    outcome = "reverted" if rollout.is_reverted or rollout.phase == "reverting" else "done"
+    terms = [f"{len(rollout.list_clusters('done'))} of {len(rollout.entries)} clusters are {outcome}"]
+    for state in ("skipped", "ignored"):
+        if names := rollout.list_clusters(state):
+            terms.append(f"{state}: {summarize_items(names)}")
     if rollout.phase == "holding" and rollout.revert_at is not None:
         terms.append(f"the revert starts at {format_time(rollout.revert_at)}")
     elif rollout.is_in_progress:
@@ -87,7 +89,8 @@ def create_rollout_status(
         estimated_finish_at=max(now, rollout.estimate.finish_at) if rollout.estimate else None,
         ready_by=rollout.ready_by,
         ready_at=rollout.ready_at,
-        revert_at=rollout.revert_at,
+        revert_at=None if rollout.phase == "cancelled" else rollout.revert_at,
+        is_reverted=rollout.is_reverted,
         deadline_problem=find_deadline_problem(rollout, now),
         clusters=tuple(
             RolloutClusterStatus(name=name, state=entry.state, skip_cause=entry.skip_cause)

@@ -104,7 +104,8 @@ function createTopology(cluster) {
 function createInstanceCard(instance) {
   const isInTransition = ["provisioning", "cloning", "recovering", "catching_up", "warming_up", "withheld", "busy", "lagging", "draining", "removing", "stopping", "restarting"].includes(instance.state);
   const state = { serving: "ready", held: "paused", stopped: "unknown", unverified: "unknown", released: "unknown" }[instance.state] ?? (isInTransition ? "resizing" : "outage");
-  const facts = instance.role === "primary" ? ["primary"] : [instance.acking ? "acking" : "not acking"];
+  const ackState = instance.state === "unreachable" ? "acks unknown" : instance.acking ? "acking" : "not acking";
+  const facts = [instance.role === "primary" ? "primary" : ackState];
   if (instance.lag_seconds !== null) facts.push(`lag ${formatDuration(instance.lag_seconds)}`);
   if (instance.engine_version) facts.push(`MySQL ${instance.engine_version}`);
   if (instance.is_draining) facts.push("refuses readers");

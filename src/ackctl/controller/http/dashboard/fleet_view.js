@@ -19,6 +19,8 @@ export function renderSummary(clusters, fleet) {
     const count = clusters.filter((cluster) => cluster.state === state).length;
     return count ? [createBadge(state, `${count} ${state}`)] : [];
   });
+  const unknownCount = clusters.filter((cluster) => cluster.writes === "unknown").length;
+  if (unknownCount) badges.unshift(createBadge("unknown", `${unknownCount} with writes unknown`));
   const outageCount = clusters.filter((cluster) => getSeverity(cluster) === "outage").length;
   if (outageCount) badges.unshift(createBadge("outage", `${outageCount} not taking writes`));
   const total = createElement("strong", {}, formatCount(clusters.length, "cluster"));
@@ -51,6 +53,12 @@ export function renderClusterList(clusters, selectedName, filter) {
   updateChildren(document.getElementById("clusters"), rows);
 }
 
+function createRowBadge(cluster) {
+  const { state, writes } = cluster;
+  if (getSeverity(cluster) === "outage") return createBadge("outage", `writes ${writes}`);
+  return writes === "unknown" ? createBadge(state === "blocked" ? state : "unknown", "writes unknown") : createBadge(state);
+}
+
 function createRow(cluster, isSelected) {
   const counts = `${countServingReplicas(cluster)}/${cluster.spec.replicas} replicas · K=${cluster.ack_count}`;
   return createElement(
@@ -58,7 +66,7 @@ function createRow(cluster, isSelected) {
     { class: "row", href: `#${cluster.name}`, "aria-current": isSelected, "data-key": cluster.name },
     createElement("strong", {}, cluster.name),
     createElement("span", { class: "muted" }, counts),
-    getSeverity(cluster) === "outage" ? createBadge("outage", `writes ${cluster.writes}`) : createBadge(cluster.state),
+    createRowBadge(cluster),
     cluster.state !== "ready" && createElement("span", { class: "reason muted" }, cluster.reason),
     Date.now() / 1000 - cluster.failed_over_at < RECENT_FAILOVER_SECONDS &&
       createElement("span", { class: "reason warning" }, `failed over at ${formatDateTime(cluster.failed_over_at)} UTC`),

@@ -38,6 +38,7 @@ function createHostBadge(host) {
   if (host.is_connecting) return createBadge("paused", "connecting");
   if (!host.is_reachable) return createBadge("outage", "unreachable");
   if (host.disk?.is_low) return createBadge("degraded", "low disk space");
-  if (host.is_cordoned) return createBadge("paused", host.is_draining ? "draining" : "cordoned");
+  if (host.is_draining) return createBadge("paused", host.instances.length ? "draining" : "drained");
+  if (host.is_cordoned) return createBadge("paused", "cordoned");
   return createBadge("ready");
 }

@@ -33,7 +33,8 @@ export function renderRollouts(details) {
 // `rollout.clusters` has only the cluster that is shown.
 export function createMembership(rollout) {
   const [{ state, skip_cause: cause }] = rollout.clusters;
-  const text = ` is ${rollout.state}; this cluster is ${state}${cause ? ` (${cause})` : ""}: ${rollout.description}`;
+  const subject = rollout.is_reverted || rollout.phase === "reverting" ? "this cluster's revert" : "this cluster";
+  const text = ` is ${rollout.is_reverted ? "reverted" : rollout.state}; ${subject} is ${state}${cause ? ` (${cause})` : ""}: ${rollout.description}`;
   return createElement("p", { class: "membership" }, createRolloutLink(rollout), text);
 }
 
@@ -41,17 +42,25 @@ function createRolloutLink({ name }) {
   return createLink(`${ROLLOUTS_FRAGMENT}/${name}`, `Rollout ${name}`);
 }
 
+function createRolloutBadge({ state, is_reverted: isReverted }, isPartial) {
+  if (isReverted) return createBadge("unknown", "reverted");
+  if (state === "completed" && isPartial) return createBadge("degraded", "incomplete");
+  return createBadge(BADGE_STATES[state] ?? "resizing", state);
+}
+
 // The parts that can need an operator come first, so that a narrow screen shows them.
 function createSummary(rollout) {
   const { ready_by: readyBy, ready_at: readyAt } = rollout;
   const counts = Object.entries(rollout.cluster_counts).filter(([, count]) => count);
   const totalCount = counts.reduce((sum, [, count]) => sum + count, 0);
-  const { pending = 0, changing = 0 } = rollout.cluster_counts;
+  const { done = 0, skipped = 0, ignored = 0 } = rollout.cluster_counts;
+  const isPartial = skipped + ignored > 0;
+  const awaitsRevert = ["scheduled", "changing", "holding"].includes(rollout.phase);
   const times = Object.entries({
     starts: rollout.phase === "scheduled" && rollout.start_at,
     "estimated end": rollout.estimated_finish_at,
     ready: readyAt,
-    reverts: rollout.revert_at,
+    [rollout.state === rollout.phase ? "reverts" : "if resumed, reverts"]: awaitsRevert && rollout.revert_at,
   });
   const facts = [
     rollout.description,
@@ -59,16 +68,16 @@ function createSummary(rollout) {
     rollout.reason,
     ...times.filter(([, time]) => time).map(([label, time]) => `${label} ${formatDateTime(time)} UTC`),
   ];
-  const margin = readyAt && readyAt <= readyBy ? `on time, ${formatDuration(readyBy - readyAt)} before the ` : "";
+  const margin = readyAt && readyAt <= readyBy && !isPartial ? `on time, ${formatDuration(readyBy - readyAt)} before the ` : "";
   const problems = [rollout.deadline_problem, rollout.next_action && `Next action: ${rollout.next_action}`];
   return createElement(
     "div",
     { class: "rollout", "data-key": rollout.name },
-    createBadge(BADGE_STATES[rollout.state] ?? "resizing", rollout.state),
+    createRolloutBadge(rollout, isPartial),
     createElement("strong", {}, createRolloutLink(rollout)),
     readyBy && createElement("span", { class: "deadline" }, `${margin}deadline ${formatDateTime(readyBy)} UTC`),
     problems.map((problem) => problem && createElement("span", { class: "error" }, problem)),
-    createElement("progress", { value: totalCount - pending - changing, max: totalCount }),
+    createElement("progress", { value: done, max: totalCount }),
     createElement("span", { class: "muted" }, facts.join(" · ")),
   );
 }
