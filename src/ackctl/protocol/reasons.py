@@ -277,10 +277,11 @@ class AwaitingBarrier(Reason, frozen=True):
 
 class InstanceUnhealthy(Reason, frozen=True):
     message_template = "{instance} is unhealthy: {problem}"
-    action_template = "repair host {host}; otherwise the instance is replaced after replace_after"
+    action_template = "repair host {host}; {replacement_state}"
     instance: str
     host: str
     problem: str
+    replacement_state: str = "otherwise the instance is replaced after replace_after"
 
 
 class AckRetryDelayed(Reason, frozen=True):

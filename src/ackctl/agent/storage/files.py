@@ -22,11 +22,11 @@ def iterate_entries(directory: Path | str) -> Iterator[os.DirEntry[str]]:
             yield entry
 
 
-def measure_directory(directory: Path) -> int:
+def measure_directory(directory: Path, name_prefix: str = "") -> int:
     size = 0
     for entry in iterate_entries(directory):
         with contextlib.suppress(FileNotFoundError):
-            size += entry.stat(follow_symlinks=False).st_size
+            size += entry.stat(follow_symlinks=False).st_size if entry.name.startswith(name_prefix) else 0
     return size
 
 

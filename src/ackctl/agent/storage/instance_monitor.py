@@ -106,6 +106,11 @@ class InstanceDiskMonitor:
                     instance.log.warning("log_maintenance_failed", error=last_error)
             await wait_for_event(self.wakeup, align_poll_interval(interval))
 
+    async def _measure_log(self, base: str) -> int:
+        """Both logs and the redo can share a directory. A log without a `base` counts as data."""
+        path = self.data_directory / base
+        return await asyncio.to_thread(measure_directory, path.parent, f"{path.name}.") if base else 0
+
     async def _scan_files(self, observation: Observation) -> float:
         """Return the seconds until the next scan."""
         instance = self._instance
@@ -117,8 +122,12 @@ class InstanceDiskMonitor:
                 size = await asyncio.to_thread(measure_directory, self.data_directory)
                 usage = InstanceDisk(cluster=instance.cluster) if is_stopped else self.usage
                 if directories := self.layout.owned_directories:
-                    log_size = await asyncio.to_thread(sum, map(measure_directory, directories))
-                    size, usage = size + log_size, replace(usage, log_size=log_size, relay_log_size=0)
+                    size += await asyncio.to_thread(sum, map(measure_directory, directories))
+                    usage = replace(
+                        usage,
+                        log_size=await self._measure_log(self.layout.log_base),
+                        relay_log_size=await self._measure_log(self.layout.relay_log_base),
+                    )
                 self.usage = replace(usage, total_size=size, is_stopped=is_stopped, awaits_log_hold=False)
             return IDLE_SCAN_INTERVAL
         async with asyncio.timeout(OPERATION_TIMEOUT):

@@ -4,6 +4,8 @@ import contextlib
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from ackctl.protocol.configuration import Bootstrap, PrimaryRole, WriteMode
 from ackctl.protocol.instance.health import HEALTHY, HealthState
 from ackctl.protocol.observation import InstanceState, Observation
@@ -96,7 +98,10 @@ def _explain_problems(view: ClusterView) -> Decisions:
             continue
         health = view.get_health(replica) if view.is_past_grace_period(replica) else HEALTHY
         if health.state not in (HealthState.HEALTHY, HealthState.CONNECTING):
-            yield Wait(InstanceUnhealthy(replica.name, replica.placement.host, health.describe()))
+            reason = InstanceUnhealthy(replica.name, replica.placement.host, health.describe())
+            if replica.replacement_cause:
+                reason = replace(reason, replacement_state="its replacement has begun")
+            yield Wait(reason)
         elif replica.has_data and view.is_starting(replica):
             yield Wait(Recovering(replica.name))
 

@@ -4,7 +4,7 @@ from ackctl.protocol.account_secrets import RotationPhase
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.planner.decisions import Decisions
 from ackctl.protocol.planner.settings import is_reconnecting, plan_reconnection
-from ackctl.protocol.reasons import RotatingPasswords, Wait
+from ackctl.protocol.reasons import CatchingUp, RotatingPasswords, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import AdvanceRotation, UpdateAccountSecrets
 from ackctl.protocol.view import ClusterView
@@ -62,7 +62,12 @@ def plan_rotation(view: ClusterView, primary: InstanceRecord) -> Decisions:
                 yield plan_reconnection(view, updated) or UpdateAccountSecrets(replica.name)
     # The relays of a clone keep the secrets that they started with, and its recipient is not applied.
     if names := tuple(instance.name for instance in view.instances if not _is_applied(view, instance)):
+        starting_names = {
+            item.name for item in view.replicas if _is_delivered(view, item) and not view.is_ready(item)
+        }
         if is_rotating(view):
+            if secrets.phase is RotationPhase.COMPLETE and starting_names.issuperset(names):
+                yield Wait(CatchingUp(names))
             yield Wait(RotatingPasswords(_PHASE_TASKS[secrets.phase], names))
     elif secrets.phase is not RotationPhase.COMPLETE:
         yield AdvanceRotation(secrets.advance_phase().phase)
