@@ -68,6 +68,8 @@ class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True, fo
     to_host: str | None = None
     has_host_failed: bool = False
     """The successor could not be provisioned on `to_host`. The attempts continue, on no other host."""
+    is_drain: bool = False
+    """The rollout of a drain has requested it, so `uncordon` withdraws it."""
 
 
 class RequestedRemoval(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -286,6 +288,8 @@ class Decommission(Struct, frozen=True, forbid_unknown_fields=True):
     stopped_at: float | None = None
     """The start of `removal_retention`."""
     is_final: bool = False
+    retired_hosts: tuple[str, ...] = ()
+    """An operator has given up these unreachable hosts after the stop."""
 
 
 class HistorySummary(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

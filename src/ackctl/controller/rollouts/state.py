@@ -57,6 +57,7 @@ class Rollout(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     entries: dict[str, RolloutEntry]
     """By cluster, in the order of their starts."""
     canary_count: int
+    canary_clusters: tuple[str, ...] = ()
     canary_duration: float
     max_concurrent: int
     max_latency: float | None = None
@@ -78,6 +79,11 @@ class Rollout(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def is_finished(self) -> bool:
         return self.phase in ("completed", "cancelled")
+
+    @property
+    def is_reverted(self) -> bool:
+        """Without `revert_at`, a rollout completes when it is ready, so only a revert ends it earlier."""
+        return self.phase == "completed" and (self.ready_at is None or self.revert_at is not None)
 
     @property
     def is_stopped(self) -> bool:
