@@ -37,6 +37,13 @@ class ClusterReleased(Decommissioned, frozen=True):
     message_template = "the servers run without ackctl, which neither restarts them nor fails over"
 
 
+class ReleaseNeedsRestart(Reason, frozen=True):
+    message_template = "these instances use the installation's keyring until their next start: {instances}"
+    action_template = "cancel the release, run `ackctl restart {cluster}`, and repeat it"
+    cluster: str
+    instances: tuple[str, ...]
+
+
 class ReleasePending(Reason, frozen=True):
     message_template = (
         "the release waits until these instances are healthy, or removed and deleted: {instances}"

@@ -96,6 +96,10 @@ class SettingsReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The declared options, added, changed or removed, that take effect at the next start."""
     pending_names: frozenset[str] = frozenset()
     """The names in `values` that those options change."""
+    program_version: str = ""
+    """The version that an imported server, which has its own program, gets at its next start."""
+    uses_installed_keyring: bool = False
+    """The server writes new keys to a file other than the instance's own, until its next start."""
 
 
 class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):

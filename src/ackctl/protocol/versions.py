@@ -1,6 +1,6 @@
 """Orders instances by engine release. MySQL supports replication only to the same series or a newer one."""
 
-from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.record import InstanceRecord, RestartPhase
 from ackctl.protocol.safety.evidence import ClusterEvidence
 
 
@@ -27,7 +27,10 @@ def find_older_followers(view: ClusterEvidence, target: InstanceRecord) -> tuple
     def is_temporary(instance: InstanceRecord) -> bool:
         if restart is None or restart.failure:
             return False
-        return restart.is_spare(instance.name) or (instance is view.primary and restart.awaits(instance.name))
+        if instance is view.primary and restart.awaits(instance.name):
+            # Only the restart's own switchover follows a check of the primary's next version.
+            return not view.record.switchover or restart.phases[instance.name] is RestartPhase.DEMOTING
+        return restart.is_spare(instance.name)
 
     return tuple(
         instance.name

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 
 import asyncmy
 from asyncmy.errors import MySQLError
@@ -41,17 +41,44 @@ from ackctl.transport.addresses import parse_address
 
 POLL_INTERVAL = 0.02
 MARKER_INTERVAL = 0.2
+_FALLBACK_OPTION_NAMES = {"rpl_semi_sync_source_timeout", "rpl_semi_sync_source_wait_no_replica"}
+"""A primary that lacks ackers keeps its values of these until a barrier has passed."""
 
 
-async def _drop_released_accounts(session: Session) -> None:
+async def _drop_released_accounts(session: Session, replica_users: set[str]) -> None:
     """The agent's accounts on a released server have the passwords of its former cluster."""
     rows = await session.execute(
         "SELECT user AS user, host AS host FROM mysql.user WHERE user IN %s",
-        (ADMIN_USER, MARKER_USER, CLONE_USER, FENCE_USER),
+        (ADMIN_USER, MARKER_USER, CLONE_USER, FENCE_USER, *replica_users),
     )
-    for row in rows:
+    if any(row["user"] not in replica_users for row in rows):
         async with open_local_writer(session) as writer:
-            await writer.execute("DROP USER %s@%s", row["user"], row["host"])
+            # While one of the others remains, a repeated step still recognizes a released server.
+            for row in sorted(rows, key=lambda row: row["user"] not in replica_users):
+                await writer.execute("DROP USER %s@%s", row["user"], row["host"])
+
+
+async def _read_source_status(session: Session, name: str) -> str:
+    (row,) = await session.execute("SHOW GLOBAL STATUS LIKE %s", f"Rpl_semi_sync_source_{name}")
+    return str(row["Value"])
+
+
+async def _set_durability_options(session: Session, deferred_names: Collection[str] = ()) -> None:
+    variables = await read_variables(session)
+    for name, value in DURABILITY_OPTIONS.items():
+        if variables.get(name) != value and name not in deferred_names:
+            await session.execute(f"SET GLOBAL {name} = {value}")
+
+
+async def _log_marker_table(session: Session) -> None:
+    """An unlisted replica receives the markers too, and its applier would stop without their table."""
+    if await session.read_value(
+        "SELECT COUNT(*) FROM information_schema.tables "
+        "WHERE table_schema = 'ackctl' AND table_name = 'markers'"
+    ):
+        return
+    for statement in ("SET sql_log_bin = ON", *files.MARKER_TABLE_STATEMENTS, "SET sql_log_bin = OFF"):
+        await session.execute(statement)
 
 
 class ServerTakeover:
@@ -101,8 +128,14 @@ class ServerTakeover:
     async def _prepare_server(self) -> None:
         session, context = self._session, self._context
         variables = await read_variables(session)
-        if load_imported_server(context.runtime_directory) is None:
-            await _drop_released_accounts(session)
+        users = {get_replica_user(context, instance) for instance in self._allowed_replicas}
+        lacks_ackers = False
+        if isinstance(self._role, PrimaryRole):
+            lacks_ackers = int(await _read_source_status(session, "clients")) < self._role.ack_count
+            if not lacks_ackers or await _read_source_status(session, "status") == "OFF":
+                await _log_marker_table(session)
+        if is_first_attempt := load_imported_server(context.runtime_directory) is None:
+            await _drop_released_accounts(session, users)
         await asyncio.to_thread(takeover.link_server_files, context, self._plan, variables)
         async with open_local_writer(session) as writer:
             plugins = await session.execute("SELECT plugin_name AS name FROM information_schema.plugins")
@@ -117,19 +150,18 @@ class ServerTakeover:
                     str(context.runtime_directory / files.CERTIFICATE_NAME),
                     str(context.runtime_directory / files.KEY_NAME),
                 )
-        for name, value in DURABILITY_OPTIONS.items():
-            if variables.get(name) != value:
-                await session.execute(f"SET GLOBAL {name} = {value}")
+        await _set_durability_options(session, _FALLBACK_OPTION_NAMES if lacks_ackers else ())
         await session.execute("SET GLOBAL replica_net_timeout = %s", round(TIMEOUTS.replication))
         if isinstance(self._role, PrimaryRole):
-            users = {get_replica_user(context, instance) for instance in self._allowed_replicas}
             await allow_list.update_accounts(session, context, users)
             await session.execute("SET GLOBAL server_id = %s", int(self._plan.local_options["server_id"]))
             # A demotion would reuse the channel, with an account that is about to be locked.
             if await replication.read_channel(session):
                 await session.execute("STOP REPLICA; RESET REPLICA ALL")
-            async with self._connect_engine() as engine:
-                await engine.prepare_for_reconnections()
+            # A rotation behind a commit that lacks acks would block the markers that ask for them.
+            if is_first_attempt and not lacks_ackers:
+                async with self._connect_engine() as engine:
+                    await engine.prepare_for_reconnections()
         else:
             await session.execute(
                 "SET GLOBAL rpl_semi_sync_source_enabled = OFF; SET GLOBAL super_read_only = ON"
@@ -162,7 +194,7 @@ class ServerTakeover:
         user = get_replica_user(self._context, self._plan.instance)
         password = derive_password(self._context, user)
         tls_context = ssl.create_default_context(cafile=files.get_authority_path(self._context))
-        tls_context.check_hostname = False
+        tls_context.check_hostname, tls_context.verify_flags = False, ssl.VERIFY_DEFAULT
         host, port = parse_address(address)
         connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
             host=host, port=port, user=user, password=password, ssl=tls_context
@@ -196,6 +228,7 @@ class ServerTakeover:
                 await asyncio.gather(*markers, return_exceptions=True)
 
     async def _lock_accounts(self) -> None:
+        await _set_durability_options(self._session)
         for account in self._load_server().locked_accounts:
             async with open_local_writer(self._session) as writer:
                 await writer.execute("ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", account.user, account.host)

@@ -122,7 +122,9 @@ class ServerImport:
         foreign_hosts = [host for host in self._request.servers if host not in managed_hosts]
         answers = await asyncio.gather(*map(self._inspect_server, foreign_hosts))
         servers = dict(zip(foreign_hosts, answers, strict=True))
-        primary_host = find_primary_host(self._name, servers)
+        primary_host = find_primary_host(
+            self._name, servers, _get_import_hosts(record)[0] if record else None
+        )
         hosts = _get_import_hosts(record) if record else (primary_host,)
         if hosts[0] != primary_host:
             raise CommandError(
@@ -135,7 +137,11 @@ class ServerImport:
             self._number_offset = find_last_released_number(servers.values())
         hosts = tuple(dict.fromkeys((*hosts, *self._request.servers)))
         return hosts, ImportPlan(
-            self._name, self._name_instances(hosts), servers, self._request.admin_accounts
+            self._name,
+            self._name_instances(hosts),
+            servers,
+            self._request.admin_accounts,
+            is_resumed=record is not None,
         )
 
     async def _inspect_server(self, host: str) -> ServerFacts:

@@ -8,6 +8,7 @@ from ackctl.protocol.lifecycle_reasons import (
     ClusterStopped,
     DeletionPaused,
     DeletionUnconfirmed,
+    ReleaseNeedsRestart,
     ReleasePending,
 )
 from ackctl.protocol.observation import InstanceState
@@ -127,6 +128,9 @@ def plan_release(view: ClusterView) -> Decisions:
         yield from filter(None, (explain_hold(view, replica) for replica in view.replicas))
         yield Wait(ReleasePending(names))
         return
+    if disposition and (names := _find_installed_keyring_users(view)):
+        yield Blocked(ReleaseNeedsRestart(record.name, names))
+        return
     primary = view.primary
     if primary and primary.configuration.disposition is not disposition:
         yield PrepareRelease(primary.name, disposition)
@@ -147,6 +151,14 @@ def plan_release(view: ClusterView) -> Decisions:
             check_lag(view, view.replicas, len(view.replicas), record.spec.max_replica_lag)
             or ReleaseCluster()
         )
+
+
+def _find_installed_keyring_users(view: ClusterView) -> tuple[str, ...]:
+    """Without an agent, their own keyring would lack each later key, and a shared one can lack any."""
+    observations = filter(None, map(view.get_live_observation, view.instances))
+    return tuple(
+        item.instance for item in observations if item.settings and item.settings.uses_installed_keyring
+    )
 
 
 def _find_unsettled_names(view: ClusterView) -> tuple[str, ...]:

@@ -203,12 +203,9 @@ def _plan_demotion(
     if not targets:
         return Blocked(NoRestartTarget(view.record.name, primary.name))
     target = min(targets, key=lambda replica: (get_series(view, replica), view.is_lagging(replica)))
-    # An imported server has no instance_id, and runs its own program instead of the host's.
-    host, is_imported = (
-        primary.placement.host,
-        view.record.is_imported and not primary.configuration.instance_id,
-    )
-    installed_version = "" if is_imported else resources.get_mysqld_version(host)
+    host, observation = primary.placement.host, view.primary_observation
+    own_version = observation.settings.program_version if observation and observation.settings else ""
+    installed_version = own_version or resources.get_mysqld_version(host)
     if is_older(view, primary, target) and () < parse_series(installed_version) < get_series(view, target):
         target_version = view.observations[target.name].engine_version
         return Blocked(PrimaryHostNotUpgraded(host, installed_version, target_version))

@@ -171,6 +171,10 @@ def normalize_option_name(name: str) -> str:
     return name.lower().replace("-", "_")
 
 
+def remove_loose_prefixes(options: Mapping[str, str]) -> dict[str, str]:
+    return {name.removeprefix("loose_"): value for name, value in options.items()}
+
+
 def _list_aliases(name: str) -> list[str]:
     """Return the names that mysqld can resolve `name` to, with each modifier prefix removed in turn."""
     aliases = [normalize_option_name(name).replace("slave", "replica").replace("master", "source")]

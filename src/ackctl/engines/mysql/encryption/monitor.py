@@ -41,6 +41,7 @@ class KeyringMonitor:
         self.settings = context.settings
         self.error: str | None = None
         """Set while a key is only in the server's memory, so that its data would not survive a restart."""
+        self.uses_installed_keyring = False
         self._context = context
         self._session = session
         self._is_inspected = False
@@ -80,6 +81,7 @@ class KeyringMonitor:
         if (status.get("Component_name"), status.get("Component_status")) == (FILE_COMPONENT, "Active"):
             await asyncio.to_thread(ensure_keyring_directory, self._context, Path(status["Data_file"]))
             self._server_path = self._context.data_directory / status["Data_file"]
+            self.uses_installed_keyring = self._server_path.resolve() != self._context.keyring_path.resolve()
         self._is_inspected = True
 
     async def _find_unsaved_keys(self, path: Path) -> set[tuple[str, str]]:

@@ -10,6 +10,7 @@ import psutil
 from msgspec import Struct
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.configuration.options import remove_loose_prefixes
 from ackctl.engines.mysql.takeover.messages import Account, OwnOption
 from ackctl.transport.files import sync_directory
 
@@ -31,10 +32,11 @@ class ImportedServer(Struct, frozen=True, kw_only=True):
     own_options: tuple[OwnOption, ...] = ()
 
     def add_own_options(self, declared_options: dict[str, str]) -> dict[str, str]:
+        declared_values = remove_loose_prefixes(declared_options)
         return declared_options | {
             option.name: option.value
             for option in self.own_options
-            if declared_options.get(option.name) == option.declared_value
+            if declared_values.get(option.name.removeprefix("loose_")) == option.declared_value
         }
 
 

@@ -1,8 +1,11 @@
 """What the driver does by itself for one run of a server, whatever the instance's role."""
 
 import asyncio
+import os
 import time
 from dataclasses import replace
+
+import msgspec
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.interface import InstanceContext
@@ -23,10 +26,12 @@ from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
 from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
+from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
 from ackctl.engines.mysql.server.periodic import PeriodicTask
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.tablespaces import TablespaceCheck
+from ackctl.engines.mysql.server.upgrade import read_program_version
 from ackctl.protocol.node.engine_status import EngineWarning
 from ackctl.protocol.observation import SettingsReport
 
@@ -52,6 +57,8 @@ class Maintenance:
         self._process = process
         self._settings_reader = SettingsReader(context)
         self._path_warnings = list_path_warnings(context)
+        self._program_identity: tuple[int, int] | None = None
+        self._program_version = ""
         self._tasks: dict[str, PeriodicTask] = {}
         self.events = EventScheduler(connector, session, is_declared_on=is_scheduler_declared_on(context))
         self.buffer_pool = BufferPool(session)
@@ -93,6 +100,15 @@ class Maintenance:
             "omitted_data", self.omitted_data.list_warnings, is_scan=True
         )
         self._tasks["tablespace"] = PeriodicTask("tablespace", self.tablespaces.update_error, is_scan=True)
+        if load_imported_server(self._context.runtime_directory):
+            self._tasks["program"] = PeriodicTask("program", self._update_program_version)
+
+    async def _update_program_version(self) -> list[str]:
+        status = os.stat(program := self._process.find_program())
+        if (identity := (status.st_ino, status.st_mtime_ns)) != self._program_identity:
+            self._program_version = await asyncio.to_thread(read_program_version, program)
+            self._program_identity = identity if self._program_version else None
+        return []
 
     def get_data_error(self) -> str | None:
         return self.tablespaces.error or self.keyring_monitor.error
@@ -127,7 +143,11 @@ class Maintenance:
             self.events.declare_scheduler(is_on=is_scheduler_declared_on(context))
 
     async def read_settings(self, session: Session) -> SettingsReport:
-        return await self._settings_reader.read_report(session, self._limiter.get_user_variables())
+        return msgspec.structs.replace(
+            await self._settings_reader.read_report(session, self._limiter.get_user_variables()),
+            program_version=self._program_version,
+            uses_installed_keyring=self.keyring_monitor.uses_installed_keyring,
+        )
 
     def get_warnings(self) -> tuple[EngineWarning, ...]:
         path_warnings = (EngineWarning("log_paths", message) for message in self._path_warnings)

@@ -6,6 +6,7 @@ table, so the upgrade would time out at every start, after it has made the files
 
 import contextlib
 import json
+import re
 import subprocess
 
 from ackctl.engines.interface import InstanceContext
@@ -15,15 +16,16 @@ _SCRIPT_NAME = "recovery.sql"
 """It exists until a run has ended cleanly, because the first one already records the new release."""
 
 
+def read_program_version(program: str) -> str:
+    output = subprocess.run([program, "--no-defaults", "--version"], capture_output=True, text=True).stdout
+    return match[1] if (match := re.search(r" Ver (\d+\.\d+\.\d+)", output)) else ""
+
+
 def _is_new_release(context: InstanceContext, program: str) -> bool:
     with contextlib.suppress(FileNotFoundError, ValueError, LookupError):
         history = json.loads((context.data_directory / "mysql_upgrade_history").read_bytes())
-        output = subprocess.run(
-            [program, "--no-defaults", "--version"], capture_output=True, text=True
-        ).stdout
-        return f" Ver {history['upgrade_history'][-1]['version'].partition('-')[0]} " not in output.replace(
-            "-", " "
-        )
+        version: str = history["upgrade_history"][-1]["version"]
+        return version.partition("-")[0] != read_program_version(program)
     return False
 
 

@@ -39,6 +39,7 @@ _REQUIRED_VALUES = {
     "relay_log_space_limit": "0",
     "replica_skip_errors": "OFF",
     "replica_exec_mode": "STRICT",
+    "replica_preserve_commit_order": "ON",
     "innodb_force_recovery": "0",
     "offline_mode": "OFF",
     "performance_schema": "ON",
@@ -166,11 +167,23 @@ def _check_accounts(
             yield "blocker", "gate_bypass", message
 
 
+def list_acker_uuids(primary: ServerFacts) -> set[str | None]:
+    return {thread.replica_uuid for thread in primary.dump_threads if thread.is_acking}
+
+
+def lacks_ackers(primary: ServerFacts) -> bool:
+    ack_count = int(primary.variables.get("rpl_semi_sync_source_wait_for_replica_count", 1))
+    return len(list_acker_uuids(primary)) < ack_count
+
+
 def check_primary(host: str, facts: ServerFacts) -> Iterator[Finding]:
     if facts.variables.get("rpl_semi_sync_source_enabled") != "ON":
         yield Finding(
             "blocker", "semi_sync", host, "rpl_semi_sync_source_enabled is not ON; enable semi-sync"
         )
+    elif lacks_ackers(facts):
+        message = "too few replicas ack, so commits can succeed without acks until the replicas are moved"
+        yield Finding("corrected", "semi_sync", host, message)
     if facts.variables["read_only"] == "ON":
         yield Finding("blocker", "read_only", host, "the primary has read_only=ON; make it writable")
     for channel in facts.channels:
@@ -186,15 +199,20 @@ def _get_visible_settings(facts: ServerFacts) -> dict[str, str]:
     return select_visible_values(facts.variables | native_password)
 
 
-def check_replica(host: str, facts: ServerFacts, primary: ServerFacts) -> Iterator[Finding]:
-    """`primary` must have been read after `facts`."""
+def check_replica(
+    host: str, facts: ServerFacts, primary: ServerFacts, *, is_resumed: bool
+) -> Iterator[Finding]:
+    """`primary` must have been read after `facts`.
+
+    An interrupted move leaves the receiver stopped, and its source's UUID is unknown until it reconnects.
+    """
     problems = {}
     channel = facts.channels[0] if facts.channels else None
     if channel is None or len(facts.channels) > 1 or channel.name:
         problems["channel"] = "a replica needs the default replication channel and no other"
-    elif not (channel.is_receiver_running and channel.is_applier_running):
+    elif not ((channel.is_receiver_running or is_resumed) and channel.is_applier_running):
         problems["channel"] = "the receiver or the applier is not running; repair replication"
-    elif channel.source_uuid != primary.variables["server_uuid"]:
+    elif channel.source_uuid != primary.variables["server_uuid"] and (channel.source_uuid or not is_resumed):
         problems["channel"] = f"its source is {channel.source_uuid}; replicate directly from the primary"
     elif not channel.has_auto_position or channel.delay_seconds:
         problems["channel"] = "a replica needs SOURCE_AUTO_POSITION=1 and SOURCE_DELAY=0"

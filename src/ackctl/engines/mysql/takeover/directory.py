@@ -28,10 +28,11 @@ def _store_server(context: InstanceContext, server: ImportedServer) -> None:
 
 
 def _find_program(variables: Mapping[str, str]) -> str:
-    """mysqld loads its keyring by the manifest beside argv[0], so a link that has one must stay in use."""
+    """A link stays in use: an upgrade can move it, and mysqld loads the keyring manifest beside argv[0]."""
     process = find_process(variables)
     path = process.cmdline()[0]
-    return path if os.path.isabs(path) and os.path.exists(f"{path}.my") else process.exe()
+    is_usable = os.path.realpath(path) == process.exe() or os.path.exists(f"{path}.my")
+    return path if os.path.isabs(path) and is_usable else process.exe()
 
 
 def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Mapping[str, str]) -> None:

@@ -8,6 +8,7 @@ from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     REPLICA_USER_PREFIX,
     SERVER_ID_OFFSET,
+    remove_loose_prefixes,
 )
 from ackctl.engines.mysql.takeover import checks, options
 from ackctl.engines.mysql.takeover.checks import REPLICATION_PRIVILEGE
@@ -26,13 +27,14 @@ def find_last_released_number(servers: Collection[ServerFacts]) -> int:
         for channel in facts.channels
         if (number := channel.user.partition(REPLICA_USER_PREFIX)[2]).isdecimal()
     ]
-    server_ids = (int(facts.variables["server_id"]) for facts in servers if numbers)
+    server_ids = (int(facts.variables["server_id"]) for facts in servers)
     return max(
         [0, *numbers, *(value - SERVER_ID_OFFSET for value in server_ids if value in _RESERVED_SERVER_IDS)]
     )
 
 
-def find_primary_host(cluster: str, servers: Mapping[str, ServerFacts]) -> str:
+def find_primary_host(cluster: str, servers: Mapping[str, ServerFacts], recorded_host: str | None) -> str:
+    """An interrupted import has `recorded_host` as its primary, and can have left receivers stopped."""
     hosts = [
         host
         for host, facts in servers.items()
@@ -40,6 +42,8 @@ def find_primary_host(cluster: str, servers: Mapping[str, ServerFacts]) -> str:
     ]
     if len(hosts) > 1:
         hosts = [host for host in hosts if servers[host].dump_threads] or hosts
+    if recorded_host in hosts:
+        return recorded_host
     if len(hosts) != 1:
         raise CommandError(
             f"{cluster}: expected one server without a source, found {', '.join(hosts) or 'none'}; "
@@ -57,7 +61,10 @@ class ImportPlan:
         instances: Mapping[str, str],
         servers: Mapping[str, ServerFacts],
         admin_accounts: Collection[str],
+        *,
+        is_resumed: bool,
     ) -> None:
+        self._is_resumed = is_resumed
         self._instances, self._facts = instances, servers
         self._primary_host = next(iter(instances))
         self._primary = servers[self._primary_host]
@@ -102,7 +109,7 @@ class ImportPlan:
         is_duplicate = host != self._primary_host and self._list_hosts_with_same_id(host)
         if is_duplicate or server_id in _RESERVED_SERVER_IDS[self._get_number(self._primary_host) :]:
             server_id = SERVER_ID_OFFSET + self._get_number(host)
-        declared_options = options.get_cluster_options(self._primary)
+        declared_options = remove_loose_prefixes(options.get_cluster_options(self._primary))
         return ServerPlan(
             host=host,
             instance=self._instances[host],
@@ -117,12 +124,11 @@ class ImportPlan:
             ),
             replaces_certificate=not options.has_own_certificate(facts),
             own_options=tuple(
-                OwnOption(name, value, declared_options.get(name))
-                for name, value in sorted(
-                    options.get_cluster_options(facts).items() - declared_options.items()
-                )
+                OwnOption(name, value, declared_value)
+                for name, value in sorted(options.get_cluster_options(facts).items())
+                if value != (declared_value := declared_options.get(name.removeprefix("loose_")))
                 # A replica that is promoted must run the events.
-                if not name.endswith("event_scheduler")
+                and not name.endswith("event_scheduler")
             ),
         )
 
@@ -138,7 +144,7 @@ class ImportPlan:
         yield from checks.check_primary(self._primary_host, self._primary)
         for host in self._replica_hosts:
             facts = self._facts[host]
-            yield from checks.check_replica(host, facts, self._primary)
+            yield from checks.check_replica(host, facts, self._primary, is_resumed=self._is_resumed)
             server_id = facts.variables["server_id"]
             if spec.ack_count > 1 and self.servers[host].local_options["server_id"] != server_id:
                 message = (
@@ -172,8 +178,13 @@ class ImportPlan:
         # Replicas go first, because they must have the marker table before the primary writes to it.
         for host in (*replicas, primary):
             yield ImportStep(StepKind.PREPARE, host, tuple(self._describe_preparation(host)))
+        # A barrier can need several replicas that do not ack yet, or whose receivers are stopped.
+        has_ackers = not (self._is_resumed or checks.lacks_ackers(self._primary))
         for host in self._sort_by_acking(replicas):
             yield ImportStep(StepKind.MOVE_REPLICA, host, tuple(self._describe_move(host)))
+            if has_ackers:
+                yield from barriers
+        if not has_ackers:
             yield from barriers
         for host in (primary, *replicas):
             changes = [f"lock {account}" for account in sorted(self.servers[host].locked_accounts)]
@@ -185,7 +196,7 @@ class ImportPlan:
 
     def _sort_by_acking(self, hosts: Sequence[str]) -> list[str]:
         """A replica that does not ack yet goes first, and then stands in for the next one."""
-        acker_uuids = {thread.replica_uuid for thread in self._primary.dump_threads if thread.is_acking}
+        acker_uuids = checks.list_acker_uuids(self._primary)
         return sorted(hosts, key=lambda host: self.servers[host].server_uuid in acker_uuids)
 
     def _describe_preparation(self, host: str) -> Iterator[str]:

@@ -1,0 +1,50 @@
+"""Switchovers and releases that depend on how a server will start next."""
+
+from msgspec.structs import replace
+
+from ackctl.protocol import commands
+from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.lifecycle_commands import cancel_change, request_decommission, request_restart
+from ackctl.protocol.observation import SettingsReport
+from tests.protocol.test_lifecycle import UpgradedCluster, list_restarted_instances
+
+
+class AdoptedCluster(UpgradedCluster):
+    settings = SettingsReport()
+
+    def get_observations(self):
+        observations = super().get_observations()
+        return {name: replace(item, settings=self.settings) for name, item in observations.items()}
+
+
+def test_switchover_during_a_blocked_upgrade_promotes_no_newer_series():
+    cluster = UpgradedCluster()
+    cluster.resources.mysqld_versions[host := cluster.record.primary_instance.placement.host] = "8.4.2"
+    cluster.run_command(request_restart)
+    for target in (None, "db-2"):
+        cluster.run_command(commands.request_switchover, target, cluster.now, duration=35)
+        assert cluster.record.primary.instance == "db-1"
+        assert cluster.outcome.reason.code == "primary_host_not_upgraded"
+    cluster.resources.mysqld_versions[host] = "9.6.0"
+    assert list_restarted_instances(cluster.run_for(10)) == ["db-1"]
+
+
+def test_adopted_primary_stays_until_its_own_program_is_upgraded():
+    cluster = AdoptedCluster()
+    cluster.settings = SettingsReport(program_version="8.4.2")
+    cluster.run_command(request_restart)
+    assert cluster.outcome.reason.code == "primary_host_not_upgraded"
+    cluster.settings = SettingsReport(program_version="9.6.0")
+    assert list_restarted_instances(cluster.run_for(10)) == ["db-1"]
+
+
+def test_release_needs_each_server_on_its_own_keyring():
+    cluster = AdoptedCluster()
+    cluster.settings = SettingsReport(uses_installed_keyring=True)
+    cluster.run_command(request_decommission, Disposition.RELEASE)
+    assert cluster.outcome.reason.code == "release_needs_restart"
+    cluster.run_command(cancel_change)
+    assert len(list_restarted_instances(cluster.run_command(request_restart))) == 3
+    cluster.settings = SettingsReport()
+    cluster.run_command(request_decommission, Disposition.RELEASE)
+    assert cluster.outcome.reason.code == "cluster_released"
