@@ -7,7 +7,7 @@ which reports success for waiting commits.
 
 **Cause.** Only the state file told the agent whether commits could wait.
 
-**Fix.** It also asks the server, and kills one that has semi-sync on. A server that refuses or blocks the agent's login is still
+**Fix.** It also asks the server, and kills one that has semi-sync on or does not answer. A server that refuses the agent's login is still
 judged by the state file, because one that is starting needs its clean shutdown.
 
 **Cost.** One status read before each shutdown.

@@ -114,10 +114,15 @@ async def test_interrupted_release_kills_the_server(agent):
     assert engine.get_process_state() is ProcessState.EXITED and not await write
 
 
-async def test_old_state_file_does_not_shut_a_live_primary_down_gracefully(agent):
+@pytest.mark.parametrize("statement", [WRITE, "CREATE USER auditor"], ids=["write", "blocked_logins"])
+async def test_old_state_file_does_not_shut_a_live_primary_down_gracefully(agent, statement):
     state_file = agent.host.instances[PRIMARY].state_file
     await agent.stop_agent()
-    write = await start_statement(agent, WRITE, "Waiting for semi-sync ACK%")
+    async with open_root_session(agent) as session:
+        write = asyncio.create_task(try_as_root(agent, statement))
+        await wait_until(
+            lambda: session.execute("SHOW PROCESSLIST"), lambda rows: "Waiting for semi-sync ACK" in str(rows)
+        )
     stopped = replace(agent.configurations[PRIMARY], lifecycle=Lifecycle.STOPPED, is_reusable=True)
     await state_file.save(configuration=stopped, guarantee=None, semi_sync_period=None)
     await agent.start_agent()

@@ -3,6 +3,7 @@
 import pytest
 
 from ackctl.engines.interface import EngineError
+from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import wait_until
 
 BEGIN_BRANCH = "XA START 'a'; INSERT INTO app.items VALUES ('key', ''); XA END 'a'"
@@ -47,3 +48,12 @@ async def test_serving_replica_refuses_xa_commit(mysql_cluster):
     async with replica.open_app_session() as session:
         with pytest.raises(EngineError):
             await session.execute("XA COMMIT 'a'")
+
+
+@pytest.mark.xfail(strict=True, reason="a kept session could commit the next XA transaction without acks")
+async def test_switchover_can_keep_sessions_after_a_completed_xa_transaction(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA COMMIT 'a' ONE PHASE")
+    await primary.engine.set_read_only(is_read_only=True)
+    assert is_quiescent(await primary.engine.read_status())

@@ -262,18 +262,21 @@ class Supervisor:
         self._restart_backoff.reset()
 
     async def _prepare_shutdown(self) -> None:
-        instance = self._instance
+        instance, is_replica = self._instance, False
         try:
             async with asyncio.timeout(OPERATION_TIMEOUT):
                 await instance.engine.disconnect()
                 await instance.engine.connect()
-                if (await instance.engine.read_status()).ack_count is None:
+                if is_replica := (await instance.engine.read_status()).ack_count is None:
                     await instance.engine.prepare_shutdown()
                 else:
                     # The state file is older than the promotion of this process.
                     await instance.engine.stop()
         except OPERATION_ERRORS as error:
             instance.log.warning("shutdown_not_prepared", error=describe_error(error))
+            if isinstance(error, TimeoutError) and not is_replica:
+                # An account statement that waits for acks blocks every login.
+                await instance.engine.stop()
 
     async def _shut_down_process(self, is_needed: Callable[[], bool]) -> None:
         """Return when the process has exited, or its shutdown has stalled or lost its purpose."""
