@@ -19,11 +19,22 @@ local function get_time_ms()
   return now.sec * 1000 + now.usec // 1000
 end
 
+-- A promotion keeps the sessions that a replica has got through CLUSTER-replicas.
+local function end_reader_sessions(backend, address)
+  local replicas = core.backends[(backend:gsub("%-primary$", "-replicas"))]
+  for _, server in pairs(replicas and replicas.servers or {}) do
+    if server:get_addr() == address then
+      server:shut_sess()
+    end
+  end
+end
+
 local function end_sessions(backend, deposed_names, excluded_server)
   for server, instance in pairs(instances[backend]) do
     if server ~= excluded_server and deposed_names[instance] then
       core.backends[backend].servers[server]:check_force_down()
       core.backends[backend].servers[server]:shut_sess()
+      end_reader_sessions(backend, core.backends[backend].servers[server]:get_addr())
       instances[backend][server] = nil
     end
   end
