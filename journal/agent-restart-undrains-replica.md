@@ -1,6 +1,6 @@
 # An agent's restart readmitted readers to an isolated replica
 
-**Found by** a reading of the code (a model), and then shown by its test on the simulator.
+**Found by** a reading of the code (a model), and then shown by an independent test of the clients (a model).
 
 **Symptoms.** A new agent ended the drain of a replica that reached neither its source's agent nor a controller, and began it again seconds later.
 

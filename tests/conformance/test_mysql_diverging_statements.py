@@ -1,5 +1,7 @@
 """An application's statements for which MySQL's applier computes other rows than the primary."""
 
+from dataclasses import replace
+
 import pytest
 
 from ackctl.engines.mysql.replica.renumbered_rows import (
@@ -79,3 +81,18 @@ async def test_stored_generated_column_of_a_timestamp_is_equal_on_all_copies(mys
         )
     await replica.wait_until_applied(primary)
     assert await replica.execute_as_root("SELECT paid_hour FROM app.payments") == 1
+
+
+@pytest.mark.mysql
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an added column is detected")
+async def test_rows_that_modify_has_numbered_are_detected(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    context = replace(primary.context, runtime_directory=primary.context.runtime_directory.parent)
+    check = RenumberingCheck(context, primary.engine._connection.control)
+    await check.examine_log()
+    await primary.execute_as_root(
+        f"USE app; {KEYLESS_TABLE.format('t')}; ALTER TABLE t ADD id INT; "
+        "ALTER TABLE t MODIFY id INT PRIMARY KEY AUTO_INCREMENT"
+    )
+    await check.examine_log()
+    assert count_marks(await primary.engine.read_status())
