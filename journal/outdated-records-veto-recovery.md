@@ -14,3 +14,6 @@ Only managed records keep a host from changing its address or being retired. A t
 **Cost.** An `apply` that names a cluster which awaits its recovery reads the inventory, which takes 5 s if a host is silent.
 
 **Test.** `tests/controller/test_restored_state.py`
+
+The first version let `retire` accept a serving primary's host before the recovery, as an independent test (a model) showed. The agent's inventory now decides
+(`tests/controller/test_retire_during_recovery.py`).

@@ -3,6 +3,7 @@
 import pytest
 
 from ackctl.engines.mysql.connection.credentials import derive_password
+from ackctl.engines.mysql.connection.password_hash import matches_hash
 from ackctl.engines.mysql.connection.sessions import MySQLError, open_connection
 from tests.support.engine_cluster import get_result
 
@@ -65,3 +66,16 @@ async def test_hash_of_each_plugin_is_recognized(mysql_cluster, plugin):
         old_hash = await session.read_value(query)
         await rotate_passwords(primary)
         assert await session.read_value(query) != old_hash
+
+
+async def test_derived_secondary_password_of_a_dbas_root_is_discarded(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    old_password = derive_password(primary.context, "root")
+    await primary.execute_as_root("ALTER USER root@localhost IDENTIFIED BY 'own' RETAIN CURRENT PASSWORD")
+    await rotate_passwords(primary)
+    assert [await can_log_in(primary, "root", item) for item in ("own", old_password)] == [True, False]
+
+
+def test_hash_of_mysql_native_password_is_recognized():
+    stored_hash = b"*2470C0C06DEE42FD1618BB99005ADCA2EC9D1E19"
+    assert [matches_hash(item, stored_hash) for item in ("password", "other")] == [True, False]

@@ -1,8 +1,12 @@
 """The status reports the K that commits need."""
 
 from ackctl.controller.http.status import assess_unobserved, create_cluster_status
+from ackctl.controller.monitoring.writes import get_confirmed_ack_count
 from ackctl.controller.state.schema import StoredCluster
+from ackctl.protocol.configuration import WriteMode
+from ackctl.protocol.record_updates import configure_primary
 from ackctl.protocol.steps import RaiseAckCount
+from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import PlannedCluster
 
 
@@ -16,3 +20,11 @@ def test_raise_appears_once_the_primary_has_confirmed_it():
         create_cluster_status(stored, observations, assessment, cluster.resources, None, {}).ack_count
         for observations in ({}, earlier_observations, cluster.get_observations())
     ] == [1, 1, 2]
+
+
+def test_read_only_primary_has_the_ack_count_at_which_it_will_take_writes():
+    cluster = PlannedCluster()
+    cluster.declare(ack_count=2, ack_floor=2)
+    record = RaiseAckCount(2).apply(cluster.record, cluster.now)
+    record = configure_primary(record, cluster.now, write_mode=WriteMode.READ_ONLY)
+    assert get_confirmed_ack_count(ClusterView(record, {}, cluster.now)) == 2

@@ -28,8 +28,15 @@ def test_cancel_withdraws_a_shrink_that_another_command_has_followed(command):
     assert [step.kind for step in cluster.run_for(10)] == ["complete_resize"]
 
 
-@pytest.mark.parametrize(("command", "replicas"), [("restart", 2), ("replace", 2), ("apply", 4)])
-def test_cancel_keeps_a_floor_that_an_earlier_command_has_raised(command, replicas):
+@pytest.mark.parametrize("command", COMMANDS)
+def test_cancel_keeps_a_floor_that_an_earlier_command_has_raised(command):
     cluster = PlannedCluster()
     cluster.declare(replicas=4, ack_count=2, ack_floor=2)
-    assert get_counts(cancel_change(COMMANDS[command](cluster.record))) == (replicas, 2, 2)
+    assert get_counts(cancel_change(COMMANDS[command](cluster.record))) == (4, 2, 2)
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_cancel_keeps_the_other_settings_of_an_earlier_command(command):
+    cluster = PlannedCluster()
+    cluster.declare(ack_count=2, removal_retention=86400.0)
+    assert cancel_change(COMMANDS[command](cluster.record)).spec == cluster.record.spec

@@ -33,8 +33,8 @@ def create_record(name: str, spec: ClusterSpec, cluster_secret: str) -> ClusterR
     )
 
 
-def _choose_previous_spec(record: ClusterRecord, spec: ClusterSpec) -> ClusterSpec:
-    """Return what `cancel` declares after a command that declares `spec`.
+def _choose_previous_spec(record: ClusterRecord) -> ClusterSpec:
+    """Return what `cancel` declares after the next command.
 
     If the command follows an incomplete one, `cancel` neither leaves a count that the earlier command has
     lowered, nor lowers a floor that it has raised.
@@ -42,8 +42,6 @@ def _choose_previous_spec(record: ClusterRecord, spec: ClusterSpec) -> ClusterSp
     earlier, current = record.previous_spec, record.spec
     if earlier is None or record.completed_generation == record.generation:
         return current
-    if spec == current:
-        return raise_counts(earlier, ack_floor=current.ack_floor)
     return raise_counts(
         current, replicas=earlier.replicas, ack_count=earlier.ack_count, ack_floor=earlier.ack_floor
     )
@@ -63,7 +61,7 @@ def start_generation(record: ClusterRecord, spec: ClusterSpec) -> ClusterRecord:
     return replace(
         record,
         spec=spec,
-        previous_spec=_choose_previous_spec(record, spec),
+        previous_spec=_choose_previous_spec(record),
         generation=record.generation + 1,
         established_ack_count=min(record.established_ack_count, spec.ack_count),
     )

@@ -72,7 +72,7 @@ class ClientConnection(asyncio.Protocol):
                     return
                 elif name:
                     self._transport.write(self._run_command(name, arguments[1:], refusal))
-                    if name == b"QUIT":
+                    if name in (b"QUIT", b"MULTI"):
                         self._transport.close()
                     if self._transport.is_closing():
                         return
@@ -104,6 +104,9 @@ class ClientConnection(asyncio.Protocol):
                 return encode_error(write_refusal)
             case (b"GET", [_]) | (b"MGET", [_, *_]):
                 return self._read_values(arguments, is_array=name == b"MGET")
+            case b"MULTI", _:
+                # The connection ends, because the pipelined writes would otherwise commit one by one.
+                return encode_error("ERR MULTI is not supported; nothing after it was written")
             case b"PING", []:
                 return b"+PONG\r\n"
             case b"PING" | b"ECHO", [message]:

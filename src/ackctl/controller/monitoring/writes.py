@@ -1,7 +1,7 @@
 """Whether a cluster takes writes, and how many replicas can acknowledge them."""
 
 from ackctl.api.types import WriteState
-from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.configuration import Disposition, WriteMode
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.view import ClusterView
 
@@ -26,8 +26,9 @@ def get_write_state(view: ClusterView) -> WriteState:
 
 def get_confirmed_ack_count(view: ClusterView) -> int:
     """Return the acks that a commit needs. An ordered raise may not have reached the primary."""
-    record = view.record
-    if view.get_evidence(view.primary):
+    record, role = view.record, view.record.primary_role
+    awaits_floor = role is not None and role.write_mode is WriteMode.READ_ONLY and not record.switchover
+    if awaits_floor or view.get_evidence(view.primary):
         return record.ack_count
     # A recovery claims min_ack_count=1 for earlier commits, but has read K from the agents.
     is_recovered = record.durability.passed_barrier.epoch < record.version.epoch

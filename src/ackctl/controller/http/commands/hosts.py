@@ -118,6 +118,13 @@ async def _refuse_awaited_hosts(context: CommandContext, request: api.HostsReque
                 f"the agents on {', '.join(unreachable_hosts)} do not answer and may run {cluster_names[0]}; "
                 f"start them, or give them up first with `ackctl adopt {cluster_names[0]} --lost-host HOST`"
             )
+        for cluster in cluster_names:
+            for found in inventory.get_inventory(cluster).list_instances():
+                if found.configuration.is_supervised:
+                    raise ValidationError(
+                        f"host {found.placement.host} is in use: it still runs {found.name}; "
+                        f"drain it once {cluster} is managed"
+                    )
 
 
 def _create_host_edits(

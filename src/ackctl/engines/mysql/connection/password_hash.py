@@ -22,7 +22,8 @@ def format_identification(password: str) -> str:
 
 def matches_hash(password: str, authentication_string: bytes) -> bool:
     if (match := _HASH_PATTERN.fullmatch(authentication_string)) is None:
-        return False
+        native_hash = hashlib.sha1(hashlib.sha1(password.encode()).digest()).hexdigest().upper()
+        return authentication_string == f"*{native_hash}".encode()
     round_count = 1000 * int(match["rounds"] or b"5", 16)
     return _encode_digest(_compute_digest(password.encode(), match["salt"], round_count)) == match["digest"]
 

@@ -26,7 +26,8 @@ LOG_ROTATION_STATEMENT = "FLUSH LOCAL BINARY LOGS"
 """It waits for every commit that waits for acks, and KILL does not end it. Nothing may wait for its end."""
 
 _OUTDATED_ACCOUNT_QUERY = f"""
-    SELECT user AS user, host AS host, HEX(authentication_string) AS hash FROM mysql.user
+    SELECT user AS user, host AS host, HEX(authentication_string) AS hash,
+        HEX(COALESCE(user_attributes ->> '$.additional_password', '')) AS secondary_hash FROM mysql.user
         WHERE ({IS_OWN_USER} OR (user, host) = ('{ROOT_USER}', 'localhost')) AND authentication_string != ''
         AND NOT user_attributes ->> '$.metadata.ackctl_secrets' <=> %s
 """
@@ -130,7 +131,10 @@ async def _update_server(session: Session, context: InstanceContext, secrets: se
             return False
         async with open_local_writer(session) as writer:
             for account in accounts:
-                await set_passwords(writer, context, account["user"], account["host"])
+                if account["is_own"]:
+                    await set_passwords(writer, context, account["user"], account["host"])
+                else:
+                    await writer.execute(f"ALTER USER {ROOT_USER}@localhost DISCARD OLD PASSWORD")
     await asyncio.to_thread(files.write_credential_files, context)
     await session.execute("ALTER INSTANCE RELOAD TLS")
     return True
@@ -139,18 +143,23 @@ async def _update_server(session: Session, context: InstanceContext, secrets: se
 async def _list_outdated_accounts(
     session: Session, context: InstanceContext, secrets: secret_file.SecretFile
 ) -> list[Row]:
-    """An imported server's root, or one whose password a DBA has changed, is not the agent's."""
+    """An imported server's root, or one whose password a DBA has changed, is not the agent's.
+
+    It is listed, without `is_own`, only if it has retained a derived password.
+    """
     accounts = await session.execute(_OUTDATED_ACCOUNT_QUERY, _get_label(secrets.accepted))
 
-    def has_derived_password(row: Row) -> bool:
+    def is_derived(stored_hash: str) -> bool:
         passwords = (derive_password(context, ROOT_USER, secret) for secret in secrets.list_candidates())
-        return any(matches_hash(password, bytes.fromhex(row["hash"])) for password in passwords)
+        return any(matches_hash(password, bytes.fromhex(stored_hash)) for password in passwords)
 
-    return [
-        row
-        for row in accounts
-        if row["user"] != ROOT_USER or await asyncio.to_thread(has_derived_password, row)
-    ]
+    def select_accounts() -> list[Row]:
+        rows: list[Row] = [
+            row | {"is_own": row["user"] != ROOT_USER or is_derived(row["hash"])} for row in accounts
+        ]
+        return [row for row in rows if row["is_own"] or is_derived(row["secondary_hash"])]
+
+    return await asyncio.to_thread(select_accounts)
 
 
 async def rotate_log(connector: Connector) -> None:
