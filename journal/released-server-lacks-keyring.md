@@ -6,7 +6,7 @@
 
 **Cause.** Only the agent's own starts prepared the instance's keyring.
 
-**Fix.** The handover prepares it too. That is not enough for a server that still runs on the installation's file: a key that it creates after the release would never reach its own keyring. The release is therefore blocked until such servers have restarted, which also stops the set-up of that reproduction.
+**Fix.** The handover prepares it for a server that has none. That would be wrong for a server that still runs on the installation's file: a key that it creates after the release would never reach its own keyring. The release is therefore blocked until such servers have restarted, which also stops the set-up of that reproduction. The first version also blocked a server on the keyring of its earlier release, which no other server shares.
 
 **Cost.** One rolling restart before the release of an adopted cluster with a keyring file.
 

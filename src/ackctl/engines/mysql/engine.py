@@ -293,7 +293,8 @@ class MysqlEngine(Engine):
 
     def write_standalone_files(self, configuration: Configuration, incarnation: str) -> str:
         context = replace(self.context, settings=configuration.engine_settings)
-        if keyring.get_linked_program(context) is None:
+        # A server that has a keyring must restart on that one, which gets its later keys.
+        if not context.keyring_path.parent.exists():
             keyring.prepare_keyring(context, self._process.find_program(), files.get_server_options(context))
         standalone.write_files(context, configuration.role, incarnation)
         return shlex.join(self._process.get_command())

@@ -12,7 +12,8 @@ from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption import keyring_file
 from ackctl.engines.mysql.encryption.installation import FILE_COMPONENT
-from ackctl.engines.mysql.encryption.keyring import ensure_keyring_directory
+from ackctl.engines.mysql.encryption.keyring import LINK_DIRECTORY_NAME, ensure_keyring_directory
+from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.engines.mysql.server.read_only import open_local_writer
 from ackctl.transport.files import sync_directory
 
@@ -81,7 +82,10 @@ class KeyringMonitor:
         if (status.get("Component_name"), status.get("Component_status")) == (FILE_COMPONENT, "Active"):
             await asyncio.to_thread(ensure_keyring_directory, self._context, Path(status["Data_file"]))
             self._server_path = self._context.data_directory / status["Data_file"]
-            self.uses_installed_keyring = self._server_path.resolve() != self._context.keyring_path.resolve()
+            self.uses_installed_keyring = (
+                self._server_path.resolve() != self._context.keyring_path.resolve()
+                and not _has_released_keyring(self._context)
+            )
         self._is_inspected = True
 
     async def _find_unsaved_keys(self, path: Path) -> set[tuple[str, str]]:
@@ -118,6 +122,12 @@ class KeyringMonitor:
             f"tablespace {name} is not encrypted; alter it with ENCRYPTION = 'Y' on the primary"
             for name in self._clear_names[:1]
         ]
+
+
+def _has_released_keyring(context: InstanceContext) -> bool:
+    """A server that starts through the links of a released instance shares its keyring with no other."""
+    server = load_imported_server(context.runtime_directory)
+    return server is not None and server.program.endswith(f"/run/{LINK_DIRECTORY_NAME}/bin/mysqld")
 
 
 def _read_identity(path: Path) -> tuple[int, int]:
