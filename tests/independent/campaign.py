@@ -9,7 +9,13 @@ import pickle
 from operator import methodcaller
 from pathlib import Path
 
-from tests.independent import copy_features, failover_features, features, security_features
+from tests.independent import (
+    copy_features,
+    failover_features,
+    features,
+    privileged_features,
+    security_features,
+)
 from tests.independent.feature_run import start_feature_run
 
 SCENARIOS = {
@@ -33,6 +39,12 @@ SCENARIOS = {
     "successor": failover_features.wipe_successor,
     "rotation": security_features.rotate_during_growth,
 }
+# They run last, because XA changes every later switchover and rejoin of a cluster.
+MYSQL_SCENARIOS = {
+    "definer": privileged_features.change_primary_under_definer_and_root,
+    "privileged": privileged_features.resize_and_fail_under_all_workloads,
+}
+ALL_SCENARIOS = SCENARIOS | MYSQL_SCENARIOS
 FILLER_SIZE = 12 * 2**20
 FAULT_FREE_SHARE = 0.2
 
@@ -53,17 +65,23 @@ def run_campaign(engine: str, seed: int, output_directory: Path, names: list[str
             controller_count=2,
             is_encrypted=is_mysql and seed % 3 != 0,
             has_log_volumes=is_mysql and seed % 3 != 1,
+            has_privileged_load=is_mysql,
         ) as run:
             if is_mysql:
                 primary, _ = run.experiment.get_members()
                 run.experiment.call_instance(primary, methodcaller("insert_filler", FILLER_SIZE))
             # The chain is first, because a later growth would reuse retained copies.
-            for name in names or ["chain", *run.random.sample(list(SCENARIOS)[1:], len(SCENARIOS) - 1)]:
+            names = names or [
+                "chain",
+                *run.random.sample(list(SCENARIOS)[1:], len(SCENARIOS) - 1),
+                *(MYSQL_SCENARIOS if is_mysql else ()),
+            ]
+            for name in names:
                 if (name == "batches" and not is_mysql) or (name == "log_volume" and not run.log_volumes):
                     continue
                 run.has_random_faults = run.random.random() >= FAULT_FREE_SHARE
                 run.log(f"scenario {name}, has_random_faults={run.has_random_faults}")
-                SCENARIOS[name](run)
+                ALL_SCENARIOS[name](run)
                 run.experiment.record_events()
                 if run.is_encrypted:
                     assert not (paths := security_features.list_clear_text_files(run)), (
@@ -87,5 +105,5 @@ if __name__ == "__main__":
     parser.add_argument("engine", choices=["sim", "mysql"])
     parser.add_argument("seed", type=int)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("names", nargs="*", metavar="SCENARIO", help=", ".join(SCENARIOS))
+    parser.add_argument("names", nargs="*", metavar="SCENARIO", help=", ".join(ALL_SCENARIOS))
     run_campaign(**vars(parser.parse_args()))

@@ -22,6 +22,14 @@ def check_durability(history: History) -> Iterator[str]:
                 yield f"{instance['name']} lacks {write}"
 
 
+def check_prepared_writes(history: History) -> Iterator[str]:
+    """A prepared XA transaction survives until a retry commits it, even if no XA COMMIT gets an answer."""
+    primary_rows = history.final_rows[history.final_status["primary"]]
+    for write in history.writes:
+        if write.is_prepared and primary_rows.get(write.key) != write.value:
+            yield f"the primary lacks {write}"
+
+
 def check_refused_writes(history: History) -> Iterator[str]:
     """Every row and every read comes from a write that was sent and not refused."""
     possible_rows = {write.key: write.value for write in history.writes if write.outcome != "refused"}
@@ -261,6 +269,7 @@ def check_instance_names(history: History) -> Iterator[str]:
 
 CHECKS = (
     check_durability,
+    check_prepared_writes,
     check_refused_writes,
     check_convergence,
     check_ack_floor,

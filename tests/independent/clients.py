@@ -1,5 +1,10 @@
 """Database sessions of an unprivileged application. Neither retries a request."""
 
+import configparser
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
 import asyncmy
 import redis.asyncio
 from redis.exceptions import ReadOnlyError, RedisError, ResponseError
@@ -67,6 +72,25 @@ class SimSession:
         if info["role"] != "primary" or info["gate_open"] != "1":
             return None
         return int(info["ack_count"]), parse_gtid_set(info["applied_set"])
+
+
+def read_login_file(path: Path) -> dict[str, str]:
+    option_file = configparser.ConfigParser(interpolation=None)
+    option_file.read_string(path.read_text())
+    return {key: value.strip("\"'") for key, value in option_file["client"].items()}
+
+
+@contextlib.contextmanager
+def record_outcome(write: Write) -> Iterator[None]:
+    """Set `write.outcome` if the block's MySQL statements succeed or are refused. Raise any other error."""
+    try:
+        yield
+    except asyncmy.errors.MySQLError as error:
+        if error.args[0] not in (ER_OPTION_PREVENTS_STATEMENT, ER_NEW_ABORTING_CONNECTION):
+            raise
+        write.outcome, write.error = "refused", str(error)
+    else:
+        write.outcome = "acknowledged"
 
 
 class MysqlSession:
@@ -138,14 +162,8 @@ class MysqlSession:
         return int(balance_sum or 0), bool(is_synced)
 
     async def send_write(self, write: Write) -> None:
-        try:
+        with record_outcome(write):
             await (self.send_transfer if write.account_versions else self.insert_row)(write)
-        except asyncmy.errors.MySQLError as error:
-            if error.args[0] not in (ER_OPTION_PREVENTS_STATEMENT, ER_NEW_ABORTING_CONNECTION):
-                raise
-            write.outcome, write.error = "refused", str(error)
-        else:
-            write.outcome = "acknowledged"
 
     async def read_rows(self, keys: list[str]) -> dict[str, str]:
         if len(keys) > BATCH_SIZE:

@@ -1,22 +1,23 @@
 """An experiment under the production load, with the steps that the scenarios of `features.py` share."""
 
 import asyncio
-import configparser
 import contextlib
 import random
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from operator import methodcaller
 from pathlib import Path
 
 import asyncmy
 
-from tests.independent.clients import SESSION_ERRORS
+from tests.independent.clients import SESSION_ERRORS, read_login_file
 from tests.independent.experiment import Experiment, run_experiment
 from tests.independent.fleet import TIMEOUT, wait_until
 from tests.independent.history import Interval
 from tests.independent.instrumented_fleet import InstrumentedFleet, NoTargetError
+from tests.independent.privileged_load import PrivilegedLoad
 from tests.independent.production_load import ProductionLoad
 
 CLONE_SETTINGS = {
@@ -47,6 +48,7 @@ class FeatureRun:
         self.has_random_faults = False
         self.counts: Counter[str] = Counter()
         self.open_exemptions: list[Interval] = []
+        self.power_loss_targets: set[str] = set()
 
     def log(self, message: str) -> None:
         print(f"{time.time():.3f} {message}", flush=True)
@@ -78,9 +80,7 @@ class FeatureRun:
         return self.fleet.directory / "nodes" / host / "state" / "instances" / name
 
     def read_root_login(self, name: str) -> dict[str, str]:
-        option_file = configparser.ConfigParser(interpolation=None)
-        option_file.read(self.get_instance_directory(name) / "run" / "root.cnf")
-        return {key: value.strip("\"'") for key, value in option_file["client"].items()}
+        return read_login_file(self.get_instance_directory(name) / "run" / "root.cnf")
 
     def call_as_root(self, name: str, operation: Callable, login: dict[str, str] | None = None):
         """Run the coroutine function `operation` on the cursor of a new session."""
@@ -130,6 +130,8 @@ class FeatureRun:
         except NoTargetError:
             return  # The instance has no process yet.
         self.counts["faults"] += 1
+        if fault == "power_loss":
+            self.power_loss_targets.add(name)
         if fault in ("kill", "power_loss", "wipe"):
             self.history.crashes.append((time.time(), name))
 
@@ -239,6 +241,7 @@ def start_feature_run(
     seed: int = 0,
     is_encrypted: bool = False,
     has_log_volumes: bool = False,
+    has_privileged_load: bool = False,
     **options,
 ) -> Iterator[FeatureRun]:
     settings = CLONE_SETTINGS[engine] + (ENCRYPTION_SETTING if is_encrypted else "")
@@ -247,13 +250,18 @@ def start_feature_run(
         volume.mkdir()
         path = volume / LOG_OPTIONS[volume.name]
         settings += f'mysql.options.{volume.name} = "{path}"\n'
+    load_type = (
+        partial(PrivilegedLoad, fleet_directory=directory / "fleet")
+        if has_privileged_load
+        else ProductionLoad
+    )
     with run_experiment(
         directory,
         engine,
         seed=seed,
         settings=settings,
         fleet_type=InstrumentedFleet,
-        load_type=ProductionLoad,
+        load_type=load_type,
         **options,
     ) as experiment:
         yield FeatureRun(experiment, seed, settings, log_volumes)

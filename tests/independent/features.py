@@ -324,7 +324,7 @@ def continue_halted_restart(run: FeatureRun) -> None:
     if status["state"] != "ready":
         message = run.list_events("schedule_replacement", 0)[-1]["message"]
         name = message.removeprefix("replace ").partition(":")[0]
-        assert run.has_random_faults and "may have lost power" in message, status["reason"]
+        assert name in run.power_loss_targets and "may have lost power" in message, status["reason"]
         assert f"halted at {name}:" in status["reason"], status["reason"]
         run.count("restart halted")
         run.fleet.run_command("restart", CLUSTER)

@@ -21,6 +21,7 @@ class Write:
     ack_count: int | None = None  # Only the simulator reports it.
     # A transfer also changes these accounts. The values are the versions that it wrote.
     account_versions: dict[int, int] = field(default_factory=dict)
+    is_prepared: bool = False  # Its XA PREPARE has succeeded. No client rolls such a write back.
 
 
 @dataclass

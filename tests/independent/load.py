@@ -10,7 +10,7 @@ import contextlib
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 
 from tests.independent.clients import SESSION_ERRORS
 from tests.independent.history import History, PrimarySample, Read, Write
@@ -55,16 +55,19 @@ class Load:
         except BaseException as error:
             self.failure = error
 
+    def create_clients(self, instance: str) -> list[Coroutine]:
+        operations = [self.write_key] * self.writers_per_instance + [self.read_keys]
+        return [self.run_client(instance, operation) for operation in operations]
+
     async def run_clients(self) -> None:
         tasks: dict[str, list[asyncio.Task]] = {}
-        operations = [self.write_key] * self.writers_per_instance + [self.read_keys]
         while not self.is_stopping:
             self.addresses = {
                 instance["name"]: instance["address"] or self.addresses.get(instance["name"], "")
                 for instance in self.history.statuses[-1]["instances"]
             } or self.addresses
             for name in self.addresses.keys() - tasks.keys():
-                tasks[name] = [asyncio.create_task(self.run_client(name, item)) for item in operations]
+                tasks[name] = [asyncio.create_task(client) for client in self.create_clients(name)]
             while self.requested_writers:
                 name = self.requested_writers.pop()
                 tasks[name].append(asyncio.create_task(self.run_client(name, self.write_key)))

@@ -71,6 +71,10 @@ DEFECTS = [
     ("check_durability", lambda history: history.final_rows.pop("a")),
     ("check_refused_writes", lambda history: history.final_rows["p"].update(refused="3")),
     ("check_refused_writes", lambda history: history.reads.append(Read("refused", "3", "a", 30, 31))),
+    (
+        "check_prepared_writes",
+        lambda history: history.writes.append(Write("xa", "4", "p", 30, is_prepared=True)),
+    ),
     ("check_convergence", lambda history: history.final_rows["a"].pop("pending")),
     ("check_ack_floor", lambda history: setattr(history.writes[0], "ack_count", 0)),
     ("check_ack_floor", lambda history: setattr(history.primary_samples[0], "ack_count", 0)),
