@@ -76,5 +76,8 @@ async def test_other_table_shapes_are_left_to_the_native_applier(series_cluster,
         await native.wait_until_applied(primary)
         assert await read_contents(batched) == await read_contents(native), script
         assert not logged_set & status.purged_set, script
+    source_contents, contents = await read_contents(primary), await read_contents(batched)
+    for name, (rows, *_) in source_contents.items():
+        assert contents[name][0] == rows, name
     for lookup in INDEX_LOOKUPS:
         assert await batched.execute_as_root(f"SELECT COUNT(*) FROM {lookup}") == 1, lookup

@@ -97,6 +97,19 @@ def test_errant_set_is_outside_the_history_of_the_primary(checkpoint, primary_gt
     assert str(view.get_errant_set(view.observations["db-2"])) == expected
 
 
+@pytest.mark.parametrize("primary_gtids", ["new-db-1:1", None])
+@pytest.mark.parametrize(
+    ("replica_gtids", "expected"), [("new-db-1:1-9", ""), ("new-db-1:1-9,new-db-2:1", "new-db-2:1")]
+)
+def test_attached_replica_is_errant_at_once_for_its_own_uuid(primary_gtids, replica_gtids, expected):
+    reports = {
+        "db-1": primary_gtids and {"held_set": GtidSet.parse(primary_gtids)},
+        "db-2": {"held_set": GtidSet.parse(replica_gtids)},
+    }
+    view = create_evidence([], reports)
+    assert str(view.get_errant_set(view.observations["db-2"])) == expected
+
+
 @pytest.mark.parametrize(
     ("edits", "report", "ackers", "attachable", "possible_holders"),
     [

@@ -151,8 +151,10 @@ def test_release_waits_for_every_instance_and_its_record_can_be_dropped():
     cluster.run_command(request_decommission, Disposition.DELETION)
     freed = cluster.record.instances["db-1"].configuration
     assert freed == replace(released, version=freed.version, disposition=Disposition.DELETION)
-    cluster.unreachable = set()
     version = cluster.record.version
+    cluster.run_for(10)
+    assert not cluster.record.is_tombstone
+    cluster.unreachable = set()
     cluster.run_for(10)
     assert cluster.record.is_tombstone and cluster.record.version == version
 

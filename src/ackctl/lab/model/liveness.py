@@ -87,6 +87,8 @@ def check_completion(execution: Execution) -> str:
         run_until_idle(execution)
         ending = "ready after accepted data loss"
     for name, instance in world.record.instances.items():
+        if instance.has_unread_log and not world.has_accepted_data_loss:
+            raise ViolationError("liveness", f"{name} has has_unread_log=True without an accepted data loss")
         if instance.needs_deletion_permit and name in world.controllers[0].observations:
             execution.run_action((commands.replace_instance, (name,)))
             run_until_idle(execution)
