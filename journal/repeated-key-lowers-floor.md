@@ -12,5 +12,6 @@ host up before the stored result. The CLI turned a relative time into a new abso
 its edit. The controller resolves relative times.
 
 **Cost.** One more read and transaction for a pattern or label. Relative times need an upgraded controller.
+A key that 0.4.0 has stored has no selection, so its repetition is refused if it would change a further cluster.
 
 **Test.** `tests/rollouts/test_repeated_commands.py`, `tests/cli/test_outcomes.py`

@@ -7,6 +7,7 @@
 **Cause.** Only `state` showed a pause, and `degraded` hid it. The wait for a rollout read no cluster.
 
 **Fix.** The status has `is_paused` and names the pause in its next action. Both waits read it.
+`drain --wait`, which never ended after an `uncordon`, now fails too.
 
 **Cost.** One more status request in each poll of a rollout.
 

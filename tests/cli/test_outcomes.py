@@ -10,7 +10,7 @@ from ackctl.api import types as api
 from ackctl.api.rollouts import RolloutClusterStatus, RolloutsResponse
 from ackctl.cli import options, rollouts, waiting
 from ackctl.cli.main import main
-from tests.support.api_statuses import ROLLOUT, create_status
+from tests.support.api_statuses import FLEET, ROLLOUT, create_status
 
 READY = create_status("db", generation=2)
 SUPERSEDED = replace(READY, generation=3)
@@ -31,6 +31,8 @@ def run_command(monkeypatch, capsys):
         def call(route, request, deadline=None):
             if route is api.EVENTS:
                 return api.EventsResponse(events=[e for e in events if e.kind in request.kinds], cursor=0)
+            if route is api.FLEET:
+                return FLEET
             if route is api.ROLLOUTS:
                 return RolloutsResponse(rollouts=(rollout,))
             if route in (api.WAIT, api.STATUS):
@@ -113,6 +115,14 @@ def test_wait_fails_for_a_paused_cluster_that_is_degraded_or_in_a_rollout(run_co
     assert "timed out" not in run_command("resize db --replicas 2 --wait --timeout 1h", status)
     rollout = replace(ROLLOUT, state="changing", clusters=(RolloutClusterStatus(name="db", state="pending"),))
     assert "paused clusters: db" in run_command("rollout wait name --timeout 1h", status, rollout=rollout)
+    rollout = replace(
+        rollout, clusters=(*rollout.clusters, RolloutClusterStatus(name="next", state="pending"))
+    )
+    assert "paused clusters: db\n" in run_command("rollout wait name --timeout 1h", status, rollout=rollout)
+
+
+def test_drain_fails_after_an_uncordon(run_command):
+    assert "db-1 was withdrawn" in run_command("drain db-1 --wait --timeout 1s", create_status())
 
 
 def test_repeated_command_with_relative_times_sends_an_equal_request(monkeypatch):

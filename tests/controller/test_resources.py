@@ -172,3 +172,14 @@ def test_each_hop_of_a_chain_counts_against_the_budgets(limits, expected_count):
         sum(count for pool, count in counts.items() if pool.startswith(HOST_CLONE_POOL)) == 2 * expected_count
     )
     assert all(count <= resources.get_limit(pool) for pool, count in counts.items())
+
+
+@pytest.mark.xfail(strict=True, reason="the store does not say whether a drain followed the host's failure")
+def test_hold_survives_a_drain_and_a_restart_of_the_controller():
+    resources = create_resources("a1 a2 a3", mass_failure_hosts=3)
+    fail_hosts(resources, dict.fromkeys(resources.hosts, 1000.0))
+    resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
+    restarted = FleetResources()
+    restarted.hosts = resources.hosts
+    fail_hosts(restarted, dict.fromkeys(resources.hosts, 1100.0))
+    assert get_holds(restarted, "a1") >= get_holds(resources, "a1")

@@ -23,7 +23,7 @@ from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.lifecycle_commands import request_decommission, request_restart
 from ackctl.protocol.record import Decommission
 from ackctl.store import StoreSettings, open_store
-from ackctl.store.interface import Put
+from ackctl.store.interface import Delete, Put
 from tests.support.controller_records import SPEC, create_resources
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
@@ -207,3 +207,16 @@ async def test_deletion_of_a_lost_cluster_is_blocked_until_its_hosts_are_retired
         del cluster.resources.hosts[host]
     cluster.run_for(1)
     assert cluster.record.is_tombstone
+
+
+@pytest.mark.parametrize("rollout", [None, CANARY])
+async def test_key_without_a_stored_selection_changes_no_further_cluster(fleet, rollout):
+    fields = {"clusters": ("db*",), "ack_floor": 1, "idempotency_key": "ticket", "rollout": rollout}
+    await fleet.create_cluster("db")
+    await fleet.execute_change(api.RESIZE, **fields)
+    (entry,) = (await fleet.cache.store.read_prefix("requests/ticket/selection/")).entries
+    assert await fleet.cache.commit_transaction({}, [Delete(entry.key)], None)
+    await fleet.create_cluster("db-new")
+    with pytest.raises(RequestError, match="use a new key"):
+        await fleet.execute_change(api.RESIZE, **fields)
+    assert fleet.get_record("db-new").spec == RAISED_SPEC

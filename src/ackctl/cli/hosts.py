@@ -10,6 +10,7 @@ from ackctl.api.client import Client
 from ackctl.api.rollouts import RolloutOptions
 from ackctl.cli import options, render
 from ackctl.cli.changes import submit_change
+from ackctl.cli.errors import CommandFailedError
 from ackctl.cli.render_changes import format_change
 from ackctl.cli.rollout_options import add_rollout_options
 from ackctl.cli.rollouts import follow_rollout
@@ -82,6 +83,13 @@ def drain_hosts(
         fleet = client.call(types.FLEET, types.Request())
         return {cluster for host in fleet.hosts if host.name in hosts for cluster in host.clusters}
 
+    def is_drained() -> bool:
+        fleet = client.call(types.FLEET, types.Request())
+        used_hosts = [host for host in fleet.hosts if host.name in hosts and host.clusters]
+        if names := [host.name for host in used_hosts if not host.is_draining]:
+            raise CommandFailedError(f"the drain of {', '.join(names)} was withdrawn")
+        return not used_hosts
+
     clusters = get_clusters() if wait else set()
     request = types.DrainRequest(hosts=hosts, rollout=rollout, idempotency_key=idempotency_key)
     response = client.call(types.DRAIN, request)
@@ -89,9 +97,7 @@ def drain_hosts(
     if wait:
         timeout = follow_rollout(client, response.rollout, timeout, uses_stderr=as_json)
         if clusters := clusters | get_clusters():
-            target = WaitTarget(
-                generations=dict.fromkeys(clusters, 0), is_complete=lambda: not get_clusters()
-            )
+            target = WaitTarget(generations=dict.fromkeys(clusters, 0), is_complete=is_drained)
             wait_until_ready(client, target, timeout)
         click.echo(f"drained: {', '.join(hosts)}", err=as_json)
 

@@ -70,7 +70,8 @@ def _find_awaited_pauses(client: Client, rollout: RolloutStatus, deadline: float
         response = client.call(types.STATUS, types.Selection(clusters=(name,)), deadline=deadline)
         return response.clusters[0].is_paused
 
-    names = list_clusters("changing") or list_clusters("pending")
+    missing_canary_count = max(0, rollout.canary_count - len(list_clusters("done")))
+    names = list_clusters("changing") or list_clusters("pending")[: missing_canary_count or None]
     return names if rollout.state in ("changing", "reverting") and all(map(is_paused, names)) else []
 
 

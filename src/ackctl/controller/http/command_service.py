@@ -64,7 +64,7 @@ class ChangeService:
                 edits += (create_no_op_edit(self._cache, name) for name in names)
             return submission.complete_response(await self._preview_edits(transaction, edits))
         edits = submission.filter_edits(edits)
-        await transaction.commit_selection()
+        await transaction.commit_selection(has_stored_rollout=submission.has_stored_rollout())
         # Hosts and limits come first, so that no cluster is placed among a part of the hosts.
         results = await transaction.commit_edits([edit for edit in edits if edit.kind != "cluster"])
         await submission.commit_rollouts()

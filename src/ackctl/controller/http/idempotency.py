@@ -75,10 +75,22 @@ class IdempotentRequest:
             return edits
         return [edit for edit in edits if edit.name in stored_names]
 
-    async def commit_selection(self) -> None:
+    async def commit_selection(self, *, has_stored_rollout: bool) -> None:
         """Call this before the first commit of the request."""
         if (names := self._unstored_selection) is None:
             return
+        new_edits = self.list_uncommitted_edits()
+        is_repeated = has_stored_rollout or any(
+            decode_entry(entry, StoredRequest).fingerprint == self._fingerprint
+            for entry in self._stored_requests.values()
+        )
+        # Controllers before format version 4 stored no selection.
+        if new_edits and is_repeated and await self._read_selection() is None:
+            raise RequestError(
+                "conflict",
+                f"{new_edits[0].name}: it is unknown whether the first attempt with "
+                f"idempotency_key={self._idempotency_key} selected it; to change it, use a new key",
+            )
         value = StoredRequest(time=time.time(), fingerprint=self._fingerprint, selected_names=names)
         put = create_put(self._get_selection_key(), value)
         is_stored = await self._cache.commit_transaction({put.key: ABSENT}, [put], None)

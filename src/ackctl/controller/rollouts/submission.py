@@ -107,6 +107,9 @@ class RolloutSubmission:
             self._overlap.warnings.append("the rollout starts now, and has less than its usual margin")
         self._rollout = rollout
 
+    def has_stored_rollout(self) -> bool:
+        return self._is_stored
+
     async def commit_rollouts(self) -> None:
         """Call this before the commits of clusters, so that no rollout overwrites one of them."""
         for name, cluster_names in self._overlap.superseded_names.items():
