@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from ackctl.config.spec import MysqlSettings
+from ackctl.engines.mysql.cloning.page_check import find_damaged_page
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.protocol.configuration import Bootstrap
 from tests.support.agent_harness import PRIMARY, REPLICA, AgentHarness
@@ -90,3 +91,31 @@ async def test_damaged_page_fails_the_attempt_and_a_retry_replaces_it(tmp_path, 
         await agent.confirm_configuration(REPLICA, provisioning=agent.create_clone_order(attempt=2))
     finally:
         await agent.close()
+
+
+@pytest.fixture
+async def stopped_server(tmp_path, mysqld_path):
+    async with EngineCluster(tmp_path, mysqld_path, tmp_path / "template") as cluster:
+        (server,) = await cluster.start_members(0, ack_count=None)
+        await server.execute_as_root(
+            "CREATE TABLE app.documents (id INT PRIMARY KEY, body LONGBLOB); "
+            "INSERT INTO app.documents VALUES (1, REPEAT('x', 200000))"
+        )
+        server.engine.begin_shutdown()
+        await get_result(server.engine.wait_for_exit())
+        yield server.context
+
+
+async def test_empty_page_of_a_large_value_is_damaged_unless_recovery_can_fill_it(stopped_server):
+    paths = stopped_server.data_directory / "app/documents.ibd", stopped_server.keyring_path
+    assert find_damaged_page(*paths, checkpoint_lsn=2**63) is None
+    overwrite_bytes(paths[0], LEAF_PAGE_NUMBER * 16384, bytes(16384))
+    assert find_damaged_page(*paths, checkpoint_lsn=2**63) == LEAF_PAGE_NUMBER
+    assert find_damaged_page(*paths, checkpoint_lsn=1) is None
+
+
+async def test_former_doublewrite_area_is_not_examined(stopped_server):
+    path = stopped_server.data_directory / "ibdata1"
+    # MySQL before 8.0.20 padded a compressed page with zeros there.
+    overwrite_bytes(path, 141 * 16384, b"\x01" * 8192)
+    assert find_damaged_page(path, stopped_server.keyring_path, checkpoint_lsn=2**63) is None

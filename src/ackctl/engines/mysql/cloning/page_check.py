@@ -41,6 +41,9 @@ class _Tablespace:
         self.page_size = 512 << compressed_shift if compressed_shift else logical_size
         self._is_compressed = bool(compressed_shift)
         self._extent_size = max(64, 1024**2 // logical_size)
+        self.is_system = first_page[34:38] == bytes(4)
+        self.doublewrite_numbers = range(self._extent_size, 3 * self._extent_size if self.is_system else 0)
+        """MySQL before 8.0.20 has left images of other tablespaces' pages in these."""
         self._descriptor_size = 24 + self._extent_size // 4
         self._cipher: Cipher[modes.CBC] | None = None
         key_record = first_page[self._get_descriptor_offset(self.page_size) :]
@@ -90,7 +93,7 @@ class _Tablespace:
 
 
 def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> int | None:
-    """An empty page is damaged only if it was linked before the checkpoint. Recovery fills the others."""
+    """An empty page is damaged if it was linked or allocated before the checkpoint. Recovery fills others."""
     with path.open("rb", buffering=_READ_SIZE) as file:
         first_page = os.pread(file.fileno(), _MAX_PAGE_SIZE, 0)
         if int.from_bytes(first_page[24:26]) != _SPACE_HEADER_TYPE:
@@ -99,23 +102,28 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
         page_size, empty_numbers = tablespace.page_size, []
         page_count = path.stat().st_size // page_size
         descriptor_page = empty_page = bytes(page_size)
-        are_linked = bytearray(page_count)
+        are_required = bytearray(page_count)
         for number in range(page_count):
             page = tablespace.decrypt_page(file.read(page_size))
+            if number in tablespace.doublewrite_numbers:
+                continue
             if is_descriptor := number % page_size == 0:
                 descriptor_page = page
                 os.posix_fadvise(file.fileno(), 0, file.tell(), os.POSIX_FADV_DONTNEED)
             is_allocated = tablespace.is_allocated(descriptor_page, number)
             if page == empty_page:
                 empty_numbers += [number] if is_allocated else []
+                # The system tablespace has pages that are allocated and never written.
+                if is_allocated and not tablespace.is_system:
+                    are_required[number] |= _HEADER.unpack_from(descriptor_page)[3] < checkpoint_lsn
             elif is_allocated or is_descriptor:
                 if tablespace.is_damaged(page):
                     return number
                 _, *neighbors, lsn, page_type = _HEADER.unpack_from(page)
                 for neighbor in neighbors:
                     if page_type == _INDEX_TYPE and lsn < checkpoint_lsn and neighbor < page_count:
-                        are_linked[neighbor] = True
-    return next((number for number in empty_numbers if are_linked[number]), None)
+                        are_required[neighbor] = True
+    return next((number for number in empty_numbers if are_required[number]), None)
 
 
 def find_clone_damage(data_directory: Path, redo_directory: Path, keyring_path: Path) -> str | None:
