@@ -37,6 +37,7 @@ async def test_planned_demotion_waits_for_a_running_event(mysql_cluster):
         )
         await wait_until(lambda: root.list_threads("state = 'User lock'"))
         assert any(session.is_writing for session in await server.engine.list_client_sessions())
+        assert any(session.is_scheduled_event for session in await server.engine.list_client_sessions())
         demotion = server.start_task(server.engine.set_read_only(is_read_only=True))
         assert await is_blocked(demotion)
     await get_result(demotion)

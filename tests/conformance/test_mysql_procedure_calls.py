@@ -8,6 +8,7 @@ from tests.support.engine_cluster import get_result, wait_until
 PAYMENT = "INSERT INTO app.items VALUES (CONCAT('payment-', request), '')"
 AUDIT = "INSERT INTO app.items VALUES (CONCAT('audit-', request), '')"
 PAUSE = "DO SLEEP(0.1)"
+READ = "SELECT COUNT(*) INTO @row_count FROM app.items WHERE name = 'absent'; "
 
 
 async def collect_call_errors(mysql_cluster, definer, body):
@@ -37,8 +38,10 @@ async def collect_call_errors(mysql_cluster, definer, body):
     [
         f"{PAYMENT}; {PAUSE}; {AUDIT}",
         f"START TRANSACTION; {PAYMENT}; {PAUSE}; COMMIT; START TRANSACTION; {AUDIT}; COMMIT",
+        f"{PAYMENT}; {READ * 12} {PAUSE}; {AUDIT}",
+        f"{PAYMENT}; {READ * 120} {PAUSE}; {AUDIT}",
     ],
-    ids=["autocommit", "transactions"],
+    ids=["autocommit", "transactions", "reads", "history_overflow"],
 )
 async def test_call_that_has_committed_is_not_refused(mysql_cluster, definer, body):
     assert (1290, True) not in await collect_call_errors(mysql_cluster, definer, body)
@@ -48,3 +51,25 @@ async def test_call_that_has_committed_is_not_refused(mysql_cluster, definer, bo
 async def test_call_of_one_transaction_keeps_its_session(mysql_cluster, definer):
     body = f"START TRANSACTION; {PAYMENT}; {PAUSE}; {AUDIT}; COMMIT"
     assert await collect_call_errors(mysql_cluster, definer, body) == {(1290, False)}
+
+
+async def test_call_that_reads_before_its_only_transaction_keeps_its_session(mysql_cluster):
+    body = f"{READ * 12} START TRANSACTION; {PAYMENT}; {PAUSE}; COMMIT"
+    assert await collect_call_errors(mysql_cluster, "app", body) == {(1290, False)}
+
+
+async def test_call_that_has_committed_is_listed_as_a_long_write(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.execute_as_root(
+        f"CREATE PROCEDURE app.report(request INT) BEGIN {AUDIT}; "
+        f"WHILE IS_USED_LOCK('report') DO {PAUSE}; END WHILE; END"
+    )
+    async with server.open_root_session() as root, server.open_app_session() as client:
+        await root.execute("DO GET_LOCK('report', 0)")
+        call = server.start_task(client.execute("CALL report(1)"))
+        await wait_until(
+            server.engine.list_client_sessions,
+            lambda sessions: any(session.is_writing and session.duration >= 1 for session in sessions),
+        )
+        await root.execute("DO RELEASE_LOCK('report')")
+        await get_result(call)

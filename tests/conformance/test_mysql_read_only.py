@@ -12,7 +12,7 @@ from tests.support.engine_cluster import get_result, wait_until
 
 STATE_QUERY = (
     "SELECT CONCAT_WS('/', @@init_replica, @@replica_parallel_workers, @@super_read_only, "
-    "(SELECT COUNT(*) FROM mysql.slave_master_info))"
+    "@@max_prepared_stmt_count, (SELECT COUNT(*) FROM mysql.slave_master_info))"
 )
 
 
@@ -92,3 +92,12 @@ async def test_failed_account_change_is_an_error(mysql_cluster):
     with pytest.raises(EngineError, match="mandatory role"):
         await server.engine.set_allowed_replicas(frozenset())
     assert await server.execute_as_root(STATE_QUERY) == state
+
+
+async def test_account_change_succeeds_at_the_prepared_statement_limit(mysql_cluster):
+    (server,) = await mysql_cluster.start_copies(1)
+    async with server.open_root_session() as client:
+        await client.execute("SET GLOBAL max_prepared_stmt_count = 1; PREPARE leaked FROM 'SELECT 1'")
+        await server.engine.set_allowed_replicas(frozenset({"test-2"}))
+        assert await client.read_value("SELECT @@max_prepared_stmt_count") == 1
+    assert (await server.engine.read_status()).allowed_replicas == {"test-2"}

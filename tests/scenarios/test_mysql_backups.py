@@ -71,3 +71,13 @@ def test_backup_ends_when_a_lost_acker_must_be_denied(start_scenario):
         scenario.wait_for_events("locks_preempted")
         scenario.wait_for_events("mark_caught_up")
         assert not scenario.finish()
+
+
+def test_shrink_waits_for_a_backup_of_the_primary(start_scenario):
+    with start_scenario(replicas=2, ack_count=1, ack_floor=1, host_count=3) as scenario:
+        with hold_backup_lock(scenario, scenario.primary):
+            scenario.resize(replicas=1)
+            scenario.wait_for_events("allow_list_deferred")
+            assert_throughout(6, lambda: scenario.run_as_root(scenario.primary, LOCK_QUERY))
+        scenario.wait_for_events("complete_resize")
+        assert not scenario.finish()

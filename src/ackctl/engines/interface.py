@@ -101,6 +101,7 @@ class ClientSession(Struct, frozen=True, kw_only=True):
     holds_backup_lock: bool = False
     may_run_schema_change: bool = False
     """Its user has begun an online schema change of short transactions, which a demotion would abort."""
+    is_scheduled_event: bool = False
     was_write_refused: bool = False
     may_commit_read_only: bool = False
     """The cluster's clients use transactions that a read-only engine would commit."""

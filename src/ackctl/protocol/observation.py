@@ -158,6 +158,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Omits idle activities, and those that progress without a detail."""
     preparation_blocker: str | None = None
     """What the `Preparation` of the confirmed version waits for."""
+    preparation_error: str | None = None
+    """Why the preparation for a promotion has failed. Unlike a blocker, nothing overrides it."""
     settings: SettingsReport | None = None
     warnings: tuple[str, ...] = ()
     """Conditions that need an operator, but leave the instance healthy."""

@@ -450,6 +450,13 @@ class TargetLacksLog(Reason, frozen=True):
     instances: tuple[str, ...]
 
 
+class TargetUnprepared(Reason, frozen=True):
+    message_template = "{target} cannot prepare the accounts for its promotion: {error}"
+    action_template = "correct the error, or switch over to another replica"
+    target: str
+    error: str
+
+
 class AwaitingSwitchoverWindow(Reason, frozen=True):
     message_template = "the switchover waits for switchover_window, which opens at {opens_at}"
     action_template = "wait, or run `ackctl switchover {cluster} --ignore-window`"

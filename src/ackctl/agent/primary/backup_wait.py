@@ -66,7 +66,10 @@ class BackupWait:
         working_replicas = status.connected_replicas & {
             name for name, report in reports.items() if report.answer_delay < TIMEOUTS.lease
         }
-        if status.allowed_replicas <= self._allowed_replicas | working_replicas:
+        # A removal and a restart disconnect a healthy replica, which only the controller can tell apart.
+        manifest = self._instance.configuration.manifest
+        unhealthy_replicas = {item.instance for item in (manifest and manifest.detached_replicas) or ()}
+        if status.allowed_replicas & unhealthy_replicas <= self._allowed_replicas | working_replicas:
             self._failed_since = None
             return False
         self._failed_since = self._failed_since or now

@@ -3,8 +3,9 @@
 import math
 import time
 
+from ackctl.agent.replica.replica_monitor import end_blocking_sessions
 from ackctl.agent.supervision.instance import Instance
-from ackctl.engines.interface import ClientSession
+from ackctl.engines.interface import ClientSession, EngineError
 from ackctl.protocol.configuration import Preparation, PreparationKind, ReplicaRole, Role
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -14,21 +15,25 @@ ROUTING_DELAY = 1.0
 HEALTH_CHECK_MAX_AGE = 10.0
 """Without a check within this many seconds, no load balancer routes to the instance."""
 PREPARATION_POLL_INTERVAL = 0.05
+PREPARATION_RETRY_INTERVAL = 1.0
 MAX_COUNTING_TIME_SHARE = 0.1
 WRITER_POLL_INTERVAL = 0.2
 """Listing the sessions at each of the frequent polls of a switchover would prolong its stall."""
 
 
-def _find_demotion_blocker(sessions: list[ClientSession]) -> str | None:
-    return _describe_sessions(
-        [
-            session
-            for session in sessions
-            if session.holds_backup_lock
-            or session.may_run_schema_change
-            or (session.is_writing and session.duration >= TIMEOUTS.long_write)
-        ]
-    )
+def _find_demotion_blockers(sessions: list[ClientSession], previous_ids: set[int]) -> list[ClientSession]:
+    """A session in `previous_ids` blocks until it pauses, or each of its long writes would cause a stall."""
+    return [
+        session
+        for session in sessions
+        if session.holds_backup_lock
+        or session.may_run_schema_change
+        or session.is_scheduled_event
+        or (
+            session.is_writing
+            and (session.duration >= TIMEOUTS.long_write or session.session_id in previous_ids)
+        )
+    ]
 
 
 def _describe_sessions(sessions: list[ClientSession]) -> str | None:
@@ -65,6 +70,9 @@ class ClientMonitor:
         self._instance = instance
         self.blocker: str | None = None
         self._completed_preparation: Preparation | None = None
+        self._preparation_error: str | None = None
+        self._preparation_retry_at = -math.inf
+        self._demotion_blocker_ids: set[int] = set()
         self._writable_at = -math.inf if self._drain_timeout is None else time.monotonic()
         self._writers_listed_at = self._next_count_at = -math.inf
         self._failure_counts: dict[int, int] | None = None
@@ -80,8 +88,19 @@ class ClientMonitor:
         if timeout != self._drain_timeout:
             self._instance.state_file.update(drain_timeout=timeout)
 
+    def get_preparation_error(self, monitor_error: str | None) -> str | None:
+        """`monitor_error` has ended a pass of the monitor, possibly before the preparation was attempted."""
+        preparation = self._instance.configuration.preparation
+        if preparation is None or preparation.kind is not PreparationKind.PROMOTION:
+            return None
+        return (
+            None if preparation == self._completed_preparation else monitor_error or self._preparation_error
+        )
+
     async def enforce_policy(self, preparation: Preparation | None, role: Role, status: EngineStatus) -> None:
         instance, now = self._instance, time.monotonic()
+        if preparation is None:
+            self._preparation_error, self._demotion_blocker_ids = None, set()
         if preparation is None or preparation.kind is not PreparationKind.STOP:
             instance.drain_started_at = None
         elif instance.drain_started_at is None:
@@ -110,13 +129,31 @@ class ClientMonitor:
             case PreparationKind.STOP:
                 return await self._drain_readers()
             case PreparationKind.DEMOTION if not status.is_read_only:
-                return _find_demotion_blocker(await engine.list_client_sessions())
-            case PreparationKind.PROMOTION if preparation != self._completed_preparation:
                 sessions = await engine.list_client_sessions()
-                if lock_holders := [session for session in sessions if session.holds_backup_lock]:
-                    return _describe_sessions(lock_holders)
-                await engine.prepare_promotion(preparation.replicas)
-                self._completed_preparation = preparation
+                blockers = _find_demotion_blockers(sessions, self._demotion_blocker_ids)
+                self._demotion_blocker_ids = {session.session_id for session in blockers}
+                return _describe_sessions(blockers)
+            case PreparationKind.PROMOTION if preparation != self._completed_preparation:
+                return await self._prepare_promotion(preparation)
+        return None
+
+    async def _prepare_promotion(self, preparation: Preparation) -> str | None:
+        """Return the sessions that block the account statements."""
+        if self._preparation_error and time.monotonic() < self._preparation_retry_at:
+            return None
+        engine, self._preparation_error = self._instance.engine, None
+        sessions = await engine.list_client_sessions()
+        if lock_holders := [session for session in sessions if session.holds_backup_lock]:
+            if not preparation.is_forced:
+                return _describe_sessions(lock_holders)
+            await end_blocking_sessions(self._instance, "the preparation for a promotion")
+        try:
+            await engine.prepare_promotion(preparation.replicas)
+        except EngineError as error:
+            self._preparation_error = str(error)
+            self._preparation_retry_at = time.monotonic() + PREPARATION_RETRY_INTERVAL
+        else:
+            self._completed_preparation = preparation
         return None
 
     async def _close_writers(self, elapsed_seconds: float, timeout: float) -> None:

@@ -432,6 +432,7 @@ class IncarnationMonitor:
             and not self._replica_monitor.refuses_readers
             and self._is_source_leased()
         )
+        preparation_error = self._clients.get_preparation_error(self._error)
         instance.publish_observation(
             InstanceState.RUNNING,
             is_urgent=is_urgent,
@@ -443,7 +444,8 @@ class IncarnationMonitor:
             is_lease_granted=self._role == FENCED_ROLE and now < self._grantor.grant.expires_at,
             preparation_blocker=self._refused_demotion[1]
             if self._refused_demotion
-            else self._clients.blocker,
+            else self._clients.blocker or preparation_error,
+            preparation_error=preparation_error,
             settings=status.settings,
             lacks_shutdown_guard=status.lacks_shutdown_guard,
             has_pending_passwords=instance.engine.has_pending_passwords(),

@@ -38,7 +38,13 @@ def mask_control_characters(observation: Observation) -> Observation:
         },
         **{
             name: _mask_text(text)
-            for name in ("error", "storage_error", "preparation_blocker", "clone_precondition_error")
+            for name in (
+                "error",
+                "storage_error",
+                "preparation_blocker",
+                "preparation_error",
+                "clone_precondition_error",
+            )
             if (text := getattr(observation, name))
         },
     )

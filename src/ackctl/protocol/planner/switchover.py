@@ -15,6 +15,7 @@ from ackctl.protocol.reasons import (
     SettingsDiffer,
     SwitchoverBlocked,
     TargetLacksLog,
+    TargetUnprepared,
     Wait,
 )
 from ackctl.protocol.record import InstanceRecord, Switchover
@@ -56,7 +57,13 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
         and not find_older_followers(view, replica)
         and not _find_replicas_behind_log(view, replica)
         and not replica.get_preparation(PreparationKind.STOP)
+        and not _get_preparation_error(view, replica)
     ]
+
+
+def _get_preparation_error(view: ClusterView, target: InstanceRecord) -> str | None:
+    evidence = view.get_evidence(target)
+    return evidence.preparation_error if evidence else None
 
 
 def _find_replicas_behind_log(view: ClusterView, target: InstanceRecord) -> list[str]:
@@ -116,6 +123,8 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
 def _explain_unfit_target(view: ClusterView, target: InstanceRecord) -> Reason | None:
     if differences := find_differences(view, target):
         return SettingsDiffer(target.name, differences)
+    if error := _get_preparation_error(view, target):
+        return TargetUnprepared(target.name, error)
     names = _find_replicas_behind_log(view, target)
     return TargetLacksLog(target.name, tuple(names)) if names else None
 

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from ackctl.engines.interface import ClientSession
 from ackctl.engines.mysql.clients.locks import list_explicit_lock_holders
+from ackctl.engines.mysql.clients.procedure_calls import list_running_calls
 from ackctl.engines.mysql.clients.xa import has_used_xa
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
@@ -79,6 +80,12 @@ async def list_sessions(session: Session) -> list[ClientSession]:
     writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
     backup_threads = {row["thread_id"] for row in locks if row["is_backup"]}
     refused_threads = {row["thread_id"] for row in refusals}
+    if threads and not await session.read_value("SELECT @@global.read_only"):
+        # A demotion waits for a CALL that has committed, as it does for a transaction.
+        for thread_id, call in (await list_running_calls(session)).items():
+            if call.may_have_committed:
+                writing_threads.add(thread_id)
+                transaction_seconds[thread_id] = max(call.duration, transaction_seconds.get(thread_id, 0.0))
 
     def create_session(row: Row) -> ClientSession:
         thread_id = row["thread_id"]
@@ -111,6 +118,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             is_writing=thread_id in writing_threads,
             holds_backup_lock=holds_lock,
             may_run_schema_change=altered_table is not None,
+            is_scheduled_event=row["command"] == "Event",
             was_write_refused=thread_id in refused_threads,
             may_commit_read_only=may_commit_read_only,
         )

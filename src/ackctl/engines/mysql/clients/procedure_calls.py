@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+from typing import NamedTuple
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, SerialSession, Session
@@ -11,20 +13,59 @@ _NEED_QUERIES = (
     "SELECT 1 FROM DUAL WHERE NOT (@@global.offline_mode OR @@global.super_read_only); "
     "SHOW GLOBAL STATUS WHERE variable_name = 'Com_call_procedure' AND value != '0'"
 )
-# A transaction releases its locks after its commit, so they are read first.
-_CALL_QUERIES = f"""
+# A transaction releases its locks after its commit, so they are read before the history.
+_THREAD_QUERIES = f"""
     SELECT thread_id AS thread_id, processlist_id AS id, processlist_state = '{_BLOCKED_STATE}' AS is_blocked
     FROM performance_schema.threads WHERE connection_type IS NOT NULL AND processlist_command != 'Killed';
     SELECT DISTINCT owner_thread_id AS thread_id FROM performance_schema.metadata_locks
     WHERE lock_status = 'GRANTED' AND (lock_type LIKE 'SHARED_WRITE%' OR object_type = 'GLOBAL');
-    SELECT thread_id AS thread_id, MIN(event_id) AS event_id FROM performance_schema.events_statements_current
-    WHERE end_event_id IS NULL GROUP BY thread_id
-    HAVING MAX(event_name = 'statement/sql/call_procedure' OR object_type <=> 'PROCEDURE');
-    SELECT thread_id AS thread_id, event_id AS event_id, state = 'COMMITTED' AND INSTR(gtid, ':') AS has_gtid
-    FROM performance_schema.events_transactions_history;
+"""
+_CALL_QUERY = """
+    SELECT thread_id AS thread_id, MIN(event_id) AS event_id, MAX(timer_wait) / 1e12 AS seconds
+    FROM performance_schema.events_statements_current WHERE end_event_id IS NULL GROUP BY thread_id
+    HAVING MAX(event_name = 'statement/sql/call_procedure' OR object_type <=> 'PROCEDURE')
+"""
+_HISTORY_QUERIES = """
+    SELECT thread_id AS thread_id, COUNT(*) AS entry_count, MIN(event_id) AS first_event_id,
+        MAX(IF(state = 'COMMITTED' AND INSTR(gtid, ':'), event_id, 0)) AS commit_event_id
+    FROM performance_schema.events_transactions_history WHERE thread_id IN %s GROUP BY thread_id;
     SELECT @@performance_schema_events_transactions_history_size * (enabled = 'YES') AS history_size
     FROM performance_schema.setup_consumers WHERE name = 'events_transactions_history'
 """
+
+
+class RunningCall(NamedTuple):
+    event_id: int
+    duration: float
+    has_committed: bool
+    is_history_incomplete: bool
+    """A commit may have left the thread's transaction history, in which each SELECT has an entry too."""
+
+    @property
+    def may_have_committed(self) -> bool:
+        return self.has_committed or self.is_history_incomplete
+
+
+async def list_running_calls(session: Session) -> dict[int, RunningCall]:
+    """The keys are the thread IDs of performance_schema."""
+    if not (rows := await session.execute(_CALL_QUERY)):
+        return {}
+    thread_ids = tuple(row["thread_id"] for row in rows)
+    histories, (settings,) = await session.execute_batch(_HISTORY_QUERIES, thread_ids)
+    history_size = settings["history_size"]
+    commit_event_ids = {row["thread_id"]: row["commit_event_id"] for row in histories}
+    truncation_event_ids = {
+        row["thread_id"]: row["first_event_id"] for row in histories if row["entry_count"] >= history_size
+    }
+    return {
+        row["thread_id"]: RunningCall(
+            row["event_id"],
+            row["seconds"] or 0.0,
+            commit_event_ids.get(row["thread_id"], 0) > row["event_id"],
+            not history_size or truncation_event_ids.get(row["thread_id"], 0) > row["event_id"],
+        )
+        for row in rows
+    }
 
 
 async def enable_super_read_only(
@@ -46,13 +87,14 @@ async def _enable_variable(
     """A write lock on any table keeps the assignment waiting, and that blocks every new write."""
     await locking_session.execute("LOCK TABLES mysql.help_keyword WRITE")
     assignment = asyncio.create_task(session.execute(f"SET GLOBAL {variable} = ON"))
+    writable_calls: dict[int, float] = {}
     try:
         while not assignment.done():
             async with query_session.acquire() as reader:
                 is_waiting = await reader.list_threads(
                     "id = %s AND state = %s", session.thread_id, _BLOCKED_STATE
                 )
-                if is_waiting and await _end_committed_calls(reader):
+                if is_waiting and await _end_committed_calls(reader, writable_calls):
                     break
             await asyncio.sleep(POLL_INTERVAL)
         await locking_session.execute("UNLOCK TABLES")
@@ -68,22 +110,29 @@ async def _enable_variable(
         raise
 
 
-async def _end_committed_calls(session: Session) -> bool:
-    """Return False while a CALL that has written still runs, and so can commit or end by itself."""
-    threads, locks, calls, history, (settings,) = await session.execute_batch(_CALL_QUERIES)
+async def _end_committed_calls(session: Session, writable_calls: dict[int, float]) -> bool:
+    """Return False while a CALL that may have written still runs, and so can commit or end by itself.
+
+    `writable_calls` accumulates, for each thread, the event ID of the last CALL that had a chance to write.
+    """
+    threads, locks = await session.execute_batch(_THREAD_QUERIES)
+    calls = await list_running_calls(session)
     writer_ids = {row["thread_id"] for row in locks}
-    first_event_ids = {row["thread_id"]: row["event_id"] for row in calls}
-    commits: dict[int, list[bool]] = {thread_id: [] for thread_id in first_event_ids}
-    for row in history:
-        if row["event_id"] > first_event_ids.get(row["thread_id"], row["event_id"]):
-            commits[row["thread_id"]].append(bool(row["has_gtid"]))
     is_complete = True
     for thread in threads:
-        if (entries := commits.get(thread["thread_id"])) is None:
+        thread_id = thread["thread_id"]
+        call = calls.get(thread_id)
+        if thread_id in writer_ids:
+            writable_calls[thread_id] = math.inf
+        elif writable_calls.get(thread_id, math.inf) == math.inf:
+            writable_calls[thread_id] = call.event_id if call else 0
+        if call is None:
             continue
-        may_have_committed = any(entries) or len(entries) >= settings["history_size"]
+        may_have_committed = call.has_committed or (
+            call.is_history_incomplete and call.event_id <= writable_calls[thread_id]
+        )
         if not thread["is_blocked"]:
-            is_complete &= not (any(entries) or thread["thread_id"] in writer_ids)
+            is_complete &= not (may_have_committed or thread_id in writer_ids)
         elif may_have_committed:
             await session.kill_threads([thread["id"]])
     return is_complete

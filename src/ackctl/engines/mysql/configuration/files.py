@@ -66,6 +66,8 @@ DEFAULT_OPTIONS = {
     # A clone and a restart load the listed pages before they serve.
     "innodb_buffer_pool_dump_pct": "100",
     "max_connections": "1000",
+    # A demotion must assume that a CALL with this many transactions, including SELECTs, has committed.
+    "performance_schema_events_transactions_history_size": "100",
     # A replica that connects cannot ack until the primary has scanned one log file from its start.
     "max_binlog_size": "128M",
     # The built-in default differs between distributions, and a clone requires equal values.

@@ -20,8 +20,10 @@ from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
 
 _CHANNEL = "'ackctl_statements'"
 _IDLE_APPLIER_STATE = "has read all relay log"
-_SAVED_SETTINGS_PATTERN = re.compile(r"/\* ackctl: ([0-9]+) ([0-9a-f]*) \*/")
-"""Starts the script: the earlier values of replica_parallel_workers and, in hexadecimal, init_replica."""
+_SAVED_SETTINGS_PATTERN = re.compile(r"/\* ackctl: ([0-9]+) ([0-9]+) ([0-9a-f]*) \*/")
+"""Starts the script: the earlier replica_parallel_workers, max_prepared_stmt_count and init_replica (hex)."""
+_MAX_PREPARED_STATEMENT_COUNT = 4_194_304
+"""The highest limit that MySQL accepts. Clients can exhaust the usual one, which binds an applier too."""
 _APPLIER_SETTINGS = (
     "SET gtid_next = AUTOMATIC; SET NAMES utf8mb4, sql_log_bin = OFF, autocommit = ON, "
     "sql_mode = 'STRICT_ALL_TABLES', block_encryption_mode = 'aes-256-cbc'"
@@ -72,9 +74,11 @@ async def remove_statement_channel(session: Session) -> None:
         await session.execute(f"RESET REPLICA ALL FOR CHANNEL {_CHANNEL}")
     if match := _SAVED_SETTINGS_PATTERN.match(settings["script"] or ""):
         await session.execute(
-            "SET GLOBAL replica_parallel_workers = %s, GLOBAL init_replica = %s",
+            "SET GLOBAL replica_parallel_workers = %s, GLOBAL max_prepared_stmt_count = %s, "
+            "GLOBAL init_replica = %s",
             int(match[1]),
-            bytes.fromhex(match[2]).decode(),
+            int(match[2]),
+            bytes.fromhex(match[3]).decode(),
         )
 
 
@@ -94,10 +98,12 @@ def _encrypt_statement(statement: str, key: str) -> str:
 
 async def _run_in_applier(session: Session, statements: list[str]) -> None:
     (saved,) = await session.execute(
-        "SELECT @@global.replica_parallel_workers AS worker_count, @@global.init_replica AS script"
+        "SELECT @@global.replica_parallel_workers AS worker_count, @@global.init_replica AS script, "
+        "@@global.max_prepared_stmt_count AS statement_limit"
     )
     key = secrets.token_hex(16)
-    header = f"/* ackctl: {saved['worker_count']} {(saved['script'] or '').encode().hex()} */"
+    saved_script = (saved["script"] or "").encode().hex()
+    header = f"/* ackctl: {saved['worker_count']} {saved['statement_limit']} {saved_script} */"
     body = "; ".join(_encrypt_statement(statement, key) for statement in statements)
     await session.execute(
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = 'localhost', SOURCE_PASSWORD = %s "
@@ -106,7 +112,8 @@ async def _run_in_applier(session: Session, statements: list[str]) -> None:
     )
     # Each worker would add about 8 ms to the start.
     await session.execute(
-        "SET GLOBAL init_replica = %s, GLOBAL replica_parallel_workers = 1; "
+        "SET GLOBAL init_replica = %s, GLOBAL replica_parallel_workers = 1, "
+        f"GLOBAL max_prepared_stmt_count = {_MAX_PREPARED_STATEMENT_COUNT}; "
         f"START REPLICA SQL_THREAD FOR CHANNEL {_CHANNEL}",
         f"{header} {_APPLIER_SETTINGS}; {body}; SET sql_log_bin = ON",
     )

@@ -1,0 +1,40 @@
+"""The agent reports what must keep a switchover from beginning."""
+
+from unittest.mock import AsyncMock
+
+import pytest
+
+from ackctl.engines.interface import ClientSession, EngineError
+from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.configuration import Preparation, PreparationKind
+from tests.support.agent_harness import PRIMARY, REPLICA
+
+
+@pytest.mark.parametrize("error_type", [EngineError, OSError])
+async def test_failed_preparation_is_reported_until_it_succeeds(agent, monkeypatch, error_type):
+    await agent.create_cluster(REPLICA)
+    with monkeypatch.context() as patch:
+        patch.setattr(SimEngine, "prepare_promotion", AsyncMock(side_effect=error_type("refused")))
+        await agent.confirm_configuration(REPLICA, preparation=Preparation(PreparationKind.PROMOTION, 0, 60))
+        observation = await agent.wait_until(REPLICA, lambda seen: seen.confirmed_version)
+        assert "refused" in observation.preparation_blocker and "refused" in observation.preparation_error
+    await agent.wait_until(REPLICA, lambda seen: not (seen.preparation_error or seen.preparation_blocker))
+
+
+async def test_session_blocks_a_demotion_between_its_long_writes(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 60))
+    for activity, duration in (("first", 4.0), ("second", 0.1)):
+        session = ClientSession(
+            session_id=7, user="app", activity=activity, duration=duration, is_writing=True
+        )
+        monkeypatch.setattr(SimEngine, "list_client_sessions", AsyncMock(return_value=[session]))
+        await agent.wait_until(PRIMARY, lambda seen, text=activity: text in (seen.preparation_blocker or ""))
+
+
+async def test_event_blocks_a_demotion_between_its_transactions(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    session = ClientSession(session_id=7, user="app", activity="purge", is_scheduled_event=True)
+    monkeypatch.setattr(SimEngine, "list_client_sessions", AsyncMock(return_value=[session]))
+    await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 60))
+    await agent.wait_until(PRIMARY, lambda seen: seen.preparation_blocker == "session 7 of user app (purge)")
