@@ -8,7 +8,7 @@ from ackctl.engines.mysql.replica.renumbered_rows import (
     FILE_NAME,
     GTID_TAG,
     RenumberingCheck,
-    find_renumbered_table,
+    parse_alteration,
 )
 
 KEYLESS_TABLE = "CREATE TABLE {0} (amount INT); INSERT INTO {0} VALUES (1), (2)"
@@ -36,7 +36,8 @@ ADD_KEY = "ALTER TABLE {0} ADD id INT PRIMARY KEY AUTO_INCREMENT"
     ],
 )
 def test_only_an_added_auto_increment_column_renumbers_rows(statement, expected):
-    assert find_renumbered_table(statement, "app") == expected
+    alteration = parse_alteration(statement, "app")
+    assert (alteration.table_name if alteration and alteration.is_renumbering else None) == expected
 
 
 def count_marks(status):

@@ -42,15 +42,38 @@ _ADDED_COLUMN_PATTERN = re.compile(
     re.IGNORECASE,
 )
 _DROPPED_KEY_PATTERN = re.compile(r"\bDROP\s+PRIMARY\s+KEY\b", re.IGNORECASE)
+_PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
+_UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b(?!`)", re.IGNORECASE)
+_NULLABILITY_CHANGE_PATTERN = re.compile(
+    r"\b(?:MODIFY|CHANGE)\b(?:[^,(]|\([^)]*\))*\bNOT\s+NULL\b|\bPRIMARY\s+KEY\s*\([^)]*,", re.IGNORECASE
+)
 _SERVER_QUERY = """
     SELECT @@server_uuid AS server_uuid, @@server_id AS server_id, @@log_bin_index AS index_path,
         @@global.read_only AS read_only, @@global.binlog_checksum != 'NONE' AS has_checksums
 """
 _IS_ALTER_THREAD = "id != CONNECTION_ID() AND UPPER(info) LIKE '%ALTER%TABLE%'"
-_HAS_OTHER_KEY_QUERY = """
-    SELECT MIN(extra NOT LIKE 'auto_increment%%') FROM information_schema.columns
-    WHERE table_schema = %s AND table_name = %s AND column_key = 'PRI'
+_UNIQUE_KEYS_QUERY = """
+    SELECT index_name = 'PRIMARY' AS is_primary, MAX(extra LIKE 'auto_increment%%') AS has_auto_increment,
+        MIN(index_name = 'PRIMARY' OR (
+            nullable = '' AND sub_part IS NULL AND IFNULL(extra NOT LIKE 'VIRTUAL%%', FALSE)
+        )) AS can_cluster
+    FROM information_schema.statistics LEFT JOIN (
+        SELECT column_name, extra FROM information_schema.columns WHERE table_schema = %s AND table_name = %s
+    ) AS table_columns USING (column_name)
+    WHERE table_schema = %s AND table_name = %s AND NOT non_unique GROUP BY index_name
 """
+
+
+class _Alteration(msgspec.Struct, frozen=True):
+    table_name: tuple[str, str]
+    clauses: str
+    """Without comments and strings."""
+
+    @property
+    def is_renumbering(self) -> bool:
+        """It adds an AUTO_INCREMENT column, and drops no primary key."""
+        has_added_column = _ADDED_COLUMN_PATTERN.search(self.clauses) is not None
+        return has_added_column and not _DROPPED_KEY_PATTERN.search(self.clauses)
 
 
 class _Position(msgspec.Struct, frozen=True):
@@ -63,13 +86,12 @@ class _Position(msgspec.Struct, frozen=True):
     """A counted statement may be logged after `offset`."""
 
 
-def find_renumbered_table(statement: str, default_database: str) -> tuple[str, str] | None:
-    """Return the table to which `statement` adds an AUTO_INCREMENT column, unless it drops a primary key."""
+def parse_alteration(statement: str, default_database: str) -> _Alteration | None:
     text = _IGNORED_TEXT_PATTERN.sub(lambda match: match[1] or " ", statement)
-    match = _TABLE_PATTERN.match(text)
-    if not match or not _ADDED_COLUMN_PATTERN.search(text, match.end()) or _DROPPED_KEY_PATTERN.search(text):
+    if not (match := _TABLE_PATTERN.match(text)):
         return None
-    return _unquote_name(match[1]) if match[1] else default_database, _unquote_name(match[2])
+    database = _unquote_name(match[1]) if match[1] else default_database
+    return _Alteration((database, _unquote_name(match[2])), text[match.end() :])
 
 
 def _unquote_name(name: str) -> str:
@@ -85,9 +107,7 @@ def _may_have_alter(log: BinaryIO, start: int) -> bool:
     return False
 
 
-def _iterate_renumbered_tables(
-    log: BinaryIO, start: int, server: Row
-) -> Iterator[tuple[int, tuple[str, str]]]:
+def _iterate_alterations(log: BinaryIO, start: int, server: Row) -> Iterator[tuple[int, _Alteration]]:
     for offset, event_type, size in iterate_events(log) if _may_have_alter(log, start) else ():
         if event_type == events.QUERY and start < offset + size:
             log.seek(offset)
@@ -99,14 +119,28 @@ def _iterate_renumbered_tables(
                 continue
             texts = events.split_query(event[events.QUERY_BODY_OFFSET :])
             database, statement = (text.decode(errors="replace") for text in texts)
-            if table_name := find_renumbered_table(statement, database):
-                yield offset, table_name
+            if alteration := parse_alteration(statement, database):
+                yield offset, alteration
 
 
-async def _may_rows_differ(session: Session, table_name: tuple[str, str]) -> bool:
-    """An earlier primary key has given every server the same order."""
-    if await session.read_value(_HAS_OTHER_KEY_QUERY, *table_name):
+def _had_clustered_key(keys: list[Row], clauses: str) -> bool:
+    """Return whether a key gave every server the same order before `clauses`, which have resulted in `keys`.
+
+    Without a primary key, InnoDB clusters by a unique key over whole, stored NOT NULL columns.
+    """
+    primary_key_change = _PRIMARY_KEY_PATTERN.search(clauses)
+    if primary_key_change and primary_key_change[1]:
+        return True
+    candidates = [key for key in keys if key["can_cluster"] and not key["has_auto_increment"]]
+    if any(key["is_primary"] for key in candidates):
+        return primary_key_change is None
+    if _NULLABILITY_CHANGE_PATTERN.search(clauses):
         return False
+    auto_increment_count = sum(1 for key in keys if key["has_auto_increment"] and not key["is_primary"])
+    return len(candidates) > max(len(_UNIQUE_KEY_PATTERN.findall(clauses)) - auto_increment_count, 0)
+
+
+async def _has_several_rows(session: Session, table_name: tuple[str, str]) -> bool:
     try:
         return bool(
             await session.execute(f"SELECT 1 FROM {'.'.join(map(quote_name, table_name))} LIMIT 1, 1")
@@ -149,30 +183,42 @@ class RenumberingCheck:
             needs_scan = previous.is_alter_pending or int(counter["Value"]) != previous.alter_count
             is_pending = needs_scan and bool(await session.list_threads(_IS_ALTER_THREAD))
         if needs_scan:
-            tables = await asyncio.to_thread(self._find_tables, index_path, previous, server)
-            for gtid, table_name in tables.items():
-                async with self._session.acquire() as session:
-                    is_marked = await session.read_value(
-                        "SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid
-                    )
-                    if not is_marked and await _may_rows_differ(session, table_name):
-                        await session.execute(
-                            "SET GLOBAL gtid_purged = IF(@@global.read_only, '+', %s)", f"+{gtid}"
-                        )
+            await self._mark_renumberings(index_path, previous, server)
         position = _Position(previous.server_uuid, int(counter["Value"]), last_path.name, offset, is_pending)
         if not self._is_position_stored or replace(position, offset=previous.offset) != previous:
             await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
         self._position, self._is_position_stored = position, True
         return []
 
-    def _find_tables(self, index_path: Path, start: _Position, server: Row) -> dict[str, tuple[str, str]]:
+    async def _mark_renumberings(self, index_path: Path, start: _Position, server: Row) -> None:
+        alterations = await asyncio.to_thread(self._find_alterations, index_path, start, server)
+        tables = {gtid: item.table_name for gtid, item in alterations.items() if item.is_renumbering}
+        if not tables:
+            return
+        async with self._session.acquire() as session:
+            keys = {name: await session.execute(_UNIQUE_KEYS_QUERY, *name, *name) for name in tables.values()}
+        # Only a scan after the catalog's read has every statement that has added one of `keys`.
+        alterations |= await asyncio.to_thread(self._find_alterations, index_path, start, server)
+        for gtid, table_name in tables.items():
+            later_alterations = list(alterations.values())[list(alterations).index(gtid) :]
+            clauses = ",".join(item.clauses for item in later_alterations if item.table_name == table_name)
+            if _had_clustered_key(keys[table_name], clauses):
+                continue
+            async with self._session.acquire() as session:
+                is_marked = await session.read_value("SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid)
+                if not is_marked and await _has_several_rows(session, table_name):
+                    await session.execute(
+                        "SET GLOBAL gtid_purged = IF(@@global.read_only, '+', %s)", f"+{gtid}"
+                    )
+
+    def _find_alterations(self, index_path: Path, start: _Position, server: Row) -> dict[str, _Alteration]:
         """The keys are GTIDs that identify the statements, so a repeated scan causes no second rebuild."""
-        tables = {}
+        alterations = {}
         for path in _list_logs(index_path):
             if (len(path.name), path.name) >= (len(start.log_name), start.log_name):
                 with open_log(path, self._keyring_path) as log:
                     start_offset = start.offset if path.name == start.log_name else 0
-                    for offset, table_name in _iterate_renumbered_tables(log, start_offset, server):
+                    for offset, alteration in _iterate_alterations(log, start_offset, server):
                         origin = uuid.uuid5(uuid.UUID(start.server_uuid), f"{path.name}:{offset}")
-                        tables[f"{origin}:{GTID_TAG}:1"] = table_name
-        return tables
+                        alterations[f"{origin}:{GTID_TAG}:1"] = alteration
+        return alterations
