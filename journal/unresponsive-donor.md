@@ -9,6 +9,6 @@ unreachable donor.
 
 **Fix.** An idle clone treats an unresponsive donor like an unreachable one.
 
-**Cost.** A suspended relay at that point still gets the long timeout.
+**Cost.** None. A [suspended relay](unresponsive-relay.md) is another case.
 
 **Test.** `tests/protocol/test_slow_provisioning.py`.

@@ -290,7 +290,11 @@ class CloneAttempt:
         self._progress, activity = classify_activity(
             self._progress, replace(sample, blocker=None), self._order.stall_timeout, now
         )
-        if activity.state is ActivityState.STALLED and sample.blocker:
+        if (
+            activity.state is ActivityState.STALLED
+            and sample.blocker
+            and not self._chain.is_relay_unresponsive()
+        ):
             activity = Activity(ActivityState.BLOCKED, sample.blocker)
         # A relay of ackctl 0.3 sends the data as it is.
         link_bytes = self._chain.status.link_bytes or status.copied_bytes

@@ -1,6 +1,7 @@
 """Connects the recipient of a clone to its chain."""
 
 import asyncio
+import time
 
 import aiohttp
 import msgspec
@@ -32,6 +33,7 @@ class ChainMembership:
         self._source_address: str | None = None
         self.has_basis = bool(instance.bases.list_directories(order.attempt))
         self._attempt = order.attempt
+        self._unanswered_since: float | None = None
 
     def set_order(self, order: CloneOrder) -> None:
         if (request := self._create_request(order)) != self._request:
@@ -71,7 +73,15 @@ class ChainMembership:
         if self.has_relay():
             self._needs_source.set()
             update = RelayUpdate(self._request.limits, share)
-            self.status = await self._relay.exchange_update(update) or self.status
+            if status := await self._relay.exchange_update(update):
+                self.status, self._unanswered_since = status, None
+            elif self._unanswered_since is None:
+                self._unanswered_since = time.monotonic()
+
+    def is_relay_unresponsive(self) -> bool:
+        """Return whether the relay has answered no update for the order's `stall_timeout`."""
+        since = self._unanswered_since
+        return since is not None and time.monotonic() - since >= self._request.limits.stall_timeout
 
     def get_error(self) -> str | None:
         """The source also ends after a complete stream, but then later than this instance's relay."""
