@@ -122,7 +122,20 @@ class AgentOutdated(Reason, frozen=True):
     hosts: tuple[str, ...]
 
 
-class NoCapacity(Reason, frozen=True):
+class HostShortage(Reason, frozen=True, kw_only=True):
+    outage: Reason | None = None
+    """Why writes are refused meanwhile. Its remedy can restore them sooner than a new host."""
+
+    @property
+    def next_action(self) -> str | None:
+        action = super().next_action
+        return f"{self.outage.next_action}; otherwise {action}" if self.outage else action
+
+    def describe(self) -> str:
+        return f"{self.outage.describe()}; {super().describe()}" if self.outage else super().describe()
+
+
+class NoCapacity(HostShortage, frozen=True):
     message_template = "no reachable host has a free slot for {instance_count} more instances of this cluster"
     action_template = (
         "add or uncordon a host in its zones that has none of its members, or declare fewer replicas"
@@ -130,7 +143,7 @@ class NoCapacity(Reason, frozen=True):
     instance_count: int
 
 
-class NoDiskSpace(Reason, frozen=True):
+class NoDiskSpace(HostShortage, frozen=True):
     message_template = "a new instance needs {required} of disk space; the best host, {host}, has {available}"
     action_template = "add a host, free disk space, or lower removal_retention or max_log_size"
     host: str
@@ -138,7 +151,7 @@ class NoDiskSpace(Reason, frozen=True):
     available: str
 
 
-class NoCompatibleHost(Reason, frozen=True):
+class NoCompatibleHost(HostShortage, frozen=True):
     message_template = "no free host can clone MySQL {donor_version}: {host} has MySQL {host_version}"
     action_template = "install the cluster's major and minor version on {host}, or add a host that has it"
     host: str
@@ -309,8 +322,12 @@ class GateClosed(Reason, frozen=True):
     available_count: int
 
     def describe(self) -> str:
-        suffix = "; it opens when a heartbeat commits" if self.available_count >= self.required_count else ""
-        return super().describe() + suffix
+        if self.available_count < self.required_count:
+            return super().describe()
+        return (
+            f"the write gate is closed: {self.available_count} ackers are connected, "
+            f"but no heartbeat has had the {self.required_count} required acks yet"
+        )
 
 
 class RemovalHeld(Reason, frozen=True):

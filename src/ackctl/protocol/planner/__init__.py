@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ackctl.config.spec import MAX_REPLICA_COUNT
 from ackctl.protocol.observation import Observation
@@ -20,6 +21,8 @@ from ackctl.protocol.reasons import (
     AwaitingConfirmation,
     Blocked,
     Converged,
+    GateClosed,
+    HostShortage,
     PlannerFailed,
     PlanningRestricted,
     Reason,
@@ -146,4 +149,11 @@ def _get_root_reason(view: ClusterView, reason: Reason) -> Reason:
         and isinstance(reason, AwaitingConfirmation | AwaitingBarrier)
     ):
         return AwaitingBackup(primary.instance)
+    if (
+        isinstance(reason, HostShortage)
+        and primary
+        and not primary.is_gate_open
+        and view.record.established_ack_count
+    ):
+        return replace(reason, outage=GateClosed(view.record.ack_count, view.count_available_ackers()))
     return reason
