@@ -204,6 +204,11 @@ PROMOTION_REFUSALS = [
         "db-3 must have follows_primary=True", [set_instance("db-3", has_followed_primary=False)], FAILOVER
     ),
     Refusal(
+        "db-3 must have failover_checkpoint=new-db-1:1",
+        [PROMOTE, set_instance("db-3", failover_checkpoint=None)],
+        FAILOVER,
+    ),
+    Refusal(
         "can precede the report of db-3",
         [set_instance("db-3", gtid_difference=GtidDifference(ERRANT_SET, Version(1, 1), 0.0))],
     ),

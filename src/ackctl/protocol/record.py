@@ -132,6 +132,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """An earlier configuration had `skips_fsync`, and no flush is confirmed since."""
     has_followed_primary: bool = False
     """Since the last failover, it has had a source, or was cloned from the primary or such a replica."""
+    failover_checkpoint: GtidSet | None = None
+    """The successor's set at the first failover since the instance last followed a primary, or was one."""
     gtid_difference: GtidDifference | None = None
     required_barrier: Version | None = None
     """The lowest barrier version that counts as evidence for this instance's next step."""
@@ -443,6 +445,18 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         """Return whether all that the instance has not written itself comes from the primary's history."""
         instance = self.instances.get(name)
         return instance is not None and (instance is self.primary_instance or instance.follows_primary)
+
+    def get_failover_checkpoint(self, name: str, successor: Member, held_set: GtidSet) -> GtidSet | None:
+        """Return the instance's `failover_checkpoint` after a failover to `successor`, which has `held_set`.
+
+        A successor that has been detached since the same failover has its transactions in the same order.
+        """
+        instance = self.instances[name]
+        if not instance.has_data:
+            return None
+        if instance.failover_checkpoint in (None, self.instances[successor.instance].failover_checkpoint):
+            return held_set
+        return instance.failover_checkpoint
 
     def get_clone_sender(self, recipient: InstanceRecord) -> InstanceRecord | None:
         """Return the instance whose host sends the clone: the previous member of the chain, or the donor."""

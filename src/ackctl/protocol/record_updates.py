@@ -33,6 +33,7 @@ def configure_instance(record: ClusterRecord, name: str, **changes: Any) -> Clus
         configuration=replace(instance.configuration, version=record.version, **changes),
         is_unsynced=not instance.is_durable,
         has_followed_primary=instance.follows_primary,
+        failover_checkpoint=None if instance.follows_primary else instance.failover_checkpoint,
     )
 
 

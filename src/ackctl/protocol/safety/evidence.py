@@ -167,16 +167,21 @@ class ClusterEvidence:
         """Return what the instance holds outside the primary's history (rule 19).
 
         A client can commit under any UUID, so a replica may have received a foreign GTID after the primary's
-        last report. That counts as history until it is disproved.
+        last report. That counts as history until it is disproved. A client can also repeat a GTID that a
+        failover has dropped. A copy that has it from before that failover has it in another order.
         """
+        instance, durability = self.record.instances[observation.instance], self.record.durability
         if self._is_history_unknown():
-            return self.record.instances[observation.instance].configuration.errant_set
+            return instance.configuration.errant_set
         unknown_set = self.select_foreign(observation.held_set)
         if unknown_set and self.primary_observation:
             unknown_set -= self.primary_observation.held_set
+        if instance.failover_checkpoint is not None and not (
+            instance.follows_primary or self._get_log_position(observation.held_set)
+        ):
+            unknown_set |= observation.held_set - instance.failover_checkpoint - self.record.no_op_set
         if not unknown_set or not self._may_exceed_known_history(observation):
             return unknown_set
-        instance, durability = self.record.instances[observation.instance], self.record.durability
         received_set = unknown_set - instance.configuration.errant_set
         incarnations = {item.incarnation for item in durability.ack_set if item.instance == instance.name}
         for incarnation in incarnations | {instance.configuration.incarnation, observation.incarnation}:

@@ -171,6 +171,9 @@ class Promote(Step, frozen=True):
                 gtid_difference=None,
             )
             record = record_updates.clear_ack_failures(record, name)
+            if record.failover and name != self.member.instance:
+                checkpoint = record.get_failover_checkpoint(name, self.member, self.held_set)
+                record = record_updates.update_instance(record, name, failover_checkpoint=checkpoint)
         record = record_updates.update_instance(
             record,
             self.member.instance,
@@ -179,6 +182,7 @@ class Promote(Step, frozen=True):
             restart_times=(),
             needs_settings_check=False,
             pending_fence=None,
+            failover_checkpoint=None,
         )
         record = record_updates.issue_version(record)
         durability = Durability(

@@ -99,6 +99,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "is_timing_recorded": STEP,  # Policy
         "is_unsynced": STEP,  # Rule 14
         "has_followed_primary": STEP,  # Rule 19
+        "failover_checkpoint": STEP,  # Rule 19
         "gtid_difference": STEP,  # Rule 19
         "required_barrier": STEP,  # Rule 2
         "unhealthy_since": STEP,  # Policy

@@ -1,0 +1,19 @@
+# A copy rejoined with a repeated transaction in the wrong order
+
+**Found by** an independent test of the fixes of replicas (a model).
+
+**Symptom.** The primary's host failed during a replay, with one foreign GTID only in its log. The application updated that row on the successor, and
+the operator repeated the replay. The former primary then rejoined with the two updates in the other order, and a switchover lost the later one.
+
+**Cause.** A returning copy was compared with the primary's present set. A client can commit a GTID again, so equal sets do not show an equal order.
+
+**Fix.** A failover stores the successor's set as each other copy's `failover_checkpoint`. Until the copy attaches, all that it holds beyond that set is
+errant, also after further failovers. The guard checks the field.
+
+**Failed attempt.** The first version set the field before the deposed primary's fence, which cleared it. The guard refused that in random model schedules.
+
+**Cost.** One GTID set in the record for each detached copy. Such a copy is rebuilt even if the order made no difference.
+
+**What remains.** Manifests lack the field, so a recovery of the store forgets it. A clone whose end the controller had not seen at the failover has none.
+
+**Tests.** `tests/model/test_repeated_gtids.py`.
