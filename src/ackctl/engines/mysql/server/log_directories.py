@@ -1,10 +1,12 @@
 """Gives a new server its log directories, and records those of an imported one."""
 
 import os
+import re
 import secrets
 import shutil
 from pathlib import Path
 
+import psutil
 from msgspec.structs import replace
 
 from ackctl.engines import log_volumes
@@ -15,6 +17,18 @@ from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS, REDO
 from ackctl.engines.mysql.server.imported import ImportedServer, load_imported_server
 from ackctl.transport.files import sync_directory
 
+FSTAB_PATH = Path("/etc/fstab")
+
+
+def _find_missing_mount(directory: Path) -> str | None:
+    """Return a mount point of `FSTAB_PATH` whose later mount would hide the resolved `directory`."""
+    lines = FSTAB_PATH.read_text(errors="replace").splitlines() if os.access(FSTAB_PATH, os.R_OK) else []
+    declared_points = {match[1] for line in lines if (match := re.match(r"\s*[^#\s]\S*\s+(/\S+)", line))}
+    mounted_points = {mount.mountpoint for mount in psutil.disk_partitions(all=True)}
+    # Resolving a mounted point could wait for an unrelated file server.
+    missing_points = {os.path.realpath(path) for path in declared_points - mounted_points} - mounted_points
+    return min(filter(directory.is_relative_to, missing_points), default=None)
+
 
 def _resolve_directory(context: InstanceContext, name: str, directory: str, suffix: str) -> Path:
     instance_directory = context.runtime_directory.absolute().parent
@@ -24,6 +38,11 @@ def _resolve_directory(context: InstanceContext, name: str, directory: str, suff
     if not Path(directory).is_dir():
         raise EngineError(f"mysql.options.{name} needs the directory {directory}; create or mount it")
     resolved = Path(directory).resolve()
+    if mount_point := _find_missing_mount(resolved):
+        raise EngineError(
+            f"mysql.options.{name} names {directory}, but {mount_point} is not mounted; "
+            f"mount it or remove it from {FSTAB_PATH}"
+        )
     if resolved.is_relative_to(instance_directory.parent.resolve()) or any(
         (parent / f"{log_volumes.DATA_STAMP_NAME}-{parent.name.rpartition('-')[0]}").exists()
         for parent in (resolved, *resolved.parents)
