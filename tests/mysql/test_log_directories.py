@@ -152,3 +152,15 @@ def test_rollback_of_one_directory_stays_a_mismatch_until_it_is_undone(tmp_path,
     assert "different moments" in find_volume_error(context)
     (tmp_path / "new").rename(path)
     assert find_volume_error(context) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only MySQL could put a stamp in each commit")
+def test_rollback_to_a_snapshot_after_the_last_renewal_is_a_mismatch(tmp_path, context):
+    (directory,) = tmp_path.glob("pay-1-*")
+    (directory / "binlog.000001").write_bytes(b"first commit")
+    renew_stamps(context)
+    shutil.copytree(directory, tmp_path / "snapshot")
+    (directory / "binlog.000001").write_bytes(b"first commit, second commit")
+    (context.data_directory / "items.ibd").write_bytes(b"second commit")
+    shutil.copytree(tmp_path / "snapshot", directory, dirs_exist_ok=True)
+    assert find_volume_error(context)

@@ -1,6 +1,7 @@
 """The stamps of a server that outlives its agent."""
 
 import asyncio
+import os
 
 import pytest
 
@@ -14,7 +15,17 @@ from tests.support.engine_cluster import wait_until
 pytestmark = pytest.mark.mysql
 
 
-async def test_snapshot_from_a_time_without_an_agent_becomes_outdated(tmp_path, mysqld_path, monkeypatch):
+async def wait_for_renewal(path):
+    snapshot_stamps = set(path.read_text().split())
+    await wait_until(
+        lambda: asyncio.to_thread(path.read_text), lambda text: snapshot_stamps.isdisjoint(text.split())
+    )
+
+
+@pytest.mark.parametrize("is_agent_hung", [False, True])
+async def test_snapshot_from_a_time_without_an_agent_becomes_outdated(
+    tmp_path, mysqld_path, monkeypatch, is_agent_hung
+):
     monkeypatch.setattr("tests.support.agent_harness.WAIT_TIMEOUT", 240.0)
     agent = AgentHarness(tmp_path, mysqld_path=str(mysqld_path))
     agent.engine_settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"log_bin": "../logs/binlog"})
@@ -23,10 +34,12 @@ async def test_snapshot_from_a_time_without_an_agent_becomes_outdated(tmp_path, 
         await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
         await agent.stop_agent()
         path = agent.get_directory(PRIMARY) / "data" / DATA_STAMP_NAME
-        snapshot_stamps = set(path.read_text().split())
-        await wait_until(
-            lambda: asyncio.to_thread(path.read_text), lambda text: snapshot_stamps.isdisjoint(text.split())
-        )
+        with (agent.get_directory(PRIMARY).parent.parent / "agent.lock").open("r+b") as lock_file:
+            if is_agent_hung:
+                os.lockf(lock_file.fileno(), os.F_LOCK, 0)
+            await wait_for_renewal(path)
+            # The first renewal can have begun before the lock was taken.
+            await wait_for_renewal(path)
         await agent.start_agent()
         await agent.confirm_configuration(PRIMARY)
     finally:

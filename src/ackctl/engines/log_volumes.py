@@ -74,7 +74,7 @@ def _load_stamps(path: Path) -> set[str]:
         return set()
 
 
-def _read_stamps(path: Path) -> set[str]:
+def read_stamps(path: Path) -> set[str]:
     try:
         return _load_stamps(path)
     except OSError:
@@ -83,15 +83,15 @@ def _read_stamps(path: Path) -> set[str]:
 
 def find_volume_error(context: InstanceContext) -> str | None:
     layout, data_path = load_layout(context.runtime_directory), context.data_directory / DATA_STAMP_NAME
-    accepted_stamps = _read_stamps(data_path)
+    accepted_stamps = read_stamps(data_path)
     # An imported server, whose data directory is a link, names its logs in its own options.
     if accepted_stamps and not layout.directories and not context.data_directory.is_symlink():
         return f"data_directory={context.data_directory} needs logs that {LAYOUT_FILE_NAME} does not name"
     for path in list_instance_files(context, layout, DATA_STAMP_NAME):
-        if not (stamps := _read_stamps(path)):
+        if not (stamps := read_stamps(path)):
             return f"log_directory={path.parent} is missing, empty or unreadable; check that it is mounted"
         # The second read covers a concurrent `write_stamps`.
-        if not stamps <= accepted_stamps and not stamps <= _read_stamps(data_path):
+        if not stamps <= accepted_stamps and not stamps <= read_stamps(data_path):
             return (
                 f"log_directory={path.parent} and data_directory={context.data_directory} are from "
                 "different moments; one of them was restored or replaced"
