@@ -1,13 +1,14 @@
 """What the driver does by itself for one run of a server, whatever the instance's role."""
 
 import asyncio
+import contextlib
 import os
 import time
 from dataclasses import replace
 
 import msgspec
 
-from ackctl.config.spec import EngineSettings
+from ackctl.config.spec import EngineSettings, MysqlSettings
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import donor
@@ -16,7 +17,8 @@ from ackctl.engines.mysql.cloning.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.effective_settings import SettingsReader
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
-from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
+from ackctl.engines.mysql.encryption.error_log import ensure_row_filter
 from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
 from ackctl.engines.mysql.primary import allow_list
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
@@ -78,6 +80,9 @@ class Maintenance:
                 int(files.LOG_OPTIONS["log_error_verbosity"]),
             )
             await donor.ensure_relay_privilege(session)
+        # This precedes the first start of the applier. The periodic task reports a failure.
+        with contextlib.suppress(StatementError):
+            await self._filter_error_log()
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
@@ -93,6 +98,7 @@ class Maintenance:
                 ("shutdown_guard", self._check_shutdown_guard),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),
                 ("encryption", self.keyring_monitor.find_clear_tablespaces),
+                ("error_log_filter", self._filter_error_log),
                 ("commit_histogram", self.commit_reader.update_histogram),
             )
         }
@@ -102,6 +108,13 @@ class Maintenance:
         self._tasks["tablespace"] = PeriodicTask("tablespace", self.tablespaces.update_error, is_scan=True)
         if load_imported_server(self._context.runtime_directory):
             self._tasks["program"] = PeriodicTask("program", self._update_program_version)
+
+    async def _filter_error_log(self) -> list[str]:
+        settings = self.keyring_monitor.settings
+        if isinstance(settings, MysqlSettings) and settings.encryption:
+            async with self._session.acquire() as session:
+                await ensure_row_filter(session)
+        return []
 
     async def _update_program_version(self) -> list[str]:
         status = os.stat(program := self._process.find_program())

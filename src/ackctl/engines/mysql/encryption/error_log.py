@@ -1,0 +1,19 @@
+"""Keeps the rows that fail to replicate out of the error log of an encrypted cluster."""
+
+from ackctl.engines.mysql.connection.sessions import Session
+
+_FILTER = "log_filter_dragnet"
+"""log_error_suppression_list has no effect on errors."""
+_RULES = 'IF err_code == MY-010584 THEN set msg := "replication message omitted, see SHOW REPLICA STATUS".'
+"""Every error of an applier has this code in the log, whatever its cause."""
+
+
+async def ensure_row_filter(session: Session) -> None:
+    """It lasts until the server exits. An adopted server that uses the component keeps its own rules."""
+    services = await session.read_value("SELECT @@global.log_error_services")
+    if _FILTER not in services:
+        await session.execute(
+            "SET GLOBAL log_error_services = %s; SET GLOBAL dragnet.log_error_filter_rules = %s",
+            f"{_FILTER}; {services.replace(',', ';')}",
+            _RULES,
+        )

@@ -1,0 +1,59 @@
+"""Files that MySQL itself writes in an encrypted cluster."""
+
+import asyncio
+
+import pytest
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from tests.support.engine_cluster import EngineCluster, get_result
+
+pytestmark = pytest.mark.mysql
+
+CARD_NUMBER = "4111111111111111"
+
+
+@pytest.fixture
+async def encrypted_cluster(tmp_path, mysqld_path):
+    async with EngineCluster(tmp_path, mysqld_path, tmp_path / "template") as cluster:
+        yield cluster
+
+
+def create_settings(**options):
+    return MysqlSettings(SMALL_FOOTPRINT_OPTIONS | options, encryption=True)
+
+
+@pytest.mark.parametrize("worker_count", ["0", "4"])
+async def test_error_log_omits_a_row_that_failed_to_replicate(mysql_cluster, worker_count):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    settings = create_settings(replica_parallel_workers=worker_count)
+    (replica,) = await mysql_cluster.start_copies(1, settings=settings)
+    statement = f"INSERT INTO app.items VALUES ('{CARD_NUMBER}', 'value')"
+    await replica.execute_as_root(
+        f"SET sql_log_bin = OFF, GLOBAL super_read_only = OFF; {statement}; SET GLOBAL super_read_only = ON"
+    )
+    await replica.attach_to(primary, acking=False)
+    await primary.execute_as_root(statement)
+    status = await replica.wait_for_status(
+        lambda status: status.replication_error and not status.is_applier_running
+    )
+    assert "1062" in status.replication_error
+    replica.engine.begin_shutdown()
+    await get_result(replica.engine.wait_for_exit())
+    text = (replica.context.runtime_directory / ERROR_LOG_NAME).read_text()
+    assert CARD_NUMBER not in text
+    assert "[ERROR] [MY-010584]" in text and "Shutdown complete" in text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="InnoDB cannot encrypt a temporary tablespace")
+async def test_temporary_tablespace_has_no_row_in_clear_text(encrypted_cluster):
+    settings = create_settings(innodb_buffer_pool_size="16M")
+    (primary,) = await encrypted_cluster.start_copies(1, settings=settings)
+    await primary.promote(ack_count=None)
+    async with primary.open_app_session() as session:
+        # The row exceeds the buffer pool, so some of its pages are on disk when the statement ends.
+        await session.execute("CREATE TEMPORARY TABLE cards SELECT REPEAT(%s, 1500000) AS value", CARD_NUMBER)
+        for path in primary.context.data_directory.glob("#innodb_temp/*"):
+            is_in_clear_text = CARD_NUMBER.encode() in await asyncio.to_thread(path.read_bytes)
+            assert not is_in_clear_text
