@@ -14,3 +14,5 @@ of its source's log catches up with MySQL's applier. In a restart that is the fo
 A reader can then still get error 1236 from every member. One that resumes by file position gets no error for a gap.
 
 **Tests.** `test_mysql_batch_ends.py` and `test_batch_permission.py`.
+
+`test_last_whole_log_stays_whole_although_the_lag_rises` in `tests/agent/test_known_issues.py` shows the case in which every log gets a gap (`xfail`).

@@ -75,3 +75,6 @@ It also waits until the reader reads: without that, a run could need over 180 at
 **The agent fell behind the error log.** One run of that experiment never ended, and wrote 19 GB of errors in 325 s (59 MB/s). Each status read
 scanned the new part with five regular expressions at 27 MB/s, on the event loop. So each read took longer than the last, and the detector needs four.
 A search for three literals now comes first, in blocks of 256 KiB: 700 MB/s on the same file.
+
+The read of a client's socket is still open, since only MySQL can keep the descriptor until its reader is done. An `xfail` test in
+`tests/conformance/test_mysql_known_issues.py` holds the reader at its `read` with strace, and finds another socket behind that descriptor after the KILL.

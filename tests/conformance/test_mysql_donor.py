@@ -86,9 +86,8 @@ async def test_deadlock_of_a_clone_with_the_applier_ends_and_an_abandoned_clone_
 
 
 @contextlib.contextmanager
-def stall_thread(thread_id):
-    """strace holds the thread at its next write, as a busy disk would."""
-    calls = "write,pwrite64,sendfile"
+def stall_thread(thread_id, calls="write,pwrite64,sendfile"):
+    """strace holds the thread at the next of `calls`, as a busy disk or CPU would."""
     options = (f"--trace={calls}", f"--inject={calls}:delay_enter=3600s", f"--output={os.devnull}")
     command = [find_program("strace"), *options, f"--attach={thread_id}"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:

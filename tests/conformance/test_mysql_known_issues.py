@@ -1,0 +1,165 @@
+"""Open bugs of the MySQL driver. Each test asserts the correct behavior."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.cloning.page_check import find_damaged_page
+from ackctl.engines.mysql.server.imported import IMPORT_FILE_NAME, ImportedServer
+from tests.conformance.test_mysql_ack_receiver import IS_READING_QUERY, allow_acker
+from tests.conformance.test_mysql_clone_stages import (
+    CAPACITY_QUERY,
+    LSN_QUERY,
+    MIB,
+    MIN_CAPACITY,
+    suspend_in_stage,
+)
+from tests.conformance.test_mysql_donor import stall_thread
+from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
+from tests.support.batches import commit_in_batches, start_backlog
+from tests.support.batching_acker import connect_acker
+from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until
+from tests.support.known_issues import mark_known_issue
+from tests.support.paced_proxy import PacedProxy
+
+pytestmark = pytest.mark.mysql
+
+PAGE_SIZE = 16384
+WRITE = "REPLACE INTO app.items VALUES ('key', UUID())"
+
+
+async def get_engine_error(operation):
+    try:
+        await operation
+    except EngineError as error:
+        return error
+    return None
+
+
+def has_received_pages(path):
+    """A recipient creates every file, with its first page, before it receives any page."""
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        file.seek(LEAF_PAGE_NUMBER * PAGE_SIZE)
+        return any(file.read(PAGE_SIZE))
+
+
+async def is_blocked_in_state(instance, statement, state):
+    """Return as soon as `statement` has either ended or reached `state`."""
+    task = instance.start_task(instance.execute_as_root(statement))
+    query = "SELECT COUNT(*) FROM information_schema.processlist WHERE info = %s AND INSTR(state, %s)"
+    return await wait_until(
+        lambda: instance.execute_as_root(query, statement, state), lambda count: count or task.done()
+    )
+
+
+@mark_known_issue("only MySQL's own applier is exempt from super_read_only, so batches disable it")
+async def test_copy_refuses_a_write_of_root_while_it_applies_batches(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await start_backlog(primary, replica)
+    await commit_in_batches(primary, replica, [WRITE])
+    assert await get_engine_error(replica.execute_as_root(WRITE))
+
+
+@mark_known_issue("the page check neither decompresses a page nor computes the legacy checksum")
+@pytest.mark.parametrize(("algorithm", "compression"), [("innodb", "none"), ("crc32", "zlib")])
+async def test_damage_is_found_in_every_page_format(mysql_cluster, tmp_path, algorithm, compression):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    rows = ",".join(["(REPEAT(UUID(), 6))"] * 2000)
+    async with server.open_root_session() as session:
+        await session.execute(
+            f"SET GLOBAL innodb_checksum_algorithm = {algorithm}; CREATE TABLE app.pages "
+            f"(id INT AUTO_INCREMENT PRIMARY KEY, value BLOB) COMPRESSION = '{compression}'; "
+            f"INSERT INTO app.pages (value) VALUES {rows}; FLUSH TABLES app.pages FOR EXPORT"
+        )
+        path = shutil.copyfile(server.context.data_directory / "app/pages.ibd", tmp_path / "pages.ibd")
+    overwrite_bytes(path, LEAF_PAGE_NUMBER * PAGE_SIZE + 200, b"damage")
+    assert find_damaged_page(path, tmp_path / "keys.json", checkpoint_lsn=0) == LEAF_PAGE_NUMBER
+
+
+@mark_known_issue("the start uses the adopted pid_file, and the agent cannot create a directory in /run")
+async def test_adopted_server_starts_without_the_directory_of_its_pid_file(
+    mysql_cluster, mysqld_path, tmp_path
+):
+    (server,) = await mysql_cluster.start_copies(1)
+    imported_server = ImportedServer(
+        program=str(mysqld_path),
+        options={"pid_file": str(tmp_path / "removed/mysqld.pid")},
+        option_files=(),
+        locked_accounts=frozenset(),
+        error_log_offset=0,
+    )
+    await server.engine.stop()
+    (server.context.runtime_directory / IMPORT_FILE_NAME).write_bytes(msgspec.json.encode(imported_server))
+    assert await get_engine_error(server.start_process()) is None
+
+
+@pytest.mark.xfail(reason="a donor pins the file that it sends, also while its recipient reads nothing")
+async def test_drop_does_not_wait_for_a_stalled_clone(mysql_cluster):
+    (donor,), recipient = await asyncio.gather(
+        mysql_cluster.start_members(0, ack_count=None), mysql_cluster.start_recipient()
+    )
+    await donor.execute_as_root(
+        "SET sql_log_bin = OFF; INSERT INTO app.items VALUES ('a', REPEAT('x', 50000000))"
+    )
+    await recipient.engine.start_clone(await PacedProxy(donor, 20 * MIB).start_server(), UNLIMITED_RATE)
+    path = recipient.context.data_directory / "app/items.ibd"
+    await wait_until(lambda: asyncio.to_thread(has_received_pages, path))
+    recipient.send_signal(signal.SIGSTOP)
+    assert not await is_blocked_in_state(donor, "DROP TABLE app.items", "clone")
+
+
+@pytest.mark.xfail(reason="MySQL fixes the size of the redo archive when the page copy starts")
+async def test_clone_survives_a_redo_burst_in_its_page_copy(mysql_cluster):
+    (donor,), recipient = await asyncio.gather(
+        mysql_cluster.start_members(0, ack_count=None), mysql_cluster.start_recipient()
+    )
+    async with donor.open_root_session() as session:
+        await session.execute("SET sql_log_bin = OFF; SET GLOBAL innodb_redo_log_capacity = %s", MIN_CAPACITY)
+        proxy = PacedProxy(donor, 20 * MIB)
+        await recipient.engine.start_clone(await proxy.start_server(), UNLIMITED_RATE)
+        await suspend_in_stage(recipient, "file copy")
+        for start in range(0, 7000, 100):
+            rows = ",".join(f"('{key:05}', REPEAT('a', 7000))" for key in range(start, start + 100))
+            await session.execute(f"INSERT INTO app.items VALUES {rows}")
+        recipient.send_signal(signal.SIGCONT)
+        await suspend_in_stage(recipient, "page copy")
+        end_lsn = await session.read_value(LSN_QUERY) + 1010 * await session.read_value(CAPACITY_QUERY) / 32
+        while await session.read_value(LSN_QUERY) < end_lsn:
+            await session.execute("UPDATE app.items SET value = LEFT(REPEAT(UUID(), 200), 7000) LIMIT 50")
+            await asyncio.sleep(0.01)
+    proxy.rate = UNLIMITED_RATE
+    recipient.send_signal(signal.SIGCONT)
+    status = await recipient.wait_for_clone(lambda status: status.error or status.is_complete)
+    assert status.error is None
+
+
+@pytest.mark.xfail(reason="KILL closes the descriptor of an acker while MySQL's ack receiver reads it")
+async def test_ack_receiver_does_not_read_a_clients_socket_after_a_kill(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    login = await allow_acker(primary, replica)
+    async with primary.open_root_session() as session, connect_acker(*login) as thread_id:
+        await session.execute(WRITE)
+        await wait_until(lambda: session.read_value(IS_READING_QUERY))
+        receiver_id = await session.read_value(
+            "SELECT thread_os_id FROM performance_schema.threads WHERE name = 'thread/semisync/Ack_receiver'"
+        )
+
+        def get_read_socket():
+            with contextlib.suppress(FileNotFoundError, IndexError):
+                descriptor = int(Path(f"/proc/{receiver_id}/syscall").read_text().split()[1], 16)
+                return str(Path(f"/proc/{receiver_id}/fd/{descriptor}").readlink())
+
+        with stall_thread(receiver_id, calls="read,recvfrom"):
+            acker_socket = await wait_until(lambda: asyncio.to_thread(get_read_socket))
+            await get_result(session.execute("KILL %s", thread_id))
+            async with contextlib.AsyncExitStack() as exit_stack:
+                for _ in range(10):
+                    await get_result(exit_stack.enter_async_context(primary.open_app_session()))
+                assert get_read_socket() in (acker_socket, None)
