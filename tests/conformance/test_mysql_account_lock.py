@@ -1,5 +1,6 @@
 """An account statement that waits for acks can block every statement of the agent."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -13,7 +14,10 @@ from tests.support.engine_cluster import get_result, wait_until
     [lambda engine: engine.set_gate(is_open=False), lambda engine: engine.read_status()],
     ids=["closure", "status"],
 )
-async def test_server_is_killed_when_an_account_statement_blocks_the_agent(mysql_cluster, run_operation):
+@pytest.mark.parametrize("kills_idle_sessions", [False, True])
+async def test_server_is_killed_when_an_account_statement_blocks_the_agent(
+    mysql_cluster, run_operation, kills_idle_sessions
+):
     (primary,) = await mysql_cluster.start_members(0, ack_count=1)
     # A statement of the agent between the two account statements would refill its role cache.
     primary.engine._connection.maintenance.cancel_tasks()
@@ -22,6 +26,8 @@ async def test_server_is_killed_when_an_account_statement_blocks_the_agent(mysql
         await wait_until(
             lambda: monitor.list_threads("user = 'ackctl_admin' AND command != 'Sleep'"), lambda ids: not ids
         )
+        if kills_idle_sessions:
+            await monitor.end_threads([primary.engine._connection.account_lock_watchdog._session.thread_id])
         primary.start_task(
             primary.execute_as_root(
                 "SET sql_log_bin = 0; GRANT SELECT ON sys.* TO app; SET sql_log_bin = 1; CREATE USER auditor"
@@ -34,3 +40,18 @@ async def test_server_is_killed_when_an_account_statement_blocks_the_agent(mysql
             await get_result(run_operation(primary.engine))
         with pytest.raises(EngineError):
             await reader.execute("SELECT 1")
+
+
+@pytest.mark.xfail(reason="the statement's ACL lock blocks the login", raises=TimeoutError)
+async def test_needed_acker_can_reconnect_while_an_account_statement_waits(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await replica.engine.set_source(None, acking=False)
+    async with primary.open_root_session() as monitor:
+        statement = primary.start_task(primary.execute_as_root("CREATE USER auditor"))
+        await wait_until(
+            lambda: monitor.execute("SHOW PROCESSLIST"), lambda rows: "Waiting for semi-sync ACK" in str(rows)
+        )
+        async with asyncio.timeout(5):
+            await replica.engine.set_source(primary.address, acking=True)
+            await statement

@@ -19,6 +19,7 @@ CLOSURE_TIMEOUT = 0.15
 STATUS_TIMEOUT = 5.0
 """Applies while the lease lasts or the gate is closed, when the acks may still arrive."""
 PROBE_INTERVAL = 0.05
+LOGIN_TIMEOUT = 0.5
 
 log = structlog.get_logger()
 
@@ -26,7 +27,8 @@ log = structlog.get_logger()
 class AccountLockWatchdog:
     """Valid for one connection to the server."""
 
-    def __init__(self, session: Session, kill_server: Callable[[], None]) -> None:
+    def __init__(self, connector: Connector, session: Session, kill_server: Callable[[], None]) -> None:
+        self._connector = connector
         self._session = session
         self._kill_server = kill_server
         self._overdue_operations: set[object] = set()
@@ -49,25 +51,39 @@ class AccountLockWatchdog:
 
     async def _probe_server(self) -> None:
         """Nothing cancels this, because no login could replace the session."""
-        with contextlib.suppress(EngineError):
-            while self._overdue_operations:
-                states = {
-                    (row["User"], row["State"] or "")
-                    for row in await self._session.execute("SHOW PROCESSLIST")
-                }
-                is_blocked = (ADMIN_USER, "Waiting for acl cache lock") in states
-                awaits_acks = any(state.startswith("Waiting for semi-sync ACK") for _, state in states)
-                if is_blocked and awaits_acks and self._overdue_operations:
+        while self._overdue_operations:
+            with contextlib.suppress(EngineError):
+                if await self._is_agent_blocked() and self._overdue_operations:
                     log.error(
                         "server_killed", cause="an account statement waits for acks and blocks the agent"
                     )
                     self._kill_server()
                     return
-                await asyncio.sleep(PROBE_INTERVAL)
+            await asyncio.sleep(PROBE_INTERVAL)
+
+    async def _is_agent_blocked(self) -> bool:
+        if not self._session.is_open:
+            # An administrator has killed the idle session. The lock blocks its replacement too.
+            try:
+                async with asyncio.timeout(LOGIN_TIMEOUT):
+                    self._session = await _open_probe_session(self._connector)
+            except TimeoutError:
+                return True
+        states = {
+            (row["User"], row["State"] or "") for row in await self._session.execute("SHOW PROCESSLIST")
+        }
+        is_blocked = any(
+            (user, "Waiting for acl cache lock") in states for user in (ADMIN_USER, "unauthenticated user")
+        )
+        return is_blocked and any(state.startswith("Waiting for semi-sync ACK") for _, state in states)
 
 
-async def open_watchdog(connector: Connector, kill_server: Callable[[], None]) -> AccountLockWatchdog:
+async def _open_probe_session(connector: Connector) -> Session:
     """Without a role, SHOW PROCESSLIST needs neither that cache nor the lock."""
     session = await connector.open_session(ADMIN_USER)
     await session.execute("SET ROLE NONE")
-    return AccountLockWatchdog(session, kill_server)
+    return session
+
+
+async def open_watchdog(connector: Connector, kill_server: Callable[[], None]) -> AccountLockWatchdog:
+    return AccountLockWatchdog(connector, await _open_probe_session(connector), kill_server)
