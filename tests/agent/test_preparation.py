@@ -38,3 +38,10 @@ async def test_event_blocks_a_demotion_between_its_transactions(agent, monkeypat
     monkeypatch.setattr(SimEngine, "list_client_sessions", AsyncMock(return_value=[session]))
     await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 60))
     await agent.wait_until(PRIMARY, lambda seen: seen.preparation_blocker == "session 7 of user app (purge)")
+
+
+async def test_due_event_blocks_a_demotion(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    monkeypatch.setattr(SimEngine, "find_due_event", AsyncMock(return_value="event app.job"))
+    await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 60))
+    await agent.wait_until(PRIMARY, lambda seen: seen.preparation_blocker == "event app.job")

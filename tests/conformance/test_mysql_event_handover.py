@@ -57,3 +57,27 @@ async def test_recurring_event_that_is_due_during_a_switchover_runs(mysql_cluste
     await server.promote(None)
     await wait_until(lambda: server.execute_as_root("SELECT COUNT(*) > 2 FROM app.items"))
     assert await server.read_row("daily") == "ran"
+
+
+async def test_event_that_a_switchover_would_skip_is_found(mysql_cluster, monkeypatch):
+    monkeypatch.setattr("ackctl.engines.mysql.server.events.DUE_EVENT_WINDOW", 120)
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
+    for interval, start_delay, is_due in [
+        ("1 DAY", 100, True),
+        ("1 DAY", 100 - 86_400, True),
+        ("1 DAY", 100 + 86_400, False),
+        ("1 DAY", -100, False),
+        ("1 WEEK", 100 - 86_400, False),
+        ("1 MONTH", 100, True),
+        ("'1:30' HOUR_MINUTE", 100 - 5400, True),
+        ("'1:30' HOUR_MINUTE", 100 - 3600, False),
+        ("5 SECOND", 0, False),
+    ]:
+        async with server.open_root_session() as root:
+            await root.execute(
+                "SET time_zone = '+05:45'; DROP EVENT IF EXISTS app.job; CREATE EVENT app.job "
+                f"ON SCHEDULE EVERY {interval} STARTS NOW() + INTERVAL {start_delay} SECOND DO DO 1"
+            )
+        expected = "the next run of event app.job" if is_due else None
+        assert await server.engine.find_due_event() == expected, (interval, start_delay)

@@ -363,6 +363,10 @@ class Engine(ABC):
         """Begin or continue to load the cache. Return what remains to be done, or None."""
         return None
 
+    async def find_due_event(self) -> str | None:
+        """Describe a scheduled run that a switchover would skip if it began now."""
+        return None
+
     async def prepare_promotion(self, replicas: frozenset[str]) -> None:
         """Shorten a later promotion to which `replicas` attach. This admits none of them."""
         return

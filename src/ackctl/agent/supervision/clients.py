@@ -132,7 +132,7 @@ class ClientMonitor:
                 sessions = await engine.list_client_sessions()
                 blockers = _find_demotion_blockers(sessions, self._demotion_blocker_ids)
                 self._demotion_blocker_ids = {session.session_id for session in blockers}
-                return _describe_sessions(blockers)
+                return _describe_sessions(blockers) or await engine.find_due_event()
             case PreparationKind.PROMOTION if preparation != self._completed_preparation:
                 return await self._prepare_promotion(preparation)
         return None

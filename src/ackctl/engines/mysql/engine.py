@@ -423,6 +423,9 @@ class MysqlEngine(Engine):
     async def warm_up_cache(self) -> str | None:
         return await self._connection.maintenance.buffer_pool.load_pages()
 
+    async def find_due_event(self) -> str | None:
+        return await self._connection.maintenance.events.find_due_event()
+
     async def prepare_promotion(self, replicas: frozenset[str]) -> None:
         users = {get_replica_user(self.context, instance) for instance in replicas}
         async with self._connection.control.acquire() as session:

@@ -6,6 +6,7 @@ The primary therefore records each status in a replicated table, with the time o
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Mapping
 
 from msgspec import Struct
@@ -16,7 +17,18 @@ from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, S
 
 NO_SUCH_TABLE_ERROR = 1146
 IS_EVENT_WORKER = "name = 'thread/sql/event_worker'"
+DUE_EVENT_WINDOW = 10
+"""Seconds for which a switchover, including its rollback, can leave the cluster without a scheduler."""
+MIN_AWAITED_INTERVAL = 600
+"""A few events with shorter intervals, in seconds, could leave no time for a switchover."""
+_SECONDS_BY_UNIT = {"SECOND": 1, "MINUTE": 60, "HOUR": 3600, "DAY": 86_400, "WEEK": 604_800}
 
+_SCHEDULE_QUERY = """
+    SELECT CONCAT(event_schema, '.', event_name) AS name, interval_value AS value, interval_field AS unit,
+        TIMESTAMPDIFF(SECOND, CONVERT_TZ(UTC_TIMESTAMP(), '+00:00', time_zone), starts) AS start_delay
+        FROM information_schema.events
+        WHERE @@global.event_scheduler = 'ON' AND status = 'ENABLED' AND event_type = 'RECURRING'
+"""
 _SERVER_QUERY = """
     SELECT @@global.read_only AS is_read_only, @@global.offline_mode AS is_gate_closed,
         @@global.event_scheduler = 'ON' AS is_scheduler_on,
@@ -67,6 +79,19 @@ def decide_event_status(event: Event, recorded_status: bool | None, now: int) ->
         # The completion of a one-time event is not logged, so an earlier primary may have run it.
         return False if recorded_status is False else event.is_enabled
     return recorded_status if event.is_enabled is None else event.is_enabled
+
+
+def is_run_due(start_delay: int, value: str, unit: str) -> bool:
+    """The event runs EVERY `value` `unit`. `start_delay` is the time until its STARTS, in seconds."""
+    if (last_unit := unit.rpartition("_")[2]) in _SECONDS_BY_UNIT:
+        factors = [factor for factor in _SECONDS_BY_UNIT.values() if factor >= _SECONDS_BY_UNIT[last_unit]]
+        counts = map(int, reversed(re.findall("[0-9]+", value)))
+        interval = sum(count * factor for count, factor in zip(counts, factors, strict=False))
+    else:
+        interval = _SECONDS_BY_UNIT["DAY"]  # Any number of months is a multiple of it.
+    # The worker of a run that is due in this or the previous second may not exist yet.
+    delay = start_delay + 1
+    return interval >= MIN_AWAITED_INTERVAL and max(delay, delay % interval) <= DUE_EVENT_WINDOW + 1
 
 
 async def stop_scheduler(session: Session) -> None:
@@ -152,6 +177,16 @@ class EventScheduler:
     def cancel_recording(self) -> None:
         if self._recording:
             self._recording.cancel()
+
+    async def find_due_event(self) -> str | None:
+        """A scheduler never makes up for a run of a recurring event that was due before its start."""
+        async with self._session.acquire() as session:
+            for row in await session.execute(_SCHEDULE_QUERY):
+                if row["start_delay"] is not None and is_run_due(
+                    row["start_delay"], row["value"], row["unit"]
+                ):
+                    return f"the next run of event {row['name']}"
+        return None
 
     async def prepare_demotion(self) -> None:
         """Stop the events and record their last changes. This can block behind waiting commits.
