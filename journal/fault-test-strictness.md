@@ -97,3 +97,35 @@ commits a write of its own, and waits until the file has doubled. The faults and
 |---|---|---|
 | An exposure while the agent was stopped | It compared the exposure with a later report, which held one more heartbeat. That heartbeat followed the restored settings. | It compares with the engine's set from before the agent's start, which has every write without acks. |
 | The controller's memory | It grew by 194 blocks, against a limit of 160. Ten more runs gave -191 to 8, and no line of ackctl grew with the resizes. The noise was as large as the limit, so it could hide a leak too. Its source is not known. | Three times the resizes, with the same limit of one block for each. |
+
+## A second review of the checks that changed after a failure
+
+A model that wrote none of these changes read them. It ran a mutant only where the row says so.
+
+| Change | Verdict |
+|---|---|
+| The delta test raises `answer_timeout` (b71ea0e) | Its byte limit is stricter, but it no longer covers production's 1 s. A late relay costs bytes, never data. `test_bases.py` bounds the link's bytes at the default timeout, and `test_clone_codec.py` tests the expiry. Kept. |
+| The memory test's limit tripled | So did its resizes, so a leak per resize is found as before. A one-time growth may be three times as large. Kept. |
+| The independent check accepts a halted restart (7dd0dd6) | **Less strict.** It believed the product's message "may have lost power" after any random fault. It now requires a power loss that the run has injected into that copy. Counting error 1184 as a refusal is stricter. |
+| A batch test waits for the reply to `COMMIT` (6dcc916) | The old test required durability of an unsynced copy, which rule 14 does not promise. Another test covers a crash in each phase of the commit. Kept. |
+| `test_queue_behind_a_proxy_is_found` is deleted | Its feature is gone, and `docs/clones.md` states the limit. |
+| Seed 400146170 | The model changed, not its check. `test_demotion.py` shows on the real agent that a refused demotion leaves the gate open, and a forced one ends the waiting write. Kept. |
+| Seed 1517079864 | It excuses a block, never a loss, and only after two injected faults at K=1. Kept. |
+| The batch scenario passes a build that skips stored statements, if only the worker is killed | That scenario is unchanged. The suite catches the same build: `test_batch_is_atomic_after_a_crash_in_each_phase_of_its_commit` failed with it on 8.4 and 9.x. |
+| A subnet for each independent fleet (c51fbca) | No fault or assertion changed. `test_local_commands.py` still covers the first `local up`. Kept. |
+
+## Changes since 0.4.0
+
+The same model read every removed or changed line of the tests, the model and `docs/safety.md` after 82f6450.
+
+| Test | Finding | Change |
+|---|---|---|
+| The table of errant sets | It moved to an unattached replica, and so no longer covered an attached one's own GTIDs. | A test of that case. |
+| The deletion of a released cluster | It made an agent unreachable, but asserted no wait for it. | It asserts the wait. |
+| Table shapes that left the batches' allow list | They were compared only with another replica. | Their rows are compared with the primary's again. |
+| The model's operator permits the deletion of an unexamined copy | It did so whenever the product asked. | Without an accepted data loss, that is a violation. |
+| Ackers that exit without their agent; an adopted primary that is killed with its agent | They expect a block where they expected a promotion. That is the fixes' cost in availability. The checks of acknowledged writes are the same, and other tests keep the promotion with an agent. | None |
+| The model excuses a block after an unobserved exit | It still needs more than K failures. It reads the product's `is_outdated`, which `test_log_continuity.py` checks in both directions. | None |
+| Three filter tests clear `init_replica`; the unobserved rollback pauses the agent | Each passes a new protection to reach its old assertions. That protection has its own test. | None |
+| A damaged state file, a read-only primary's lease, the preparation of a promotion, redaction, mass failures, `cancel`, a reverted rollout, recovered records, format versions | They assert the new behavior as exactly as the old. | None |
+| Rule 17 deletes a cluster whose silent members are on retired hosts; rule 11 names what a rollback needs | The first needs two orders of an operator. The second narrows the text, for availability only. | None |

@@ -25,7 +25,7 @@ from tests.independent.load import RETRY_INTERVAL
 from tests.independent.production_load import ProductionLoad
 
 ER_XAER_NOTA = 1397
-XA_RETRY_DURATIONS = (0, 2, 5)  # Seconds until a transaction manager looks for the new primary.
+XA_RETRY_DURATIONS = (0, 3, 12)  # Seconds until a transaction manager looks for the new primary.
 
 
 class PrivilegedLoad(ProductionLoad):
