@@ -105,7 +105,7 @@ A model that wrote none of these changes read them. It ran a mutant only where t
 | Change | Verdict |
 |---|---|
 | The delta test raises `answer_timeout` (b71ea0e) | Its byte limit is stricter, but it no longer covers production's 1 s. A late relay costs bytes, never data. `test_bases.py` bounds the link's bytes at the default timeout, and `test_clone_codec.py` tests the expiry. Kept. |
-| The memory test's limit tripled | So did its resizes, so a leak per resize is found as before. A one-time growth may be three times as large. Kept. |
+| The memory test's limit tripled | So did its resizes, so a leak per resize is found as before: a mutant that keeps each report grew by 6,487 blocks, for a limit of 480. A one-time growth may be three times as large. Kept. |
 | The independent check accepts a halted restart (7dd0dd6) | **Less strict.** It believed the product's message "may have lost power" after any random fault. It now requires a power loss that the run has injected into that copy. Counting error 1184 as a refusal is stricter. |
 | A batch test waits for the reply to `COMMIT` (6dcc916) | The old test required durability of an unsynced copy, which rule 14 does not promise. Another test covers a crash in each phase of the commit. Kept. |
 | `test_queue_behind_a_proxy_is_found` is deleted | Its feature is gone, and `docs/clones.md` states the limit. |
