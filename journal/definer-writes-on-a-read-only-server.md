@@ -31,3 +31,11 @@ Batches still lift `super_read_only`, behind a closed gate on a copy that serves
 one such change in its stall, and two without a spare acker. The stall was not measured again.
 
 **Test.** `tests/conformance/test_mysql_read_only.py`.
+
+**Measured stall.** `python -m benchmarks.clients switchover switchover-without-spare` alternated between 82f6450 and 0b4e067 on an idle 32-core machine.
+The second commit has the other fixes of the switchover too. No write failed. Each cell has the medians of three runs of 20 switchovers.
+
+| K | 82f6450, ms | 0b4e067, ms |
+|---|---|---|
+| 1 | 93, 66, 89 | 123, 125, 132 |
+| 2 | 116, 115, 135 | 174, 204, 179 |

@@ -11,6 +11,7 @@ without them is [incomplete](gaps-in-gtid-sets.md), and is cloned again from the
 
 A dump sets its GTIDs first, so a clone during the import would have them without all rows. A writable server on which
 `gtid_purged` was set therefore ends and refuses clones while a client's session has `sql_log_bin = OFF`.
+The first version also counted the agent's own assignments, as after batches, which an independent test (a model) noticed.
 
 **Cost.** Every replica is cloned again. The primary refuses an old replica that reconnects meanwhile, which can stop writes until
 the first clone ends. A primary that is lost before its next report, at most about 1.5 s after `SET gtid_purged`, leaves no evidence.

@@ -11,7 +11,7 @@ from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker, abort_clones
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
-from ackctl.engines.mysql.connection.credentials import CLONE_USER
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption.monitor import ENCRYPTION_FLAG
 from ackctl.engines.mysql.server.read_only import open_local_writer
@@ -36,9 +36,9 @@ _IMPORT_QUERY = f"""
         JOIN information_schema.processlist ON id = processlist_id
     WHERE variable_name = 'sql_log_bin' AND variable_value = 'OFF' AND NOT {IS_OWN_USER} LIMIT 1
 """
-_HAS_IMPORTED_GTIDS_QUERY = """
+_HAS_IMPORTED_GTIDS_QUERY = f"""
     SELECT set_time IS NOT NULL AND NOT @@global.read_only FROM performance_schema.variables_info
-    WHERE variable_name = 'gtid_purged'
+    WHERE variable_name = 'gtid_purged' AND NOT set_user <=> '{ADMIN_USER}'
 """
 _DONOR_OPTIONS = {"innodb_redo_log_capacity", "clone_donor_timeout_after_network_failure"}
 
