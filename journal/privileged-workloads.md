@@ -9,7 +9,8 @@ address, and foreign GTIDs. Two scenarios run them beside the production load, i
 | `definer` | Procedure, root | 8.4 | `check_durability`: 5 procedure writes and 4 of root are lost. |
 | `definer` | Procedure, root | 9.x | `check_durability`: 12 and 4 are lost. |
 | `privileged` | Without foreign GTIDs | 8.4, 9.x | `check_durability`: 17 and 18 procedure writes are lost. |
-| `privileged` | Only XA | 8.4 | **Passed**, although 0.4.0 can lose a retried `XA COMMIT`. The cause is not known. |
+| `privileged` | Only XA, seed 1 | 8.4 | **Passed**, so not every run finds this loss. |
+| `privileged` | Only XA, seed 2 | 8.4 | `check_durability` and `check_prepared_writes`: 4 XA commits are lost. |
 | `privileged`, first version | All | 8.4 | Each new replica became errant, and the first switchover timed out before any check. |
 
 - XA makes a switchover end all sessions, so `definer` runs without it, and both scenarios run last in a campaign.
