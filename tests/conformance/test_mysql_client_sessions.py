@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.connection_limits import RESERVED_CONNECTION_COUNT, ConnectionLimiter
 from tests.support.engine_cluster import get_result, wait_until
 
 
@@ -64,3 +65,20 @@ async def test_drain_ends_a_reader_that_has_released_its_table_lock(mysql_cluste
         await server.engine.set_draining(is_draining=True)
         with pytest.raises(EngineError):
             await reader.execute("SELECT 1")
+
+
+async def test_connection_limit_that_is_set_during_an_adjustment_is_kept(mysql_cluster, monkeypatch):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    store_state, pending_limits = ConnectionLimiter._store_state, [60]
+
+    async def change_limit_and_store_state(limiter, user_limits, *own_limits):
+        if user_limits.max_connections == 50 and pending_limits:
+            await server.execute_as_root("SET GLOBAL max_connections = %s", pending_limits.pop())
+        await store_state(limiter, user_limits, *own_limits)
+
+    monkeypatch.setattr(ConnectionLimiter, "_store_state", change_limit_and_store_state)
+    await server.execute_as_root("SET GLOBAL max_connections = 50")
+    limit = await wait_until(
+        lambda: server.execute_as_root("SELECT @@max_connections"), lambda value: value > 60
+    )
+    assert limit == 60 + RESERVED_CONNECTION_COUNT

@@ -58,6 +58,16 @@ def compute_limits(user_limits: Limits, client_count: int) -> Limits:
     )
 
 
+async def _replace_limit(session: Session, name: str, current: Limits, expected: Limits) -> None:
+    """Keep a value that the user has set since `current` was read."""
+    if (old_value := getattr(current, name)) != (new_value := getattr(expected, name)):
+        await session.execute(
+            f"SET GLOBAL {name} = CAST(IF(@@global.{name} = %s, %s, @@global.{name}) AS UNSIGNED)",
+            old_value,
+            new_value,
+        )
+
+
 class ConnectionLimiter:
     """Valid for one run of the server."""
 
@@ -116,13 +126,13 @@ class ConnectionLimiter:
             is_refusing = expected.max_user_connections == 1
             restored = compute_limits(user_limits, 0) if is_refusing else expected
             await self._store_state(user_limits, current, expected, restored)
-            await session.execute("SET GLOBAL max_connections = %s", expected.max_connections)
+            await _replace_limit(session, "max_connections", current, expected)
             if self._restoration:
                 await session.end_threads([self._restoration[0].thread_id])
                 self._restoration = None
             if is_refusing and restored.max_user_connections != 1:
                 await self._start_restoration(session, restored.max_user_connections)
-            await session.execute("SET GLOBAL max_user_connections = %s", expected.max_user_connections)
+            await _replace_limit(session, "max_user_connections", current, expected)
             await self._store_state(user_limits, expected, restored)
 
     async def _start_restoration(self, session: Session, account_limit: int) -> None:
