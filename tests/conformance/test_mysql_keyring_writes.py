@@ -42,6 +42,15 @@ async def test_start_restores_a_truncated_keyring(primary):
     await assert_row_survives_restart(primary)
 
 
+async def test_keys_of_a_start_are_copied_before_the_monitors_first_poll(primary):
+    await primary.engine.stop()
+    with mock.patch("ackctl.engines.mysql.encryption.monitor.KeyringMonitor.save_keys", return_value=[]):
+        await primary.restart_process()
+        await primary.engine.stop()
+    primary.context.keyring_path.write_bytes(b"")
+    await assert_row_survives_restart(primary)
+
+
 async def test_server_is_failed_until_its_keys_are_saved(primary):
     path = primary.context.keyring_path
     expected_keys = keyring_file.read_entries(path).keys()

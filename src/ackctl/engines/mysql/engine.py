@@ -43,7 +43,7 @@ from ackctl.engines.mysql.connection.credentials import (
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, StatementError
-from ackctl.engines.mysql.encryption import cloned_keys, keyring
+from ackctl.engines.mysql.encryption import cloned_keys, keyring, keyring_file
 from ackctl.engines.mysql.log import export, log_tail, logs
 from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
@@ -189,6 +189,10 @@ class MysqlEngine(Engine):
             )
             await remove_statement_channel(session)
             await cloned_keys.wait_for_checkpoint(session, self.context)
+            if self.context.keyring_path.exists():
+                # Each start creates a key for the binary log. The keyring monitor repeats a failed copy.
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(keyring_file.save_copy, self.context.keyring_path)
             if self.context.unsynced_marker_path.exists() or await needs_branch_recovery(session):
                 await finish_batches(session, self.context)
             await replication.discard_cloned_channel(session, self.context)
