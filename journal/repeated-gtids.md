@@ -17,3 +17,6 @@ errant, also after further failovers. The guard checks the field.
 **What remains.** Manifests lack the field, so a recovery of the store forgets it. A clone whose end the controller had not seen at the failover has none.
 
 **Tests.** `tests/model/test_repeated_gtids.py`.
+
+The first version took any GTID of the primary's UUID as proof that a copy had followed it. An independent test (a model) lost the write again after earlier switchovers,
+which keep the UUID. The copy's position must now exceed that of the failover.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ackctl.lab.model import database, faults, liveness, restore
+from ackctl.lab.model import commands, database, faults, liveness, restore
 from tests.support.model_schedules import run_until, run_until_idle, send_write
 
 
@@ -38,8 +38,15 @@ FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="manife
 @pytest.mark.parametrize(
     "run_during_absence", [send_write, fail_over_again, pytest.param(recover_store, marks=FORGOTTEN)]
 )
-def test_returning_copy_is_errant_although_the_successor_has_repeated_its_gtid(run_during_absence):
+@pytest.mark.parametrize("earlier_primaries", [(), ("db-3", "db-4", "db-5", "db-1")])
+def test_returning_copy_is_errant_although_the_successor_has_repeated_its_gtid(
+    run_during_absence, earlier_primaries
+):
     world = liveness.create_ready_world(4, 2, 1)
+    for name in earlier_primaries:
+        commands.request_switchover(world, name)
+        run_until_idle(world)
+        send_write(world, *world.nodes)
     assert database.submit_write(world, "db-1", has_foreign_gtid=True)
     transaction = world.nodes["db-1"].waiting_writes[-1].transaction
     database.receive_transactions(world, "db-2")

@@ -1,6 +1,8 @@
 """One clone stream for several recipients, under faults. The checker compares every copy's checksums."""
 
 from ackctl.lab import faults
+from ackctl.lab.waiting import wait_until
+from tests.support.scenario import TIMEOUT
 
 
 def get_copied_bytes(status):
@@ -75,6 +77,7 @@ def test_clone_that_finishes_without_its_agent_is_kept_as_the_only_second_copy(s
         scenario.wait_for_status(lambda status: get_copied_bytes(status).get(name))
         with scenario.inject(faults.Kill(f"agent:{name}")):
             scenario.wait_for_events("start_clone", 2)
+            wait_until(lambda: not scenario.fleet.find_process(name), "the exit after the copy", TIMEOUT)
         scenario.wait_for_events("start_acking")
         assert not scenario.get_events("discard_instance")
         scenario.declare(max_clone_rate="200MB/s")

@@ -176,10 +176,12 @@ class ClusterEvidence:
         unknown_set = self.select_foreign(observation.held_set)
         if unknown_set and self.primary_observation:
             unknown_set -= self.primary_observation.held_set
-        if instance.failover_checkpoint is not None and not (
-            instance.follows_primary or self._get_log_position(observation.held_set)
+        # The primary can have used its UUID in an earlier term too.
+        if (checkpoint := instance.failover_checkpoint) is not None and not (
+            instance.follows_primary
+            or self._get_log_position(observation.held_set) > self._get_log_position(checkpoint)
         ):
-            unknown_set |= observation.held_set - instance.failover_checkpoint - self.record.no_op_set
+            unknown_set |= observation.held_set - checkpoint - self.record.no_op_set
         if not unknown_set or not self._may_exceed_known_history(observation):
             return unknown_set
         received_set = unknown_set - instance.configuration.errant_set
