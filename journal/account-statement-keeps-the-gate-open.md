@@ -19,6 +19,7 @@ A plain deadline on the closure was rejected: to keep the lease it would have to
 
 An independent test of the fix (a model) showed that one kill of idle sessions disabled the watchdog. It now logs in again, and kills the server if that takes 0.5 s
 while the operation is still overdue. In that case the gate closes up to 0.5 s later than the lease assumes.
+The next test showed that this killed servers that had only paused. The timeout now starts at the server's greeting, and is 5 s unless a closure is overdue.
 
 **Open.** The same test found that `rotate-passwords` without a spare acker ends in this kill if an account statement commits while the acker reconnects.
 No fix was tried. `test_needed_acker_can_reconnect_while_an_account_statement_waits` is expected to fail.

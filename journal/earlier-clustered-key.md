@@ -14,3 +14,5 @@ It scans the log again after that read, so that no key has an unseen statement.
 makes a column `NOT NULL`, or adds a composite primary key or a nullable unique key.
 
 **Test.** `tests/conformance/test_mysql_clustered_keys.py`.
+
+An independent test of the fix (a model) hid a renumbering with a following `CREATE UNIQUE INDEX`. That statement now counts as an alteration, if it is in the same log file.

@@ -88,9 +88,3 @@ so the fix is in the driver: disabling semi-sync now returns only when no thread
 
 `test_no_write_succeeds_below_the_floor` failed once, because its controller could not listen again after 25 s. `local up` puts every fleet on 127.0.0.1, and takes any port that is free at that moment.
 The independent tests now launch their fleets in separate loopback subnets, as the scenarios do. Their faults and assertions are unchanged.
-
-## A clone that had not finished without its agent
-
-`test_clone_that_finishes_without_its_agent_is_kept_as_the_only_second_copy[mysql]` failed once at a load average of about 80. It assumed that the copy ends within the agent's
-absence of 12 s. The copy was discarded 0.13 s after the agent's start, too soon for a check of its pages, so it had most likely not ended; the discard left no file to confirm that.
-The test now waits for the recipient's exit before the agent returns. Its assertions are unchanged.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 
 import pytest
 
@@ -55,3 +56,15 @@ async def test_needed_acker_can_reconnect_while_an_account_statement_waits(mysql
         async with asyncio.timeout(5):
             await replica.engine.set_source(primary.address, acking=True)
             await statement
+
+
+async def test_paused_server_is_not_killed_after_a_kill_of_idle_sessions(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    async with primary.open_root_session() as monitor:
+        await monitor.end_threads([primary.engine._connection.account_lock_watchdog._session.thread_id])
+        primary.engine._process.send_signal(signal.SIGSTOP)
+        closure = primary.start_task(primary.engine.set_gate(is_open=False))
+        await asyncio.wait([closure], timeout=2)
+        primary.engine._process.send_signal(signal.SIGCONT)
+        await get_result(closure)
+        assert await monitor.read_value("SELECT @@global.offline_mode")

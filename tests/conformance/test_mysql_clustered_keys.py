@@ -21,6 +21,7 @@ CASES = [
     (", code CHAR(9) AS (name) NOT NULL UNIQUE", [ADD_PRIMARY], True),
     ("NOT NULL", [f"ADD UNIQUE (name), {ADD_PRIMARY}"], True),
     ("NOT NULL", [f"ADD PRIMARY KEY (name), {ADD_UNIQUE}"], True),
+    ("NOT NULL", [ADD_PRIMARY + "; CREATE UNIQUE INDEX name_index ON {table} (name)"], True),
     ("NOT NULL", [ADD_UNIQUE, "ADD PRIMARY KEY (name)"], True),
 ]
 
@@ -37,7 +38,7 @@ async def test_replicas_are_rebuilt_only_without_an_earlier_clustered_key(series
         await primary.execute_as_root(
             f"CREATE TABLE {table} (name CHAR(9) {definition}); "
             f"INSERT INTO {table} (name) VALUES ('b'), ('a'); "
-            + "; ".join(f"ALTER TABLE {table} {change}" for change in changes)
+            + "; ".join(f"ALTER TABLE {table} {change.format(table=table)}" for change in changes)
         )
         await check.examine_log()
         previous_count = mark_count

@@ -9,7 +9,12 @@ from msgspec.structs import replace
 from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.process_work import ProcessWorkMeter
-from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, classify_activity
+from ackctl.protocol.instance.activity import (
+    PAGE_CHECK_DETAIL,
+    ActivityKind,
+    ActivitySample,
+    classify_activity,
+)
 from ackctl.protocol.observation import CloneProgress, InstanceState
 
 POLL_INTERVAL = 0.25
@@ -29,7 +34,7 @@ async def find_clone_damage(instance: Instance) -> str | None:
         while not output.done():
             if instance.configuration.is_final:
                 return "its check was interrupted"
-            sample = ActivitySample(position=meter.read_position(child.pid), detail="page check")
+            sample = ActivitySample(position=meter.read_position(child.pid), detail=PAGE_CHECK_DETAIL)
             progress, activity = classify_activity(progress, sample, STALL_TIMEOUT, time.monotonic())
             instance.publish_observation(
                 InstanceState.PROVISIONING,

@@ -7,6 +7,9 @@ from msgspec import Struct
 MIN_SYNC_RATE = 20 * 1000**2
 """Bytes per second. A disk that is slower cannot follow the log of a busy cluster."""
 
+PAGE_CHECK_DETAIL = "page check"
+"""The last stage of a clone, in which its files are already complete."""
+
 
 class ActivityKind(StrEnum):
     START = "start"

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.activity import PAGE_CHECK_DETAIL, Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
@@ -380,6 +380,10 @@ class ClusterEvidence:
         if instance.has_data or self.primary is None or (start and start.state is ActivityState.FAILED):
             return False
         if instance.clone_order or self.is_in_first_recovery(instance):
+            return True
+        observation = self.observations.get(instance.name)
+        clone = observation.activities.get(ActivityKind.CLONE) if observation else None
+        if clone and clone.detail == PAGE_CHECK_DETAIL:
             return True
         was_ordered = bool(instance.failed_donors) or instance.may_have_unknown_clone
         return was_ordered and self.get_current_observation(instance) is None

@@ -75,19 +75,26 @@ async def log_in(connection: asyncmy.Connection) -> None:
         raise ConnectionResetError(str(error)) from error
 
 
-async def open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
-    # The path through the descriptor fits sun_path, however long runtime_directory is.
+@contextlib.contextmanager
+def _open_socket_path(runtime_directory: Path) -> Iterator[str]:
+    """The path through a descriptor fits sun_path, however long `runtime_directory` is."""
     descriptor = os.open(runtime_directory, os.O_RDONLY | os.O_DIRECTORY)
-    connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
-        unix_socket=f"/proc/self/fd/{descriptor}/{SOCKET_NAME}", user=user, password=password, autocommit=True
-    )
     try:
-        await log_in(connection)
-    except BaseException:
-        connection.close()
-        raise
+        yield f"/proc/self/fd/{descriptor}/{SOCKET_NAME}"
     finally:
         os.close(descriptor)
+
+
+async def open_connection(runtime_directory: Path, user: str, password: str) -> asyncmy.Connection:
+    with _open_socket_path(runtime_directory) as socket_path:
+        connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
+            unix_socket=socket_path, user=user, password=password, autocommit=True
+        )
+        try:
+            await log_in(connection)
+        except BaseException:
+            connection.close()
+            raise
     return connection
 
 
@@ -210,6 +217,13 @@ class Connector:
             session.close()
             raise EngineError(f"the sessions with incarnation {self.server_uuid} have ended")
         return session
+
+    async def wait_for_greeting(self) -> None:
+        """Return once the server accepts connections, whether or not it can complete a login."""
+        with contextlib.suppress(OSError), _open_socket_path(self._context.runtime_directory) as socket_path:
+            reader, writer = await asyncio.open_unix_connection(socket_path)
+            with contextlib.closing(writer):
+                await reader.read(1)
 
     async def cache_password(self, user: str, password: str) -> None:
         """Spare the next login of `user` the 5,000 rounds of its hash. A locked account stays refused."""

@@ -31,21 +31,22 @@ class AccountLockWatchdog:
         self._connector = connector
         self._session = session
         self._kill_server = kill_server
-        self._overdue_operations: set[object] = set()
+        self._overdue_operations: dict[object, float] = {}
+        """Their timeouts."""
         self._probes: asyncio.Task[None] | None = None
 
     @contextlib.contextmanager
     def watch_operation(self, timeout: float) -> Iterator[None]:
         operation = object()
-        timer = asyncio.get_running_loop().call_later(timeout, self._start_probes, operation)
+        timer = asyncio.get_running_loop().call_later(timeout, self._start_probes, operation, timeout)
         try:
             yield
         finally:
             timer.cancel()
-            self._overdue_operations.discard(operation)
+            self._overdue_operations.pop(operation, None)
 
-    def _start_probes(self, operation: object) -> None:
-        self._overdue_operations.add(operation)
+    def _start_probes(self, operation: object, timeout: float) -> None:
+        self._overdue_operations[operation] = timeout
         if self._probes is None or self._probes.done():
             self._probes = asyncio.create_task(self._probe_server())
 
@@ -63,9 +64,12 @@ class AccountLockWatchdog:
 
     async def _is_agent_blocked(self) -> bool:
         if not self._session.is_open:
-            # An administrator has killed the idle session. The lock blocks its replacement too.
+            # An administrator has killed the idle session. The lock blocks its replacement too,
+            # but unlike a pause of the server, only after the greeting.
+            await self._connector.wait_for_greeting()
+            timeout = max(LOGIN_TIMEOUT, min(self._overdue_operations.values(), default=STATUS_TIMEOUT))
             try:
-                async with asyncio.timeout(LOGIN_TIMEOUT):
+                async with asyncio.timeout(timeout):
                     self._session = await _open_probe_session(self._connector)
             except TimeoutError:
                 return True

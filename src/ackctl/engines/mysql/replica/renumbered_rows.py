@@ -35,6 +35,10 @@ _IGNORED_TEXT_PATTERN = re.compile(
     rf"({_NAME})|'(?:\\.|[^'])*+'|/\*!\d*|\*/|/\*.*?\*/|(?:#|--\s)[^\n]*", re.DOTALL
 )
 _TABLE_PATTERN = re.compile(rf"\s*ALTER\s+TABLE\s*(?:({_NAME})\s*\.\s*)?({_NAME})", re.IGNORECASE)
+_UNIQUE_INDEX_PATTERN = re.compile(
+    rf"\s*CREATE\s+UNIQUE\s+INDEX\s*{_NAME}\s*(?:(?:USING|TYPE)\s+\w+\s+)?ON\s*((?:{_NAME}\s*\.\s*)?{_NAME})",
+    re.IGNORECASE,
+)
 _ADDED_COLUMN_PATTERN = re.compile(
     r"\bADD\b\s*+(?!(?:KEY|INDEX|UNIQUE|PRIMARY|FOREIGN|FULLTEXT|SPATIAL|CONSTRAINT|CHECK|PARTITION)\b)"
     rf"(?:COLUMN\b)?+\s*(?:\((?:(?:[^()]|\([^()]*\))*,)?)?\s*{_NAME}\s*"
@@ -88,6 +92,8 @@ class _Position(msgspec.Struct, frozen=True):
 
 def parse_alteration(statement: str, default_database: str) -> _Alteration | None:
     text = _IGNORED_TEXT_PATTERN.sub(lambda match: match[1] or " ", statement)
+    if match := _UNIQUE_INDEX_PATTERN.match(text):
+        text = f"ALTER TABLE {match[1]} ADD UNIQUE"
     if not (match := _TABLE_PATTERN.match(text)):
         return None
     database = _unquote_name(match[1]) if match[1] else default_database
