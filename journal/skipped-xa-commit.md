@@ -1,12 +1,24 @@
-# A skipped XA COMMIT succeeds with fewer than K copies (open)
+# A skipped XA COMMIT succeeded with fewer than K copies
 
-**Found by** an independent test of failovers (a model).
+**Found by** an independent test of failovers (a model). **Partly fixed.**
 
-**Symptom.** The log rotates while an `XA COMMIT` waits and the ackers reconnect. The commit succeeds, and no replica has it.
+**Symptom.** The log rotated while an `XA COMMIT` waited and the ackers reconnected. The commit succeeded, and no replica had it.
 
-**Cause.** MySQL omits it from `Previous_gtids`, and an ack of any later position releases it. That can happen between two polls of an agent.
+**Cause.** A rotation waits only for commits with an XID event. `Previous_gtids` omits any other, and an ack of a later position releases it.
 
-**State.** [The gap is detected](gaps-in-gtid-sets.md), and a failover blocks until a rebuilt replica has the commit. If the primary's disk is lost before that,
-the transaction is only prepared on the replicas. No further fix was tried.
+**Fix.** The first status read after a rotation compares the owned GTIDs with the first GTID of the new file, and disconnects the clients of
+earlier ones. If all replicas have been connected since before the rotation, such a commit gets 0.25 s for its acks. An open gate with fewer
+than K ackers is polled every 10 ms. On an idle primary, only a marker can cause the later ack, and a status read precedes each marker.
 
-**Test.** `tests/conformance/test_mysql_skipped_xa_commit.py`, an expected failure.
+**Not built.**
+
+- A login check in `init_connect` does not run for replicas, which need `CONNECTION_ADMIN` to pass a closed gate.
+- Accounts that admit one login, or receivers that do not reconnect, would make each broken connection stop writes until two agents have acted.
+- Replication by file position skips nothing, but a change between it and GTIDs needs a stopped applier and endangers the relay log.
+
+**What stays.** The rotation, the reconnection and the ack can all fall between two polls: 0.1 s under load, or longer without an agent.
+A commit with a tagged or foreign GTID is not examined. The replicas skip the commit in every case, so [the gap](gaps-in-gtid-sets.md) still costs clones.
+
+**Cost.** An `XA COMMIT` at the end of a file loses its connection if a replica is disconnected, or if its acks take over 0.25 s.
+
+**Test.** `tests/conformance/test_mysql_skipped_xa_commit.py`. The case without a poll is an expected failure.

@@ -2,30 +2,75 @@
 
 import pytest
 
+from ackctl.engines.interface import EngineError
 from tests.support.engine_cluster import get_result, wait_until
+from tests.support.known_issues import mark_known_issue
+
+pytestmark = pytest.mark.mysql
+
+ROTATION = "FLUSH LOCAL BINARY LOGS"
+UNOBSERVED = mark_known_issue("a receiver reconnects by itself, also between two polls of the primary")
 
 
-@pytest.mark.mysql
-@pytest.mark.xfail(
-    raises=AssertionError, reason="Previous_gtids omits the commit, and a later ack releases it"
-)
-async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(mysql_cluster):
-    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+async def start_waiting_commit(primary, replica, session, *, is_first_in_file=False):
+    """The task returns whether the client saw success."""
+
+    async def commit_branch():
+        try:
+            await session.execute("XA COMMIT 'x'")
+        except EngineError:
+            return False
+        return True
+
     await replica.attach_to(primary)
-    async with primary.open_app_session() as session:
-        await session.execute("XA START 'x'; INSERT INTO items VALUES ('a', ''); XA END 'x'; XA PREPARE 'x'")
-        await replica.wait_until_applied(primary)
-        await replica.detach()
-        commit = primary.start_task(session.execute("XA COMMIT 'x'"))
-        await wait_until(
-            lambda: primary.execute_as_root(
-                "SELECT COUNT(*) FROM performance_schema.processlist WHERE INSTR(state, 'semi-sync ACK')"
-                " AND INSTR(info, 'XA COMMIT')"
-            )
+    await session.execute("XA START 'x'; INSERT INTO items VALUES ('a', ''); XA END 'x'; XA PREPARE 'x'")
+    await replica.wait_until_applied(primary)
+    await replica.detach()
+    await primary.wait_for_status(lambda status: not status.connected_acker_count)
+    if is_first_in_file:
+        await primary.execute_as_root(ROTATION)
+    commit = primary.start_task(commit_branch())
+    await wait_until(
+        lambda: primary.execute_as_root(
+            "SELECT COUNT(*) FROM performance_schema.processlist WHERE INSTR(state, 'semi-sync ACK')"
         )
-        await primary.execute_as_root("FLUSH LOCAL BINARY LOGS")
+    )
+    return commit
+
+
+@pytest.mark.parametrize("is_polled", [True, pytest.param(False, marks=UNOBSERVED)])
+async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(mysql_cluster, is_polled):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    async with primary.open_app_session() as session:
+        commit = await start_waiting_commit(primary, replica, session)
+        await primary.execute_as_root(ROTATION)
+        if is_polled:
+            await primary.engine.read_status()
         write = primary.start_task(primary.write_row("b"))
+        await replica.engine.set_source(primary.address, acking=True)
+        is_acknowledged = await get_result(commit)
+        assert await get_result(write)
+    applied_set = (await primary.engine.read_status()).applied_set
+    assert not is_acknowledged or applied_set <= (await replica.engine.read_status()).held_set
+
+
+async def test_only_the_commit_before_a_rotation_loses_its_session(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    async with primary.open_app_session() as session:
+        commit = await start_waiting_commit(primary, replica, session)
+        await primary.execute_as_root(ROTATION)
+        write = primary.start_task(primary.write_row("b"))
+        await wait_until(
+            lambda: primary.execute_as_root("SELECT @@global.gtid_owned"), lambda text: text.count("#") == 2
+        )
         await replica.attach_to(primary)
-        await get_result(commit)
-        await get_result(write)
-    assert (await primary.engine.read_status()).applied_set <= (await replica.engine.read_status()).held_set
+        assert (await get_result(commit), await get_result(write)) == (False, True)
+
+
+async def test_xa_commit_after_a_rotation_survives_a_reconnection(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    async with primary.open_app_session() as session:
+        commit = await start_waiting_commit(primary, replica, session, is_first_in_file=True)
+        await replica.attach_to(primary)
+        assert await get_result(commit)
+    await wait_until(lambda: replica.read_row("a"), lambda value: value is not None)

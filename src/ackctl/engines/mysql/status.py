@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import re
 import shutil
 import time
 from pathlib import Path
@@ -22,6 +21,7 @@ from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.primary.data_files import PENDING_COUNTERS, PROGRESS_COUNTER, DataFileMonitor
 from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.primary.semi_sync import create_change_tracker
+from ackctl.engines.mysql.primary.skipped_commits import SkippedCommitGuard, parse_owners
 from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.applier import ApplierReader
 from ackctl.engines.mysql.replica.applier_error import add_worker_error
@@ -86,7 +86,6 @@ _STATUS_QUERIES = f"""
             AS is_committing;
     SELECT {", ".join(f"@@global.{name} AS {name}" for name in _VARIABLE_NAMES)}
 """
-_OWNER_PATTERN = re.compile(r"#[0-9]+")
 _CONNECTION_ERROR_PREFIXES = ("Error connecting to", "Error reconnecting to")
 _BOOLEAN_VALUES = {"ON": "1", "OFF": "0"}
 
@@ -117,9 +116,8 @@ def find_log_number_error(index_path: str) -> str | None:
 
 
 def _parse_owned_set(gtid_owned: str, server_uuid: str) -> GtidSet:
-    """The server prints no separator between the entries of two UUIDs."""
-    match = re.search(f"{server_uuid}(:[0-9]+#[0-9]+)+", gtid_owned)
-    return GtidSet.parse(_OWNER_PATTERN.sub("", match[0]) if match else "")
+    numbers = parse_owners(gtid_owned, server_uuid)
+    return GtidSet.from_intervals([(server_uuid, number, number) for number in numbers])
 
 
 def _get_replica_ports(threads: list[Row]) -> frozenset[int]:
@@ -163,6 +161,7 @@ class StatusReader:
         self._filter_removals = create_removal_tracker(context)
         self.thread_cache = ReplicaThreadCache()
         self._stuck_read_detector = StuckReadDetector()
+        self._skipped_commit_guard = SkippedCommitGuard(context.keyring_path)
         self._branch_monitor = xa.BranchMonitor(context)
         self._applier_reader = ApplierReader()
         self._no_op_reader = NoOpReader(
@@ -207,6 +206,17 @@ class StatusReader:
             received_position=channel.get("Read_Source_Log_Pos", 0),
             heartbeat_count=owned["heartbeat_count"] or 0,
         )
+        allowed_replicas = self._get_instances(accounts)
+        ack_count = variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None
+        acker_count = min(int(counters["source_clients"]), len(connected_replicas))
+        if ack_count and not keeps_readers:
+            is_connected = acker_count >= ack_count and allowed_replicas <= connected_replicas
+            await self._skipped_commit_guard.end_skippable_commits(
+                session,
+                Path(f"{variables['log_bin_basename']}.{self._log_number:06}"),
+                variables["server_uuid"],
+                {row["id"] for row in threads if row["is_dump_thread"]} if is_connected else None,
+            )
         if is_receiver_running or (variables["read_only"] and not is_semi_sync):
             await self._no_op_reader.examine_transactions(
                 session, applied_set - purged_set, variables["server_uuid"], Path(variables["log_bin_index"])
@@ -262,12 +272,12 @@ class StatusReader:
             ),
             skips_fsync=skips_fsync,
             is_applier_ordered=bool(variables["replica_preserve_commit_order"]),
-            ack_count=variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None,
+            ack_count=ack_count,
             fallback_count=self._count_fallbacks(int(counters["source_no_times"])),
-            allowed_replicas=self._get_instances(accounts),
+            allowed_replicas=allowed_replicas,
             connected_replicas=connected_replicas,
             replica_ports=_get_replica_ports(threads),
-            connected_acker_count=min(int(counters["source_clients"]), len(connected_replicas)),
+            connected_acker_count=acker_count,
             has_waiting_commits=commit_counters.has_waiting_commits,
             ack_wait_count=int(counters["source_tx_waits"]),
             ack_wait_seconds=int(counters["source_tx_wait_time"]) / 1e6,

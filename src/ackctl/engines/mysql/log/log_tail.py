@@ -30,6 +30,7 @@ _GTID_BODY = struct.Struct("<x16sQ")
 _QUERY_BODY = struct.Struct("<I4xB2xH")
 """The session, and the sizes of the database name and the status variables, which precede the statement."""
 _MAX_QUERY_PREFIX_SIZE = 2**17
+_MAX_SEARCHED_EVENT_COUNT = 1000
 _NUMBER = struct.Struct("<Q")
 
 _QUERY_EVENT_TYPE = 2
@@ -67,6 +68,20 @@ def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail
         path=str(log_path),
         offset=get_header_size(log_path) + scan.offset,
     )
+
+
+def find_first_number(log_path: Path, keyring_path: Path, server_uuid: str) -> int | None:
+    """Return the number of the server's first untagged transaction in a file that may be growing."""
+    expected_origin = uuid.UUID(server_uuid).bytes
+    with open_log(log_path, keyring_path) as log:
+        for index, (_, event_type, _) in enumerate(iterate_events(log)):
+            if index == _MAX_SEARCHED_EVENT_COUNT:
+                raise EngineError(f"the first {index} events of {log_path} have no GTID of {server_uuid}")
+            if event_type == _GTID_EVENT_TYPE:
+                origin, number = _GTID_BODY.unpack(log.read(_GTID_BODY.size))
+                if origin == expected_origin:
+                    return int(number)
+    return None
 
 
 class _TailScan:
