@@ -81,6 +81,7 @@ def test_wait_fails_if_the_change_has_not_happened(run_command, line, status, ki
         ("switchover db --idempotency-key repeated", ["promote"]),
         ("resize db --replicas 2", ["apply"]),
         ("restart db", ["complete_resize", "cancel"]),
+        ("restart db", ["delete", "cancel", "complete_resize"]),
     ],
 )
 def test_wait_succeeds_if_a_later_command_keeps_the_result(run_command, line, kinds):
@@ -91,6 +92,11 @@ def test_apply_fails_if_its_spec_was_withdrawn(run_command, tmp_path):
     path = tmp_path / "fleet.toml"
     path.write_text('[clusters.db]\nengine = "sim"\nreplicas = 3\nack_count = 1\nack_floor = 1')
     assert "replicas=2, expected 3" in run_command(f"apply {path} --wait", SUPERSEDED)
+
+
+def test_completed_stop_of_a_deletion_does_not_complete_a_restart(run_command):
+    kinds = ["delete", "complete_resize", "cancel", "cancel", "complete_resize"]
+    assert "the restart was cancelled" in run_command("restart db --wait", SUPERSEDED, kinds)
 
 
 def test_restart_fails_if_an_option_is_still_pending(run_command):

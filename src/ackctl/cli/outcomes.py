@@ -66,13 +66,24 @@ def _check_resize(
     yield from _check_removals(request.remove, status)
 
 
+def _find_restart_ending(events: tuple[types.Event, ...]) -> str | None:
+    """The events from a `delete` through the next `cancel` belong to that deletion."""
+    is_deleting = False
+    for event in events:
+        if is_deleting or event.kind == "delete":
+            is_deleting = event.kind != "cancel"
+        elif event.kind != "restart":
+            return event.kind
+    return None
+
+
 def _check_restart(client: Client, generation: int, status: types.ClusterStatus) -> Iterator[str]:
     def is_order(event: types.Event) -> bool:
         return event.kind == "restart" and event.details["generation"] <= generation
 
     if status.generation > generation:
-        events = _read_events_since(client, status.name, ("restart", "cancel", "complete_resize"), is_order)
-        kind = next((event.kind for event in events if event.kind != "restart"), None)
+        kinds = ("restart", "delete", "cancel", "complete_resize")
+        kind = _find_restart_ending(_read_events_since(client, status.name, kinds, is_order))
         if kind != "complete_resize":
             yield "the restart was cancelled" if kind else "the event log has no completion of the restart"
     for instance in status.instances:
