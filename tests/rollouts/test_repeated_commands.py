@@ -174,6 +174,23 @@ async def test_cancel_of_a_restart_keeps_the_revert(fleet):
     assert fleet.cache.list_unfinished_rollouts() == [rollout]
 
 
+@pytest.mark.parametrize("state", ["pending", "changing"])
+async def test_cancel_of_a_restart_keeps_a_revert_that_has_yet_to_reach_the_cluster(fleet, state):
+    rollout = await start_lowering(fleet, RolloutOptions(revert_at=2**32), "done")
+    reverting = replace(rollout, phase="reverting").replace_states({"db": state})
+    assert await commit_rollout(fleet.cache, rollout, reverting, "")
+    await fleet.put_record(request_restart(fleet.get_record("db")))
+    await fleet.execute_change(api.CANCEL, clusters=("db",))
+    assert (fleet.cache.list_unfinished_rollouts(), fleet.get_record("db").restart) == ([reverting], None)
+
+
+async def test_cancel_withdraws_the_deletion_of_a_cluster_that_awaits_a_rollout(fleet):
+    await start_lowering(fleet, CANARY)
+    await fleet.create_cluster("db", decommission=Decommission(Disposition.DELETION, stopped_at=1.0))
+    await fleet.execute_change(api.CANCEL, clusters=("db",))
+    assert fleet.get_record("db").decommission is None
+
+
 async def test_uncordon_withdraws_the_replacements_of_a_staged_drain(fleet):
     cluster = PlannedCluster(HOSTS)
     hosts = (cluster.record.primary_instance.placement.host,)

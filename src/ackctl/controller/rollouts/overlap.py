@@ -86,8 +86,8 @@ def find_overlap(
     for rollout in rollouts:
         kept_names, superseded_names = set(deferred_names.get(rollout.name, ())), []
         for name in sorted((specs.keys() & rollout.entries.keys()) - kept_names):
-            state = rollout.entries[name].state
-            if state == "skipped" or not _is_conflicting(request, rollout.get_change(name), specs[name]):
+            state, change = rollout.entries[name].state, rollout.get_change(name)
+            if state == "skipped" or not _is_conflicting(request, change, clusters[name].record, specs[name]):
                 continue
             if isinstance(request, api.ApplyRequest) and not clusters[name].record.is_managed:
                 continue
@@ -119,14 +119,21 @@ def _get_resized_fields(request: api.ResizeRequest) -> set[str]:
     return fields | {"replicas"} if request.remove or request.replica_delta is not None else fields
 
 
-def _is_conflicting(request: api.Change, change: Change, spec: ClusterSpec) -> bool:
+def has_cancellable_work(record: ClusterRecord) -> bool:
+    """A deletion completes its generation at the stop, and can be cancelled until its retention ends."""
+    return record.completed_generation < record.generation or record.decommission is not None
+
+
+def _is_conflicting(request: api.Change, change: Change, record: ClusterRecord, spec: ClusterSpec) -> bool:
     if not isinstance(change, SpecChange):
         return isinstance(request, api.CancelRequest)
     if isinstance(request, api.ResizeRequest):
         return not _get_resized_fields(request).isdisjoint(change.after)
     if isinstance(request, api.CancelRequest):
-        # The cancellation of other work, such as a restart, leaves the change to its revert.
-        return read_values(spec, change.after) != change.after
+        # The cancellation of other work, such as a restart, leaves the change and its revert.
+        values = read_values(spec, change.after)
+        is_other_work = has_cancellable_work(record) and values == read_values(record.spec, change.after)
+        return values != change.after and not is_other_work
     return isinstance(request, api.ApplyRequest)
 
 

@@ -26,6 +26,7 @@ from ackctl.controller.rollouts.overlap import (
     find_ignored_specs,
     find_overlap,
     find_undone_resizes,
+    has_cancellable_work,
 )
 from ackctl.controller.rollouts.schedule import find_deadline_problem, update_schedule
 from ackctl.controller.rollouts.state import Change, HostDrain, Rollout
@@ -146,7 +147,7 @@ class RolloutSubmission:
 
         def compute_value() -> tuple[StoredValue | None, NewEvent]:
             record = self._cache.clusters.values[edit.name].record
-            is_started = record.completed_generation < record.generation or any(
+            is_started = has_cancellable_work(record) or any(
                 is_change_complete(record, rollout.get_change(edit.name))
                 for rollout in self._other_rollouts
                 if (entry := rollout.entries.get(edit.name)) and entry.state == "changing"
