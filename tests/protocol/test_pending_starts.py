@@ -7,6 +7,7 @@ from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.lifecycle_commands import cancel_change, request_decommission, request_restart
 from ackctl.protocol.observation import SettingsReport
 from tests.protocol.test_lifecycle import UpgradedCluster, list_restarted_instances
+from tests.protocol.test_rotation import begin_rotation
 
 
 class AdoptedCluster(UpgradedCluster):
@@ -48,3 +49,26 @@ def test_release_needs_each_server_on_its_own_keyring():
     cluster.settings = SettingsReport()
     cluster.run_command(request_decommission, Disposition.RELEASE)
     assert cluster.outcome.reason.code == "cluster_released"
+
+
+def test_release_needs_the_restart_that_applies_encryption():
+    cluster = AdoptedCluster()
+    cluster.settings = SettingsReport(pending_options=("loose_default_table_encryption",))
+    cluster.run_command(request_decommission, Disposition.RELEASE)
+    assert cluster.outcome.reason.code == "release_needs_restart"
+    cluster.settings = SettingsReport(pending_options=("max_connections",))
+    cluster.run_for(10)
+    assert cluster.outcome.reason.code == "cluster_released"
+
+
+def test_rotation_keeps_the_certificate_until_pending_tls_options_are_applied():
+    cluster = AdoptedCluster()
+    cluster.settings = SettingsReport(pending_options=("ssl_ca", "ssl_cert", "ssl_key"))
+    begin_rotation(cluster, "new")
+    cluster.run_for(10)
+    assert cluster.outcome.reason.code == "rotation_needs_restart"
+    assert len(list_restarted_instances(cluster.run_command(request_restart))) == 3
+    assert cluster.record.account_secrets.accepted == (cluster.record.cluster_secret, "new")
+    cluster.settings = SettingsReport()
+    cluster.run_for(10)
+    assert (cluster.record.account_secrets.accepted, cluster.outcome.reason.code) == (("new",), "converged")

@@ -38,8 +38,17 @@ class ClusterReleased(Decommissioned, frozen=True):
 
 
 class ReleaseNeedsRestart(Reason, frozen=True):
-    message_template = "these instances use the installation's keyring until their next start: {instances}"
+    message_template = (
+        "these instances use the installation's keyring, or have a pending encryption option: {instances}"
+    )
     action_template = "cancel the release, run `ackctl restart {cluster}`, and repeat it"
+    cluster: str
+    instances: tuple[str, ...]
+
+
+class RotationNeedsRestart(Reason, frozen=True):
+    message_template = "the password rotation waits for the pending TLS options of {instances}"
+    action_template = "run `ackctl restart {cluster}`"
     cluster: str
     instances: tuple[str, ...]
 

@@ -1,5 +1,6 @@
 """Rules 17 and 18: delete a cluster after `removal_retention`, or release it while it is healthy."""
 
+from ackctl.config.spec import ENCRYPTION_OPTION_NAMES
 from ackctl.config.times import format_time
 from ackctl.protocol.configuration import Disposition, Lifecycle
 from ackctl.protocol.lifecycle_reasons import (
@@ -15,7 +16,7 @@ from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.preparation import explain_hold
-from ackctl.protocol.planner.settings import is_reconnecting, plan_reconnection
+from ackctl.protocol.planner.settings import find_pending_instances, is_reconnecting, plan_reconnection
 from ackctl.protocol.planner.tracking import plan_notices
 from ackctl.protocol.reasons import AwaitingConfirmation, Blocked, Wait
 from ackctl.protocol.record import Decommission
@@ -128,7 +129,10 @@ def plan_release(view: ClusterView) -> Decisions:
         yield from filter(None, (explain_hold(view, replica) for replica in view.replicas))
         yield Wait(ReleasePending(names))
         return
-    if disposition and (names := _find_installed_keyring_users(view)):
+    # A primary that restarted first would encrypt tables for which its replicas have no keyring.
+    if disposition and (
+        names := _find_installed_keyring_users(view) or find_pending_instances(view, ENCRYPTION_OPTION_NAMES)
+    ):
         yield Blocked(ReleaseNeedsRestart(record.name, names))
         return
     primary = view.primary

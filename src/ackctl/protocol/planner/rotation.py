@@ -2,9 +2,10 @@
 
 from ackctl.protocol.account_secrets import RotationPhase
 from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.lifecycle_reasons import RotationNeedsRestart
 from ackctl.protocol.planner.decisions import Decisions
-from ackctl.protocol.planner.settings import is_reconnecting, plan_reconnection
-from ackctl.protocol.reasons import CatchingUp, RotatingPasswords, Wait
+from ackctl.protocol.planner.settings import find_pending_instances, is_reconnecting, plan_reconnection
+from ackctl.protocol.reasons import Blocked, CatchingUp, RotatingPasswords, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import AdvanceRotation, UpdateAccountSecrets
 from ackctl.protocol.view import ClusterView
@@ -69,5 +70,9 @@ def plan_rotation(view: ClusterView, primary: InstanceRecord) -> Decisions:
             if secrets.phase is RotationPhase.COMPLETE and starting_names.issuperset(names):
                 yield Wait(CatchingUp(names))
             yield Wait(RotatingPasswords(_PHASE_TASKS[secrets.phase], names))
+    elif secrets.phase is RotationPhase.ACCEPTING and (names := find_pending_instances(view, ("ssl_cert",))):
+        # They would present the new self-signed certificate, which the declared ssl_ca does not trust.
+        if not view.record.restart:
+            yield Blocked(RotationNeedsRestart(view.record.name, names))
     elif secrets.phase is not RotationPhase.COMPLETE:
         yield AdvanceRotation(secrets.advance_phase().phase)

@@ -17,6 +17,16 @@ def plan_engine_settings(view: ClusterView) -> Decisions:
             yield UpdateEngineSettings(instance.name)
 
 
+def find_pending_instances(view: ClusterView, option_names: tuple[str, ...]) -> tuple[str, ...]:
+    """Return the instances that need a restart for one of `option_names`."""
+    return tuple(
+        item.instance
+        for item in filter(None, map(view.get_live_observation, view.instances))
+        if item.settings
+        and any(name.removeprefix("loose_") in option_names for name in item.settings.pending_options)
+    )
+
+
 def is_reconnecting(view: ClusterView, replica: InstanceRecord) -> bool:
     evidence = view.get_evidence(replica)
     is_connected = evidence is not None and evidence.is_source_connected
