@@ -35,14 +35,17 @@ class TrustBundle:
     authorities: list[x509.Certificate]
     revoked: frozenset[tuple[x509.Name, int]] = frozenset()
     """The issuer and the serial number of each revoked certificate."""
+    revocation_expiries: tuple[datetime, ...] = ()
+    """OpenSSL rejects every certificate of an authority whose revocation list has expired."""
 
     @classmethod
     def read_file(cls, path: Path) -> "TrustBundle":
         try:
             content = path.read_bytes()
-            lists = map(x509.load_pem_x509_crl, _REVOCATION_LIST_PATTERN.findall(content))
+            lists = list(map(x509.load_pem_x509_crl, _REVOCATION_LIST_PATTERN.findall(content)))
             revoked = frozenset((entries.issuer, item.serial_number) for entries in lists for item in entries)
-            return cls(x509.load_pem_x509_certificates(content), revoked)
+            expiries = tuple(entries.next_update_utc for entries in lists if entries.next_update_utc)
+            return cls(x509.load_pem_x509_certificates(content), revoked, expiries)
         except (OSError, ValueError) as error:
             raise SettingsError(f"{path} has no usable certificate authority: {error}") from error
 
@@ -94,7 +97,8 @@ def _write_bundle(directory: Path, bundle: TrustBundle) -> Path:
             if issuer == authority.subject
         ]
         builder = x509.CertificateRevocationListBuilder(authority.subject, revoked_certificates=entries)
-        builder = builder.last_update(issued_at).next_update(authority.not_valid_after_utc)
+        expires_at = authority.not_valid_after_utc
+        builder = builder.last_update(min(issued_at, expires_at)).next_update(expires_at)
         blocks.append(builder.sign(_read_key(directory, authority), hashes.SHA256()).public_bytes(_PEM))
     path = _get_paths(directory, AUTHORITY_NAME)[0]
     _write_certificates(path, b"".join(blocks))

@@ -11,7 +11,9 @@ from ackctl.transport.reloading import FileBackedValue
 
 
 def _read_expiry(path: str) -> float:
-    return min(item.not_valid_after_utc for item in TrustBundle.read_file(Path(path)).authorities).timestamp()
+    bundle = TrustBundle.read_file(Path(path))
+    expiries = (*(item.not_valid_after_utc for item in bundle.authorities), *bundle.revocation_expiries)
+    return min(expiries).timestamp()
 
 
 class CertificateMonitor:
