@@ -14,7 +14,15 @@ errant, also after further failovers. The guard checks the field.
 
 **Cost.** One GTID set in the record for each detached copy. Such a copy is rebuilt even if the order made no difference.
 
-**What remains.** Manifests lack the field, so a recovery of the store forgets it. A clone whose end the controller had not seen at the failover has none.
+**Three more paths**, each reproduced in the model:
+
+| Path | Fix |
+|---|---|
+| A recovery of the store forgot the field. | Manifests carry it, and the guard checks that a recovery keeps it. |
+| A clone whose end the controller had not seen at the failover had none. | Recipients get it too. It ends once their donors have attached, so a clone that spans two changes of the primary still joins. Until then, a retry waits for the agent to end the previous attempt. |
+| After a recovery, any GTID of the primary's UUID counted as proof that a copy was attached, also one of an earlier term. A deposed primary's tail then counted as history. | The copy's position must exceed that of the field. |
+
+Letting every retry wait for the end of the previous attempt delayed clones that no failover concerns, so it was dropped.
 
 **Tests.** `tests/model/test_repeated_gtids.py`.
 

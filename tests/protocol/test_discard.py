@@ -3,7 +3,9 @@
 import pytest
 
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.log.retention import get_purgeable_set
+from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.reasons import Converged
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.steps import FailClone, RecordCloneBase, ScheduleReplacement
@@ -53,3 +55,30 @@ def test_kept_clone_that_joins_needs_no_replacement():
     cluster.run_for(60, 0.1)
     assert isinstance(cluster.outcome.reason, Converged)
     assert cluster.record.instances[name].replacement_cause is None
+
+
+@pytest.mark.parametrize(
+    ("state", "phase", "is_kept"),
+    [
+        (InstanceState.PROVISIONING, ProvisioningPhase.INITIALIZING, True),
+        (InstanceState.PROVISIONING, ProvisioningPhase.COPYING, True),
+        (InstanceState.DOWN, ProvisioningPhase.RECOVERING, True),
+        (InstanceState.DOWN, ProvisioningPhase.CATCHING_UP, True),
+        (InstanceState.UNRESPONSIVE, ProvisioningPhase.CATCHING_UP, True),
+        (InstanceState.WIPED, ProvisioningPhase.CATCHING_UP, False),
+        (InstanceState.PROVISIONING, ProvisioningPhase.FAILED, False),
+        (InstanceState.PROVISIONING, ProvisioningPhase.EMPTY, False),
+    ],
+)
+def test_withdrawn_clone_is_kept_without_ackers_until_its_agent_has_ended_it(state, phase, is_kept):
+    """An agent reports `accepted_version` before it acts on that version."""
+    cluster = PlannedCluster("a1 b1", replicas=1)
+    cluster.record = ScheduleReplacement("db-2", ReplacementCause.WIPED).apply(cluster.record, cluster.now)
+    name = run_until_clone_starts(cluster)
+    record = FailClone(name, "db-1", "test").apply(cluster.record, cluster.now)
+    version = record.instances[name].configuration.version
+    report = Observation(
+        cluster="db", instance=name, state=state, accepted_version=version, provisioning_phase=phase
+    )
+    view = ClusterView(record, cluster.get_observations() | {name: report}, cluster.now)
+    assert view.can_discard(record.instances[name]) != is_kept

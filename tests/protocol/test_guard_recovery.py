@@ -35,6 +35,14 @@ EMPTY_INVENTORY = Inventory(PLACEMENTS, dict.fromkeys(PLACEMENTS, ()))
 FOREIGN_ENTRY = InventoryEntry(
     attach_manifest(replace(RECORD, cluster_secret="other"), "db-1"), OBSERVATIONS["db-1"]
 )
+DETACHED_RECORD = set_instance(
+    "db-2", failover_checkpoint=RECORD.durability.checkpoint, has_followed_primary=False
+)(configure_instance("db-2", role=FENCED_ROLE)(RECORD))
+DETACHED_ENTRIES = {
+    RECORD.instances["db-2"].placement.host: [
+        InventoryEntry(attach_manifest(DETACHED_RECORD, "db-2"), OBSERVATIONS["db-2"])
+    ]
+}
 
 
 def create_refusal(message, transition, edits, setup=()):
@@ -98,6 +106,12 @@ REFUSALS = [
         inventory=replace(INVENTORY, entries=ENTRIES | {"other": [FOREIGN_ENTRY]}),
     ),
     create_rebuild_refusal("is not that of the highest term", set_record(term=Version(1, 1))),
+    create_rebuild_refusal(
+        "db-2 must have failover_checkpoint",
+        configure_instance("db-2", role=FENCED_ROLE),
+        set_instance("db-2", has_followed_primary=False),
+        inventory=replace(INVENTORY, entries=ENTRIES | DETACHED_ENTRIES),
+    ),
     create_rebuild_refusal("expected a recorded one after epoch", set_record(version=RECORD.version)),
     create_rebuild_refusal("a rebuild deletes db-2", configure_instance("db-2", lifecycle=Lifecycle.DELETED)),
     create_rebuild_refusal("db-2 runs as a member", set_instance("db-2", has_data=False)),

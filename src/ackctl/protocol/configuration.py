@@ -182,6 +182,7 @@ class ManifestMember(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     has_data: bool
     is_removed: bool = False
     is_replacement_requested: bool = False
+    failover_checkpoint: GtidSet | UnsetType = UNSET
 
 
 class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

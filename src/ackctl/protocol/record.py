@@ -451,11 +451,17 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
         A successor that has been detached since the same failover has its transactions in the same order.
         """
-        instance = self.instances[name]
-        if not instance.has_data:
-            return None
-        if instance.failover_checkpoint in (None, self.instances[successor.instance].failover_checkpoint):
+        checkpoint = self.get_pending_checkpoint(name)
+        if checkpoint in (None, self.instances[successor.instance].failover_checkpoint):
             return held_set
+        return checkpoint
+
+    def get_pending_checkpoint(self, name: str) -> GtidSet | None:
+        """Return `failover_checkpoint`, or None for a clone whose donors have attached since then."""
+        instance = self.instances[name]
+        donors = instance.cloned_from or "", *instance.failed_donors
+        if not instance.has_data and all(map(self.has_current_history, donors)):
+            return None
         return instance.failover_checkpoint
 
     def get_clone_sender(self, recipient: InstanceRecord) -> InstanceRecord | None:

@@ -125,6 +125,12 @@ def _remove_instance(world: World, node: Node, configuration: Configuration) -> 
 
 def _provision_instance(world: World, node: Node, configuration: Configuration) -> bool:
     order = configuration.provisioning
+    if node.clone and node.clone.attempt != (order.attempt if isinstance(order, CloneOrder) else None):
+        # A copy in its page check outlives its order.
+        if node.clone_snapshot and not node.clone.error:
+            _install_data(node, node.clone_snapshot)
+        node.clone, node.clone_snapshot = None, 0
+        return True
     if isinstance(order, CloneOrder):
         return _advance_clone(world, node, order)
     if not isinstance(order, Bootstrap) or START_FAILS in node.conditions:
@@ -143,8 +149,8 @@ def _install_data(node: Node, transactions: int) -> None:
 
 
 def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
-    if node.clone is None or node.clone.attempt != order.attempt:
-        node.clone, node.clone_snapshot = CloneProgress(attempt=order.attempt), 0
+    if node.clone is None:
+        node.clone = CloneProgress(attempt=order.attempt)
     elif node.clone.error:
         return False
     donor = world.nodes[order.donor.instance]

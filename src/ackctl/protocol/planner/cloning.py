@@ -12,6 +12,7 @@ from ackctl.protocol.log.replication import can_replicate_from, get_applied_posi
 from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import (
+    AwaitingConfirmation,
     Blocked,
     CloneBlocked,
     CloneImpossible,
@@ -101,6 +102,12 @@ def _build_order(
 
 def _is_idle(view: ClusterView, recipient: InstanceRecord) -> bool:
     return not (view.has_complete_copy(recipient) or recipient.clone_order or recipient.replacement_cause)
+
+
+def _may_have_deposed_tail(view: ClusterView, recipient: InstanceRecord) -> bool:
+    """Rule 19: a new order would replace the `failover_checkpoint` of an attempt that can still finish."""
+    checkpoint = view.record.get_pending_checkpoint(recipient.name)
+    return checkpoint is not None and view.may_have_usable_clone(recipient)
 
 
 def _supervise_clone(
@@ -196,10 +203,13 @@ def _plan_clone_start(
         return step
     if view.now < (retry_at := _get_retry_time(view, recipient)):
         return Wait(WaitingForDonor(recipient.name), retry_at)
+    if _may_have_deposed_tail(view, recipient):
+        return Wait(AwaitingConfirmation((recipient.name,)))
     donors_by_recipient = {
         replica.name: _rank_donors(view, primary, observation, replica)
         for replica in view.replicas
         if _is_idle(view, replica)
+        and not _may_have_deposed_tail(view, replica)
         and view.now >= _get_retry_time(view, replica)
         and not view.is_past_grace_period(replica)
     }

@@ -65,8 +65,11 @@ def is_unconfigurable(view: ClusterView, primary: InstanceRecord) -> bool:
 
 def has_stuck_backlog(view: ClusterView, primary: Observation) -> bool:
     """A recovery can continue a promotion that never took effect, of a member that has replicated since."""
-    if not primary.is_applier_failed or primary.held_set == primary.applied_set:
+    if not primary.is_applier_failed:
         return False
+    if primary.held_set == primary.applied_set:
+        # Both sets omit no-ops. The agent waits for those too, unless it can discard a damaged relay log.
+        return bool(primary.unapplied_no_op_set) and not primary.is_relay_log_damaged
     role = view.record.primary_role
     return not (role and role.abandons(primary.held_set - primary.applied_set))
 

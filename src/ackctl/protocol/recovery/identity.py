@@ -13,10 +13,11 @@ from ackctl.protocol.configuration import (
     Predecessor,
     PrimaryRole,
 )
+from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
 
-def create_manifest_member(instance: InstanceRecord) -> ManifestMember:
+def create_manifest_member(instance: InstanceRecord, checkpoint: GtidSet | None = None) -> ManifestMember:
     return ManifestMember(
         instance_id=instance.configuration.instance_id,
         host=instance.placement.host,
@@ -25,6 +26,7 @@ def create_manifest_member(instance: InstanceRecord) -> ManifestMember:
         has_data=instance.has_data,
         is_removed=instance.is_removed,
         is_replacement_requested=instance.request is not None,
+        failover_checkpoint=UNSET if checkpoint is None or instance.follows_primary else checkpoint,
     )
 
 
@@ -47,7 +49,8 @@ def create_manifest(record: ClusterRecord) -> Manifest:
         else None,
         is_ended=record.is_ended,
         members=tuple(
-            (name, create_manifest_member(instance)) for name, instance in record.instances.items()
+            (name, create_manifest_member(instance, record.get_pending_checkpoint(name)))
+            for name, instance in record.instances.items()
         ),
         predecessors=tuple(item.pending_fence for item in record.instances.values() if item.pending_fence),
         detached_replicas=_list_detached_replicas(record) or UNSET,

@@ -310,6 +310,7 @@ class _Recovery:
                 incarnation=UNREPORTED_INCARNATION if member.has_data else None,
             ),
             has_data=member.has_data,
+            failover_checkpoint=None if member.failover_checkpoint is UNSET else member.failover_checkpoint,
             request=RequestedReplacement() if member.is_replacement_requested else None,
             needs_settings_check=member.has_data,
             is_leaving=member.is_removed,

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.instance.activity import PAGE_CHECK_DETAIL, Activity, ActivityKind, ActivityState
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
@@ -197,7 +197,9 @@ class ClusterEvidence:
         position = self._get_log_position(observation.held_set)
         # A recovery does not know which replicas were attached, but the primary's own GTIDs show it.
         is_recovered = Member(observation.instance, UNKNOWN_INCARNATION) in self.record.durability.ack_set
-        if not (self.record.has_current_history(observation.instance) or (is_recovered and position)):
+        checkpoint = self.record.instances[observation.instance].failover_checkpoint or EMPTY_GTID_SET
+        was_attached = is_recovered and position > self._get_log_position(checkpoint)
+        if not (self.record.has_current_history(observation.instance) or was_attached):
             return False
         known_set, role = self.record.durability.checkpoint, self.record.primary_role
         if self.primary_observation:
@@ -375,15 +377,19 @@ class ClusterEvidence:
         return observation is not None and observation.provisioning_phase is ProvisioningPhase.RECOVERING
 
     def may_have_usable_clone(self, instance: InstanceRecord) -> bool:
-        """A clone can finish at any time, also without its agent, until that has confirmed its withdrawal."""
+        """A clone can finish at any time, also without its agent, until that reports its end.
+
+        `accepted_version` does not show that: the agent reports it before it acts on a withdrawal.
+        """
         start = self.get_activity(instance, ActivityKind.START)
         if instance.has_data or self.primary is None or (start and start.state is ActivityState.FAILED):
             return False
         if instance.clone_order or self.is_in_first_recovery(instance):
             return True
-        observation = self.observations.get(instance.name)
-        clone = observation.activities.get(ActivityKind.CLONE) if observation else None
-        if clone and clone.detail == PAGE_CHECK_DETAIL:
+        if (observation := self.observations.get(instance.name)) and (
+            observation.provisioning_phase in (ProvisioningPhase.INITIALIZING, ProvisioningPhase.COPYING)
+            or observation.state in (InstanceState.RUNNING, InstanceState.UNRESPONSIVE, InstanceState.DOWN)
+        ):
             return True
         was_ordered = bool(instance.failed_donors) or instance.may_have_unknown_clone
         return was_ordered and self.get_current_observation(instance) is None

@@ -71,6 +71,7 @@ class StartClone(Step, frozen=True):
                 may_have_unknown_clone=False,
                 cloned_from=self.order.donor.instance,
                 has_followed_primary=record.has_current_history(self.order.donor.instance),
+                failover_checkpoint=record.get_pending_checkpoint(self.order.donor.instance),
             )
         return record_updates.configure_instance(record, self.instance, provisioning=self.order)
 

@@ -146,6 +146,7 @@ class Promote(Step, frozen=True):
     unacknowledged_set: GtidSet = EMPTY_GTID_SET
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        before = record
         if record.instances[name := self.member.instance].is_defective:
             record = record_updates.update_instance(record, name, detected_cause=None)
             record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
@@ -172,7 +173,7 @@ class Promote(Step, frozen=True):
             )
             record = record_updates.clear_ack_failures(record, name)
             if record.failover and name != self.member.instance:
-                checkpoint = record.get_failover_checkpoint(name, self.member, self.held_set)
+                checkpoint = before.get_failover_checkpoint(name, self.member, self.held_set)
                 record = record_updates.update_instance(record, name, failover_checkpoint=checkpoint)
         record = record_updates.update_instance(
             record,

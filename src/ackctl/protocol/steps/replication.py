@@ -68,6 +68,7 @@ class FinishProvisioning(RegisterIncarnation, frozen=True):
             clone_started_at=0.0,
             may_have_unknown_clone=False,
             clone_stalled_since=None,
+            failover_checkpoint=record.get_pending_checkpoint(self.member.instance),
         )
         return super().apply(replace(record, provisioning_failure_count=0), now)
 

@@ -117,10 +117,12 @@ def _check_history(
     else:
         expected = old.follows_primary or (new.follows_primary and not new.has_followed_primary)
     require(new.follows_primary == expected, f"rule 19: {new.name} must have follows_primary={expected}")
-    if new.has_data and not after.has_current_history(new.name):
-        checkpoint = old.failover_checkpoint
+    if not after.has_current_history(new.name):
+        checkpoint = before.get_pending_checkpoint(old.name) if new.has_data else old.failover_checkpoint
         if before.failover and after.primary and after.primary != before.primary:
             checkpoint = before.get_failover_checkpoint(old.name, after.primary, after.durability.checkpoint)
+        elif order and not old.clone_order:
+            checkpoint = before.get_pending_checkpoint(order.donor.instance)
         require(
             new.failover_checkpoint == checkpoint,
             f"rule 19: {new.name} must have failover_checkpoint={checkpoint}",

@@ -129,6 +129,12 @@ class Rebuild(Struct, frozen=True):
             is_superseded or not is_complete or (after.term, after.primary) == (newest.term, newest.primary),
             f"rule R3: primary={after.primary} is not that of the highest term={tuple(newest.term)}",
         )
+        for name, member in newest.members if is_complete and not is_superseded else ():
+            if (checkpoint := member.failover_checkpoint) and (instance := after.instances.get(name)):
+                require(
+                    instance.follows_primary or instance.failover_checkpoint == checkpoint,
+                    f"rule 19: {name} must have failover_checkpoint={checkpoint}",
+                )
 
     def _check_instances(
         self, before: ClusterRecord, after: ClusterRecord, found: list[FoundInstance]
