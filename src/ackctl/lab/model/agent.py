@@ -336,6 +336,21 @@ def _get_provisioning_activities(
     return durations.get_activities(world, node, ActivityKind.CLONE) if clone and not clone.error else {}
 
 
+def observe_unknown_instance(configuration: Configuration) -> Observation | None:
+    """Return the report of an agent that has `configuration`, and no other state of a member."""
+    if not (configuration.is_supervised and configuration.incarnation):
+        return None
+    return Observation(
+        cluster=configuration.cluster,
+        instance=configuration.instance,
+        instance_id=configuration.instance_id,
+        state=InstanceState.WIPED,
+        accepted_version=configuration.version,
+        is_unknown=True,
+        provisioning_phase=ProvisioningPhase.EMPTY,
+    )
+
+
 def observe_instance(world: World, node: Node) -> Observation | None:
     """Return None if the agent does not know the instance."""
     configuration = node.configuration
@@ -361,6 +376,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
             held_set=convert_to_gtid_set(world.origins, node.held if has_sets else 0),
             applied_set=convert_to_gtid_set(world.origins, node.applied if has_fingerprint else 0),
             has_fingerprint=has_fingerprint,
+            is_unknown=state is InstanceState.WIPED and not node.has_had_data,
             exposure=node.exposure,
             lost_set=convert_to_sparse_set(world, node.lost_commits),
             clone=clone,
@@ -381,6 +397,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         confirmed_version=node.confirmed_version,
         incarnation=node.incarnation,
         peer_address=node.name,
+        lacks_shutdown_guard=node.incarnation in world.unguarded_incarnations,
         continued_incarnations=node.continuity.predecessors if node.continuity else (),
         is_lease_granted=node.role == FENCED_ROLE and _is_lease_granted(world),
         late_replicas=node.gate_phase.late_replicas if isinstance(node.gate_phase, Closed) else frozenset(),

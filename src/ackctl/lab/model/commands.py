@@ -59,6 +59,18 @@ def request_deletion(world: World) -> bool:
     return is_requested
 
 
+def retire_host(world: World, name: str) -> bool:
+    """The operator gives up a destroyed host whose instance is removed, or stopped for a deletion."""
+    node, instance = world.nodes[name], world.record.instances.get(name)
+    if instance is None or node.is_retired or not node.is_destroyed or world.store:
+        return False
+    if not (instance.is_removed or _run_command(world, lifecycle_commands.give_up_hosts, [name])):
+        return False
+    node.is_retired = True
+    controller.invalidate_outcomes(world)
+    return True
+
+
 def set_paused(world: World, is_paused: bool) -> bool:
     return _run_command(world, commands.set_paused, is_paused)
 

@@ -8,15 +8,18 @@ from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
     CONFIGURATIONS_HELD,
     REPORTS_HELD,
+    STATE_UNMOUNTED,
     Node,
     ViolationError,
     World,
 )
 from ackctl.protocol import planner
+from ackctl.protocol.configuration import Version
 from ackctl.protocol.log import eviction
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.protocol.recovery import identity
+from ackctl.protocol.recovery.summary import create_summary, needs_new_summary
 from ackctl.protocol.safety.guard import UnsafeTransitionError
 
 ZONES = ("a", "b", "c")
@@ -78,7 +81,7 @@ class ModelResources:
         return set()
 
     def is_host_registered(self, host: str) -> bool:
-        return True
+        return not (host in self._world.nodes and self._world.nodes[host].is_retired)
 
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         return 0.0
@@ -101,6 +104,8 @@ def invalidate_outcomes(world: World) -> None:
 
 def store_record(world: World, record: ClusterRecord) -> None:
     previous_record, world.record = world.record, record
+    if world.summary_number is not None:
+        world.summary_number += needs_new_summary(previous_record, record)
     for name, instance in record.instances.items():
         if name not in world.nodes:
             world.nodes[name] = Node(name, instance.placement.zone)
@@ -161,11 +166,27 @@ def deliver_configurations(world: World, record: ClusterRecord, names: tuple[str
     return any(changes)
 
 
+def send_summary(world: World, name: str) -> bool:
+    node, instance = world.nodes[name], world.record.instances.get(name)
+    if world.store or world.summary_number is None or instance is None or instance.is_removed:
+        return False
+    if node.configuration is None or CONFIGURATIONS_HELD in node.conditions or not is_reachable(node):
+        return False
+    summary = create_summary(world.record, Version(world.record.version.epoch, world.summary_number))
+    if not summary.supersedes(node.summary, node.configuration):
+        return False
+    node.summary = summary
+    return True
+
+
 def send_report(world: World, name: str, controller_index: int) -> bool:
     node = world.nodes[name]
     if REPORTS_HELD in node.conditions or (is_reachable(node) and relay_log.awaits_status(node)):
         return False
     observation = agent.observe_instance(world, node) if is_reachable(node) else None
+    if STATE_UNMOUNTED in node.conditions and (instance := world.record.instances.get(name)):
+        observation = agent.observe_unknown_instance(instance.configuration)
+        return deliver_report(world, name, controller_index, observation)
     is_changed = deliver_report(world, name, controller_index, observation)
     if is_changed and observation:
         relay_log.store_position(world, node)

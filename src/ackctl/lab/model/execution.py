@@ -26,17 +26,20 @@ _TRACED_FIELDS = (
 
 def list_system_actions(world: World, controller_index: int = 0) -> tuple[Action, ...]:
     """Return the actions of the databases, the agents and one controller, in the order of a fair round."""
-    return _create_system_actions(tuple(world.nodes), controller_index, world.log_file_size > 0)
+    return _create_system_actions(
+        tuple(world.nodes), controller_index, world.log_file_size > 0, world.summary_number is not None
+    )
 
 
 @functools.cache
 def _create_system_actions(
-    names: tuple[str, ...], controller_index: int, purges_logs: bool
+    names: tuple[str, ...], controller_index: int, purges_logs: bool, sends_summaries: bool
 ) -> tuple[Action, ...]:
     return (
         *((function, (name,)) for function in _NODE_FUNCTIONS for name in names),
         *((controller.send_report, (name, controller_index)) for name in names),
         (controller.run_planner, (controller_index,)),
+        *((controller.send_summary, (name,)) for name in names if sends_summaries),
         *((disk.send_log_hold, (name, controller_index)) for name in names if purges_logs),
         *((disk.purge_log_files, (name,)) for name in names if purges_logs),
     )

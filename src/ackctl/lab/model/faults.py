@@ -6,6 +6,7 @@ from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
     ISOLATED,
     PAUSED,
+    STATE_UNMOUNTED,
     Node,
     World,
     Write,
@@ -33,6 +34,11 @@ def add_condition(world: World, name: str, condition: str) -> bool:
 
 def partition_host(world: World, name: str) -> bool:
     return add_condition(world, name, ISOLATED) | add_condition(world, name, AGENT_UNREACHABLE)
+
+
+def unmount_state_volume(world: World, name: str) -> bool:
+    """The agent restarts without its state. The process and its data are unaffected."""
+    return add_condition(world, name, AGENT_DOWN) | add_condition(world, name, STATE_UNMOUNTED)
 
 
 def split_cluster(world: World, isolated_names: tuple[str, ...], unreachable_names: tuple[str, ...]) -> bool:
@@ -139,7 +145,7 @@ def wipe_host(world: World, name: str) -> bool:
     if node.configuration is None:
         return False
     _truncate_disk(world, node, 0)
-    node.configuration = node.exposure = node.clone = node.crashed_primary = None
+    node.configuration = node.summary = node.exposure = node.clone = node.crashed_primary = None
     node.fingerprint, node.lost_commits = None, 0
     node.is_corrupt = False
     node.has_had_data, node.clone_snapshot, node.exposed_writes = False, 0, ()
@@ -204,6 +210,21 @@ def disable_semi_sync(world: World, name: str) -> bool:
     database.release_commits(node)
     node.confirmed_version, node.barrier = None, 0
     world.has_faults = True
+    return True
+
+
+def shut_down_primary(world: World, name: str) -> bool:
+    """A signal reaches a process without a shutdown guard, which reports success for its waiting commits."""
+    node = world.nodes[name]
+    if node.configuration is None or node.incarnation not in world.unguarded_incarnations:
+        return False
+    if not database.submit_write(world, name):
+        return False
+    node.exposed_writes += tuple(Write(write.transaction, 0) for write in node.waiting_writes)
+    node.exposure = Exposure(node.configuration.version, f"it was shut down at {world.transaction_count}")
+    database.release_commits(node)
+    _fail_node(world, node)
+    node.crashed_primary = None
     return True
 
 

@@ -60,6 +60,16 @@ def run_until_idle(execution: Execution) -> None:
     raise ViolationError("liveness", f"the cluster is still changing after {MAX_ROUND_COUNT} fair rounds")
 
 
+def remove_shutdown_guards(execution: Execution) -> None:
+    """Make the running processes those of an adopted cluster."""
+    world = execution.world
+    world.unguarded_incarnations = frozenset(
+        filter(None, (node.incarnation for node in world.nodes.values()))
+    )
+    run_until_idle(execution)
+    world.controllers[1].observations = dict(world.controllers[0].observations)
+
+
 def check_completion(execution: Execution) -> str:
     """End all faults, run the cluster, and return how it ends."""
     world = execution.world

@@ -19,6 +19,8 @@ FIRST_FULL_SIZE_SEED = 10**9
 """Schedules from this seed on have the durations in `model.durations`."""
 FOREIGN_GTID_SEEDS = range(9 * 10**8, FIRST_FULL_SIZE_SEED)
 """In these schedules, half of the clients' writes have the GTID of another server."""
+LIFECYCLE_SEEDS = range(8 * 10**8, FOREIGN_GTID_SEEDS.start)
+"""These schedules add summaries, processes without a shutdown guard, and `_choose_lifecycle_event`."""
 PURGING_SEED_INTERVAL = 5
 """In the schedules whose seed is a multiple of this, agents purge their logs and disks fill up."""
 RELAY_LOG_SEED_INTERVAL = 7
@@ -68,6 +70,11 @@ class RandomSchedule:
             )
         self._has_relay_log_faults = seed % RELAY_LOG_SEED_INTERVAL == 0
         self._has_foreign_gtids = seed in FOREIGN_GTID_SEEDS
+        if seed in LIFECYCLE_SEEDS:
+            self.world.summary_number = 0
+            if generator.random() < 0.5:
+                liveness.remove_shutdown_guards(self.execution)
+        self._backups: list[tuple[ClusterRecord, int | None]] = []
         self._sent_holds: list[LogHold] = []
         self._stored_records: list[ClusterRecord] = []
         self._sent_observations: list[Observation] = []
@@ -91,6 +98,8 @@ class RandomSchedule:
             choosers = generator.choices(choosers, k=4)
         if self._favors_restores:
             choosers += [self._choose_restore_fault] * 3
+        if self.world.summary_number is not None:
+            choosers += [self._choose_lifecycle_event] * 3
         events = generator.choices(choosers, k=generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 8)))
         if generator.random() < 0.75 or not events:
             events.insert(0, self._choose_command)
@@ -177,6 +186,7 @@ class RandomSchedule:
 
     def _archive_messages(self) -> None:
         self._stored_records.append(self.world.record)
+        self._backups.append((self.world.record, self.world.summary_number))
         self._sent_observations += self.world.controllers[0].observations.values()
 
     def _choose_counts(self) -> tuple[int, int, int]:
@@ -207,6 +217,20 @@ class RandomSchedule:
             (commands.order_failover, (False,)),
         )
         return self._random.choices(actions, (10, 3, 3, 1, 1, 1, 1))[0]
+
+    def _choose_lifecycle_event(self) -> Action:
+        name, primary = self._choose_name(), self.world.record.primary
+        destroyed_names = [node.name for node in self.world.nodes.values() if node.is_destroyed]
+        actions: tuple[Action, ...] = (
+            (faults.shut_down_primary, (primary.instance if primary else name,)),
+            (faults.unmount_state_volume, (name,)),
+            (restore.roll_back_store, self._random.choice(self._backups)),
+            (commands.request_restart, ()),
+            (commands.request_deletion, ()),
+            (faults.destroy_host, (name,)),
+            (commands.retire_host, (self._random.choice(destroyed_names or [name]),)),
+        )
+        return self._random.choices(actions, (3, 4, 2, 1, 1, 1, 6 * bool(destroyed_names)))[0]
 
     def _choose_condition(self) -> Action:
         if self._random.random() < 0.2:

@@ -6,7 +6,7 @@ arrive. The operator's fleet file lists every host, and the operator gives up on
 
 from msgspec.structs import replace
 
-from ackctl.lab.model import agent, controller
+from ackctl.lab.model import agent, controller, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
     ClusterLostError,
@@ -18,13 +18,13 @@ from ackctl.lab.model.state import (
 )
 from ackctl.protocol import steps
 from ackctl.protocol.commands import CommandError, create_record
-from ackctl.protocol.configuration import Lifecycle, Version
+from ackctl.protocol.configuration import INITIAL_VERSION, Lifecycle, Version
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import ClusterRecord, Placement, Recovering
 from ackctl.protocol.recovery import histories, identity, modes, orphans, rebuild
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.protocol.safety.guard import check_transition
-from ackctl.protocol.safety.guard.recovery import Rebuild
+from ackctl.protocol.safety.guard.recovery import Rebuild, Suspension
 
 FOREIGN_HOST = "foreign"
 
@@ -52,6 +52,38 @@ def restore_store(
     # A restore takes longer than the millisecond that separates two epochs.
     world.now, world.has_faults = world.now + 0.01, True
     return True
+
+
+def roll_back_store(world: World, backup: ClusterRecord, summary_number: int) -> bool:
+    """Rule R5: the store returns to `backup` by other means than `ackctl restore`.
+
+    Only a rollback that a reachable member reveals has an effect. Any other must be harmless if a
+    reachable member has the newest summary.
+    """
+    if world.store or world.summary_number is None:
+        return False
+    newest_version = Version(world.record.version.epoch, world.summary_number)
+    observations = [
+        replace(
+            observation,
+            summary_version=node.summary.version if node.summary else INITIAL_VERSION,
+            closed_epoch=node.closed_epoch,
+        )
+        for name in backup.instances
+        if controller.is_reachable(node := world.nodes[name])
+        and (observation := agent.observe_instance(world, node))
+    ]
+    version = Version(backup.version.epoch, summary_number)
+    if any(modes.proves_record_outdated(backup, version, item) for item in observations):
+        check_transition(backup, replace(backup, mode=Recovering(needs_fleet_file=True)), Suspension())
+        return restore_store(world, backup, has_stale_sender=False)
+    if any(item.summary_version == newest_version for item in observations):
+        safety.check_invariant(
+            replace(world, record=backup), tuple(item for item in world.acknowledged_writes if item.ack_count)
+        )
+        if backup.spec.ack_floor < world.record.spec.ack_floor:
+            raise ViolationError("promise 2", f"a rollback to ack_floor={backup.spec.ack_floor} is unnoticed")
+    return False
 
 
 def reveal_foreign_cluster(world: World, version_number: int) -> bool:
@@ -108,9 +140,21 @@ def recover_cluster(world: World, kept_history_id: str | None = None) -> bool:
     for instance in inventory.list_instances():
         if node := world.nodes.get(instance.placement.host):
             node.closed_epoch = instance.configuration.version.epoch
+    _check_recovered_floor(record, inventory)
     world.has_chosen_history |= kept_history_id is not None
     _resume_management(world, record)
     return True
+
+
+def _check_recovered_floor(record: ClusterRecord, inventory: Inventory) -> None:
+    """Rule R5, unless the summaries come from several epochs, which may be separate histories."""
+    summaries = [
+        item.summary for item in inventory.list_instances() if item.summary and item.name in record.instances
+    ]
+    if len({summary.version.epoch for summary in summaries}) == 1:
+        ack_floor = max(summaries, key=lambda summary: summary.version).spec.ack_floor
+        if record.spec.ack_floor < ack_floor:
+            raise ViolationError("promise 2", f"a recovery lowers ack_floor={ack_floor}")
 
 
 def choose_history(world: World, index: int) -> bool:
@@ -205,4 +249,8 @@ def _is_lost(node: Node) -> bool:
 
 def _list_entries(world: World, node: Node) -> list[InventoryEntry]:
     observation = agent.observe_instance(world, node)
-    return [InventoryEntry(node.configuration, observation)] if node.configuration and observation else []
+    return (
+        [InventoryEntry(node.configuration, observation, node.summary)]
+        if node.configuration and observation
+        else []
+    )

@@ -153,6 +153,9 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     world.failure_count += previous_record.primary is not None and not is_handover
     primary = world.nodes[previous_record.primary.instance] if previous_record.primary else None
     has_primary_failed = primary and primary.has_had_fault and not is_handover
+    if primary and previous_record.primary and previous_record.primary[1] in world.unguarded_incarnations:
+        # Such a failover needs the agent's report or the primary's log, so it misses no exposure.
+        world.acknowledged_writes += primary.exposed_writes
     for transaction, ack_count in world.acknowledged_writes:
         if transaction & held or is_forced:
             continue

@@ -23,6 +23,7 @@ from ackctl.protocol.observation import CloneProgress, Exposure, Observation
 from ackctl.protocol.reasons import Blocked, Wait
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.inventory import InventoryEntry
+from ackctl.protocol.recovery.summary import RecordSummary
 
 # The conditions of a node. Each lasts until it is healed.
 AGENT_DOWN: Final = "agent_down"
@@ -37,6 +38,8 @@ LOG_FAILED: Final = "log_failed"
 START_FAILS: Final = "start_fails"
 ACKS_FAIL: Final = "acks_fail"
 """The agent stops the receiver to enable acks, and cannot start it again."""
+STATE_UNMOUNTED: Final = "state_unmounted"
+"""With `AGENT_DOWN`: an agent that lacks the instance's state answers instead."""
 CONDITIONS: Final = (
     AGENT_DOWN,
     AGENT_UNREACHABLE,
@@ -88,9 +91,11 @@ class Node(Struct):
     permanent_conditions: frozenset[str] = frozenset()
     is_destroyed: bool = False
     is_draining: bool = False
+    is_retired: bool = False
 
     # The agent's durable state
     configuration: Configuration | None = None
+    summary: RecordSummary | None = None
     closed_epoch: int | None = None
     has_had_data: bool = False
     exposure: Exposure | None = None
@@ -194,6 +199,10 @@ class World(Struct):
     nodes: dict[str, Node] = {}
     store: UnmanagedStore | None = None
     """None while the store holds `record`."""
+    summary_number: int | None = None
+    """With None, controllers send no summaries."""
+    unguarded_incarnations: frozenset[str] = frozenset()
+    """The processes without a shutdown guard, as after an adoption."""
     unregistered_hosts: frozenset[str] = frozenset()
     foreign_entry: InventoryEntry | None = None
     """An instance of another cluster with the same name."""
