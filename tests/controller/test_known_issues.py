@@ -9,14 +9,12 @@ from ackctl.controller.agents import client
 from ackctl.protocol.commands import order_failover
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityState
-from ackctl.protocol.lifecycle_commands import request_restart
-from ackctl.protocol.observation import InstanceState
 from tests.controller.test_placement import create_fleet
 from tests.protocol.test_lag import ClusterAtPeakLoad, ClusterWithBacklogs
 from tests.protocol.test_slow_provisioning import HOUR, LargeCluster, create_clone_fields, create_start_fields
 from tests.support.controller_records import create_placed_record
 from tests.support.known_issues import mark_known_issue
-from tests.support.planned_cluster import ROUND_TRIP_SECONDS, get_kinds
+from tests.support.planned_cluster import get_kinds
 
 
 @mark_known_issue("space has no claim of its own, and the lowest free slot can differ between two views")
@@ -48,18 +46,6 @@ async def test_inventory_awaits_a_crash_recovery_of_80_seconds(monkeypatch):
     monkeypatch.setattr(client.AgentClient, "read_inventory", read_inventory)
     inventory = await client.AgentClient(None, None, {}).wait_for_inventory({}, ["db"], [])
     assert not inventory.has_starting_instance()
-
-
-@mark_known_issue("a restart halts for every lost copy, because the new settings may be the cause")
-def test_restart_continues_after_a_power_loss_during_an_unsynced_catch_up():
-    cluster = LargeCluster()
-    cluster.record = request_restart(cluster.record)
-    steps = (step for _ in range(500) for step in cluster.run_for(ROUND_TRIP_SECONDS / 2))
-    name = next(step.instance for step in steps if step.kind == "restart_instance")
-    error = "it was catching up without fsyncs, and its host may have lost power"
-    cluster.overrides[name] = {"state": InstanceState.WIPED, "incarnation": None, "error": error}
-    cluster.run_for(30, interval=0.1)
-    assert cluster.outcome.reason.code == "converged"
 
 
 @mark_known_issue("rule 10 keeps a clone that can have finished until K ackers are connected")

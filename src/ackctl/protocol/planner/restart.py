@@ -16,7 +16,7 @@ from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import Blocked, Wait
-from ackctl.protocol.record import InstanceRecord, Restart, RestartPhase, Switchover
+from ackctl.protocol.record import InstanceRecord, ReplacementCause, Restart, RestartPhase, Switchover
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import AbortSwitchover
 from ackctl.protocol.steps.restart import (
@@ -27,6 +27,7 @@ from ackctl.protocol.steps.restart import (
     PostponeRestart,
     RestartInstance,
     SetRestartSpare,
+    SkipRestart,
     StartRestartSwitchover,
 )
 from ackctl.protocol.versions import find_older_followers, get_series, is_older, parse_series
@@ -75,7 +76,10 @@ def _plan_rejoin(view: ClusterView, instance: InstanceRecord) -> Decisions:
         view.get_live_observation(instance),
         view.get_health(instance).describe(),
     )
-    if (cause := instance.detected_cause) and cause not in VOLUNTARY_CAUSES:
+    if instance.detected_cause is ReplacementCause.WIPED and not instance.is_durable:
+        # It was durable at its shutdown, so it has run with the new settings since.
+        yield SkipRestart(name)
+    elif (cause := instance.detected_cause) and cause not in VOLUNTARY_CAUSES:
         yield HaltRestart(name, f"it has not returned and is replaced ({cause})")
     elif instance is view.primary or _is_serving(view, instance):
         yield FinishRestart(name)

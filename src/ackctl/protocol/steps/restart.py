@@ -80,6 +80,15 @@ class FinishRestart(Step, frozen=True):
         return f"{self.instance} serves again after its restart"
 
 
+class SkipRestart(FinishRestart, frozen=True):
+    @property
+    def kind(self) -> str:
+        return "finish_restart"
+
+    def describe(self) -> str:
+        return f"{self.instance} lost its unsynced copy; the restart continues after its replacement"
+
+
 class StartRestartSwitchover(StartSwitchover, frozen=True):
     instance: str
     target: str
