@@ -4,12 +4,9 @@
 
 | Symptom and cause | Why no small fix is safe |
 |---|---|
-| A start that spins counts as progressing, because CPU use does. | A limit needs the longest phase without I/O of a recovery at 2 TB, which was never measured. A wrong one discards copies. |
 | A hung first start without K ackers is kept, so its replacement needs a spare host. | Rule 10 keeps it, since it may be the second copy. |
 | An inventory waits 30 s for an instance without a manifest, and a crash recovery can take 80 s. | The operator's request stays open meanwhile, also for an instance that never starts. |
-| An errant export that hangs is neither ended nor reported. | Its duration grows with the logs, so it needs a measure of progress. The copy is kept meanwhile. |
 | `restart` halts if the restarted replica loses power during its unsynced catch-up. | The planner sees only a wiped copy, which the new settings could have caused too. The operator can repeat `restart`. |
-| A source relay waits 30 minutes for recipients that have vanished. | That wait lets a clone resume after a partition. Whether the relay of the fleet run was such a source is unknown. |
 | A removal waits while the primary outpaces its ackers. | Rule 10 needs K ackers that have applied a barrier. |
 | The last copy with a gap stays at `candidate_cannot_apply`, also with accepted data loss. | It has applied rows after the gap, so its data matches no moment of the primary. |
 

@@ -8,6 +8,7 @@
 
 **Fix.** The clone counts as stalled once its relay has answered no update for `clone_stall_timeout`. One missed answer does not end a real wait.
 
-**What remains.** A suspended relay on the donor or on an earlier member of the chain is not noticed in this way.
+**The donor's relay** had the same effect, because the recipient's relay still answered. A member now reports that its source is silent, and that counts as no answer.
+A stop request also resumes a relay, which otherwise never handled its SIGTERM. The stream already bypassed a suspended earlier member.
 
 **Test.** `tests/agent/test_unresponsive_relay.py`.

@@ -5,10 +5,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.supervision.activities import STALL_TIMEOUTS
+from ackctl.agent.supervision.activities import STALL_TIMEOUTS, ActivityTracker
 from ackctl.agent.supervision.start_tracker import StartTracker
+from ackctl.engines import process_work
 from ackctl.engines.interface import ProcessState
-from ackctl.protocol.instance.activity import ActivityKind, ActivityState
+from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState
 from tests.support.planned_cluster import PlannedCluster
@@ -34,3 +35,21 @@ def test_agents_own_steps_belong_to_a_first_start_until_it_stalls(phase, process
         for activity in tracker.annotate_observation(observation, engine, now).activities.values()
     ]
     assert states == ([ActivityState.PROGRESSING, ActivityState.STALLED] if is_starting else [])
+
+
+@pytest.mark.parametrize(("io_interval", "is_stalled"), [(1800, False), (86400, True)])
+def test_start_that_computes_for_a_day_is_stalled_unless_it_does_io(monkeypatch, io_interval, is_stalled):
+    seconds, states = 0, set()
+    process = SimpleNamespace(
+        cpu_times=lambda: (seconds, 0),
+        io_counters=lambda: SimpleNamespace(
+            read_bytes=seconds // io_interval, write_bytes=0, read_chars=0, write_chars=0
+        ),
+    )
+    monkeypatch.setattr(process_work, "time", SimpleNamespace(monotonic=lambda: seconds))
+    monkeypatch.setattr(process_work, "psutil", SimpleNamespace(Process=lambda _: process, Error=OSError))
+    meter, tracker = process_work.ProcessWorkMeter(), ActivityTracker()
+    for seconds in range(60, 86400, 60):
+        sample = ActivitySample(position=meter.read_position(1), detail="start")
+        states.add(tracker.add_samples({ActivityKind.START: sample}, seconds)[ActivityKind.START].state)
+    assert (ActivityState.STALLED in states) == is_stalled

@@ -1,14 +1,18 @@
-"""A stall at the end of a stage is a known wait only while the recipient's relay answers."""
+"""A stall at the end of a stage is a known wait only while the relays of the chain answer."""
 
+import asyncio
 from unittest import mock
 
 import pytest
 
 from ackctl.agent.supervision import provisioning
 from ackctl.agent.transfer import recipient
-from ackctl.agent.transfer.relay.messages import RelayStatus
+from ackctl.agent.transfer.relay import source
+from ackctl.agent.transfer.relay.messages import MemberReport, RelayLimits, RelaySettings, RelayStatus
 from ackctl.protocol.configuration import CloneOrder
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, ActivityState
+from tests.agent.test_relay import MIB, NAMES, get_relays, start_chain
+from tests.support.agent_harness import PRIMARY, WAIT_TIMEOUT
 
 STALL_TIMEOUT = 60
 
@@ -34,3 +38,60 @@ async def test_clone_with_an_unresponsive_relay_is_stalled(monkeypatch, answers,
         await attempt._chain.update_relay(1.0)
         attempt._publish_progress(ActivitySample(position=(1,), blocker="the donor's start of the page copy"))
     assert instance.publish_observation.call_args.kwargs["activities"][ActivityKind.CLONE].state is expected
+
+
+async def test_suspended_source_relay_ends_a_known_wait_and_obeys_a_stop_request(agent, monkeypatch):
+    await start_chain(agent, 64 * MIB, NAMES[:1], max_rate=MIB, stall_timeout=1.0)
+    publish_progress = provisioning.CloneAttempt._publish_progress
+    sample = ActivitySample(blocker="the donor's start of the page copy")
+    monkeypatch.setattr(
+        provisioning.CloneAttempt, "_publish_progress", lambda self, _: publish_progress(self, sample)
+    )
+
+    async def wait_for_activity(state):
+        await agent.wait_until(NAMES[0], lambda seen: seen.activities[ActivityKind.CLONE].state is state)
+
+    await wait_for_activity(ActivityState.BLOCKED)
+    (relay,) = get_relays(agent, PRIMARY)
+    relay.find_process().suspend()
+    await wait_for_activity(ActivityState.STALLED)
+
+    relay.request_stop()
+    await wait_for_exit(relay)
+    # The member keeps reporting its exit to the source's address, which the next test reuses.
+    get_relays(agent, NAMES[0])[0].find_process().kill()
+
+
+async def test_source_relay_ends_after_its_last_recipient_has_vanished(agent):
+    await start_chain(agent, 64 * MIB, NAMES[:1], max_rate=MIB, stall_timeout=1.0)
+    get_relays(agent, NAMES[0])[0].find_process().kill()
+    await wait_for_exit(*get_relays(agent, PRIMARY))
+
+
+async def wait_for_exit(relay):
+    async with asyncio.timeout(WAIT_TIMEOUT):
+        while relay.is_running():
+            await asyncio.sleep(0.05)
+
+
+@pytest.mark.parametrize(
+    ("copy_seconds", "silent_seconds", "is_running"),
+    [(0, 50, True), (0, 80, False), (10, 110, True), (7200, 7200, True), (7200, 7300, False)],
+)
+async def test_source_relay_waits_as_long_as_the_planner(
+    monkeypatch, copy_seconds, silent_seconds, is_running
+):
+    limits = RelayLimits(version=(1, 1), max_rate=10**6, stall_timeout=STALL_TIMEOUT, members=("db-2",))
+    settings = RelaySettings(
+        chain_id="chain", member=None, source_address="127.0.0.1:1", endpoint=mock.MagicMock(), limits=limits
+    )
+    monkeypatch.setattr(source, "monotonic", clock := mock.Mock(return_value=0.0))
+    relay = source.SourceRelay(settings, mock.Mock())
+    if copy_seconds:
+        clock.return_value = copy_seconds
+        relay.append_frame(b"data")
+        relay._handle_report(MemberReport(member="db-2"))
+    clock.return_value += silent_seconds
+    evaluation = asyncio.create_task(relay._evaluate_members())
+    await asyncio.sleep(0)
+    assert evaluation.cancel() == is_running

@@ -73,13 +73,15 @@ class ChainMembership:
         if self.has_relay():
             self._needs_source.set()
             update = RelayUpdate(self._request.limits, share)
-            if status := await self._relay.exchange_update(update):
-                self.status, self._unanswered_since = status, None
+            status = await self._relay.exchange_update(update)
+            self.status = status or self.status
+            if status and not status.is_source_silent:
+                self._unanswered_since = None
             elif self._unanswered_since is None:
                 self._unanswered_since = time.monotonic()
 
     def is_relay_unresponsive(self) -> bool:
-        """Return whether the relay has answered no update for the order's `stall_timeout`."""
+        """Return whether this relay or the donor's has not answered for the order's `stall_timeout`."""
         since = self._unanswered_since
         return since is not None and time.monotonic() - since >= self._request.limits.stall_timeout
 

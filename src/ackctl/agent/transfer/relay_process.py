@@ -182,6 +182,7 @@ class RelayProcess:
         with contextlib.suppress(psutil.NoSuchProcess):
             if process := self.find_process():
                 process.terminate()
+                process.resume()  # A suspended process handles no signal.
 
     async def stop(self) -> None:
         deadline = time.monotonic() + STOP_TIMEOUT

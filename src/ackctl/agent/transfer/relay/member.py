@@ -67,6 +67,7 @@ class MemberRelay:
         self._client_tls = create_tls_context(ssl.PROTOCOL_TLS_CLIENT)
         self._buffer = StreamBuffer()
         self._route = Route(stream_format=None)
+        self._routed_at = monotonic()
         basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths)
         self._decoder = FrameDecoder(basis, self._queue_answer)
         self._answers: dict[int, frozenset[int]] = {}
@@ -87,6 +88,7 @@ class MemberRelay:
             max_rate=self._max_rate,
             rate_limit=self._route.rate_limit,
             error=self._route.end_cause if self._route.end_offset == 0 else None,
+            is_source_silent=not self._is_leaving and monotonic() - self._routed_at > CONNECTION_TIMEOUT,
         )
 
     async def run(self) -> None:
@@ -207,6 +209,7 @@ class MemberRelay:
 
     def _apply_route(self, route: Route, delivered_report: MemberReport) -> None:
         self._route, self._reported_offset = route, delivered_report.consumed_offset
+        self._routed_at = monotonic()
         for block_offset in delivered_report.answers:
             del self._answers[block_offset]
         self._has_new_route.set()

@@ -80,6 +80,8 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     max_rate: int = 1
     rate_limit: float = 0.0
     error: str | None = None
+    is_source_silent: bool = False
+    """The source has answered no report of this member for `CONNECTION_TIMEOUT`."""
 
 
 class Subscription(Struct, frozen=True, tag=True):

@@ -39,8 +39,8 @@ MAX_BUFFER_SIZE = 64 * 1024**2
 UNSENT_DURATION = 0.005
 """An offer waits behind this much unsent data, and one frame."""
 EVALUATION_INTERVAL = 0.25
-MIN_ORPHAN_TIMEOUT = 1800.0
-"""Without any member, the source waits this long, or as long as the copied data took."""
+MIN_ORPHAN_TIMEOUT = 10.0
+"""A member's relay starts after the source, and can need seconds for its first report."""
 
 _DECODER = msgspec.msgpack.Decoder[MemberReport | Subscription](MemberReport | Subscription)
 
@@ -63,7 +63,7 @@ class SourceRelay:
         self._stream_format: StreamFormat | None = None
         self._max_end_offset = self._sent_offset = 0
         self._has_capacity_changed, self._has_donor = asyncio.Event(), asyncio.Event()
-        self._reported_at = monotonic()
+        self._started_at = self._reported_at = monotonic()
         self._donor: DonorConnection | None = None
         self._end_cause: str | None = None
         self._sender: PacedSender | None = None
@@ -168,8 +168,15 @@ class SourceRelay:
             except (*CONNECTION_ERRORS, CloneStreamError) as error:
                 self._end_stream(error)
 
+    def _get_orphan_timeout(self) -> float:
+        """Return the time without a report after which the planner has given up on a stalled clone."""
+        timeout = self._limits.stall_timeout
+        if self._buffer.end_offset:
+            timeout += max(timeout, self._get_copy_seconds(), self._reported_at - self._started_at)
+        return max(MIN_ORPHAN_TIMEOUT, timeout)
+
     async def _evaluate_members(self) -> None:
-        while monotonic() - self._reported_at < max(MIN_ORPHAN_TIMEOUT, self._get_copy_seconds()):
+        while monotonic() - self._reported_at < self._get_orphan_timeout():
             started_at = monotonic()
             link_seconds = self._link_stopwatch.get_seconds()
             await asyncio.sleep(EVALUATION_INTERVAL)
@@ -181,6 +188,8 @@ class SourceRelay:
             # A pause of this process is no member's fault.
             if interval.duration < 2 * EVALUATION_INTERVAL:
                 self._chain.evaluate_interval(interval, self._get_stream_limits(), monotonic())
+            else:
+                self._reported_at = min(monotonic(), self._reported_at + interval.duration)
 
     async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(*CONNECTION_ERRORS):
