@@ -1,4 +1,4 @@
-# DROP TABLE and RENAME TABLE wait for a stalled clone (open)
+# DROP TABLE and RENAME TABLE waited for a stalled clone
 
 **Found by** [reading MySQL's source](mysql-driver.md) (a model), and then reproduced on MySQL 8.4.
 
@@ -11,6 +11,18 @@ restarts the clone of an [unresponsive donor](unresponsive-donor.md), but whethe
 **Not reproduced.** A donor's first clone completed beside an `ALTER TABLE` that waited for its
 lock, and blocked no later `CREATE TABLE`, neither then nor beside a running `CREATE TABLE ... SELECT`.
 
-**Fix considered, not built.** The donor's agent could end the clone. It would have to tell a stall from a paced clone, or a `DROP` would discard hours of copying.
+**Fix.** The donor's agent ends its clones once one statement has waited 1 s for their file. It need not tell a stall from a paced clone, since clients wait in both.
+It uses a session of its own, and only statements that worked during the block on 8.4:
 
-**Test.** `test_ddl_does_not_wait_for_a_stalled_clone` in `tests/conformance/test_mysql_known_issues.py` (`xfail`).
+| Statement | During a waiting `RENAME` |
+|---|---|
+| A query of `information_schema.processlist` | Blocked |
+| A query of `performance_schema.threads` | Answered, with the state `checking permissions` |
+| `SHOW PROCESSLIST` | Answered, with the state `Waiting for clone to close files` |
+| `KILL` of the clone's sessions | The `RENAME` finished after 38 ms |
+
+**Cost.** Clients can still wait 1.5 s. A clone that is slow at that moment is retried, with its pages as a basis. A donor's `performance_schema_show_processlist` is turned off.
+
+**What remains.** Without a connected agent on the donor, the wait lasts until the clone ends. By MySQL's source, an in-place `ALTER TABLE` also waits for the end of a page copy.
+
+**Test.** `tests/conformance/test_mysql_blocked_ddl.py`, on 8.4 and 9.

@@ -24,7 +24,7 @@ from tests.conformance.test_mysql_donor import stall_thread
 from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
 from tests.support.batches import commit_in_batches, start_backlog
 from tests.support.batching_acker import connect_acker
-from tests.support.engine_cluster import QUIET_PERIOD, UNLIMITED_RATE, get_result, wait_until
+from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until
 from tests.support.known_issues import mark_known_issue
 from tests.support.paced_proxy import PacedProxy
 
@@ -40,13 +40,6 @@ async def get_engine_error(operation):
     except EngineError as error:
         return error
     return None
-
-
-def has_received_pages(path):
-    """A recipient creates every file, with its first page, before it receives any page."""
-    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-        file.seek(LEAF_PAGE_NUMBER * PAGE_SIZE)
-        return any(file.read(PAGE_SIZE))
 
 
 @mark_known_issue("only MySQL's own applier is exempt from super_read_only, so batches disable it")
@@ -88,28 +81,6 @@ async def test_adopted_server_starts_without_the_directory_of_its_pid_file(
     await server.engine.stop()
     (server.context.runtime_directory / IMPORT_FILE_NAME).write_bytes(msgspec.json.encode(imported_server))
     assert await get_engine_error(server.start_process()) is None
-
-
-@pytest.mark.xfail(reason="a donor pins the file that it sends, also while its recipient reads nothing")
-@pytest.mark.parametrize("statement", ["DROP TABLE app.items", "RENAME TABLE app.items TO app.renamed"])
-async def test_ddl_does_not_wait_for_a_stalled_clone(mysql_cluster, statement):
-    (donor,), recipient = await asyncio.gather(
-        mysql_cluster.start_members(0, ack_count=None), mysql_cluster.start_recipient()
-    )
-    await donor.execute_as_root(
-        "SET sql_log_bin = OFF; INSERT INTO app.items VALUES ('a', REPEAT('x', 50000000))"
-    )
-    proxy = PacedProxy(donor, 20 * MIB)
-    await recipient.engine.start_clone(await proxy.start_server(), UNLIMITED_RATE)
-    path = recipient.context.data_directory / "app/items.ibd"
-    await wait_until(lambda: asyncio.to_thread(has_received_pages, path))
-    proxy.rate = 1
-    # The donor releases its file between two blocks, until the socket buffers are full.
-    await asyncio.sleep(QUIET_PERIOD)
-    task = donor.start_task(donor.execute_as_root(statement))
-    # A waiting RENAME also blocks the process list, so its state cannot be read.
-    await asyncio.wait([task], timeout=6 * QUIET_PERIOD)
-    assert task.done()
 
 
 @pytest.mark.xfail(reason="MySQL fixes the size of the redo archive when the page copy starts")

@@ -12,6 +12,7 @@ from ackctl.config.spec import EngineSettings, MysqlSettings
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import donor
+from ackctl.engines.mysql.cloning.blocked_ddl import BlockedDdlWatchdog
 from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
 from ackctl.engines.mysql.cloning.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.configuration import files
@@ -56,6 +57,7 @@ class Maintenance:
         self._context = context
         self._session = session
         self._limiter = limiter
+        self._ddl_watchdog = BlockedDdlWatchdog(connector)
         self._process = process
         self._settings_reader = SettingsReader(context)
         self._path_warnings = list_path_warnings(context)
@@ -89,6 +91,7 @@ class Maintenance:
                 ("connection_limit", lambda: self._limiter.enforce_limits(self._session)),
                 ("scheduled_event", self.events.reconcile_events),
                 ("receiver", lambda: self._repair_receiver(control)),
+                ("clone_blocks_ddl", self._ddl_watchdog.abort_blocking_clones),
                 ("buffer_pool", self.buffer_pool.dump_page_list),
                 ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
