@@ -408,6 +408,8 @@ def _get_report_interval(previous: Observation, current: Observation) -> float:
         return 0.0
     if _get_other_fields(current) != _get_other_fields(previous):
         return 0.0
+    if current.is_gate_open and not current.purged_set <= previous.held_set:
+        return 0.0  # Until this report, a failover would drop the rows of a dump.
     if _get_progress_fields(current) == _get_progress_fields(previous):
         return STATISTICS_REPORT_INTERVAL
     return PROGRESS_REPORT_INTERVAL if _get_clone_state(current) == _get_clone_state(previous) else 0.0

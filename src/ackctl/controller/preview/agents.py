@@ -91,7 +91,7 @@ class ModeledAgents:
                 configuration.version, observed.accepted_version if observed else configuration.version
             ),
         )
-        if configuration.is_final:
+        if configuration.is_final or (instance.is_removed and configuration.errant_set):
             return replace(observation, confirmed_version=configuration.version)
         if configuration.disposition is Disposition.DELETION:
             return replace(observation, state=InstanceState.STOPPED)

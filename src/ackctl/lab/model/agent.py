@@ -372,6 +372,7 @@ def observe_instance(world: World, node: Node) -> Observation | None:
             instance_id=configuration.instance_id,
             state=state,
             accepted_version=configuration.version,
+            confirmed_version=configuration.version if state is InstanceState.STOPPED else None,
             incarnation=node.incarnation,
             held_set=convert_to_gtid_set(world.origins, node.held if has_sets else 0),
             applied_set=convert_to_gtid_set(world.origins, node.applied if has_fingerprint else 0),

@@ -144,6 +144,16 @@ def _plan_with_proof(
     return create_step(instance.name, RemovalProof(barrier, tuple(holder.name for holder in holders)))
 
 
+def _is_export_pending(view: ClusterView, instance: InstanceRecord) -> bool:
+    """Rule 15: only the report that confirms the version shows whether its export is complete."""
+    configuration, observation = instance.configuration, view.observations[instance.name]
+    return (
+        bool(configuration.errant_set)
+        and observation.state is InstanceState.STOPPED
+        and observation.confirmed_version != configuration.version
+    )
+
+
 def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resources) -> Decisions:
     """Delete stopped instances after `removal_retention`. An unreachable one waits for its host."""
     yield from plan_lost_commits(view)
@@ -159,7 +169,7 @@ def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resour
         elif observation and view.is_starting(instance):
             # A clean shutdown of a large buffer pool takes minutes, and no resize needs its end.
             continue
-        elif state not in (InstanceState.STOPPED, InstanceState.WIPED):
+        elif state not in (InstanceState.STOPPED, InstanceState.WIPED) or _is_export_pending(view, instance):
             yield Wait(AwaitingConfirmation((name,)))
         elif view.now < (
             deadline := get_retention_deadline(view.record, instance.stopped_at, view.now, resources)
