@@ -7,6 +7,7 @@ import pytest
 from asyncmy.errors import MySQLError
 from msgspec.structs import replace
 
+from ackctl.agent.supervision.instance import OPERATION_TIMEOUT
 from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, WriteMode
 from ackctl.protocol.observation import InstanceState
@@ -99,6 +100,28 @@ async def test_released_commits_have_ended_before_semi_sync_can_be_enabled_again
     status = await engine.read_status()
     assert has_running_writes and status.is_read_only and not status.has_waiting_commits
     assert status.applied_set != status.applied_set.exclude_uuid(status.incarnation)
+    assert not await write
+
+
+async def test_long_read_of_root_does_not_delay_a_release(agent):
+    engine = agent.host.instances[PRIMARY].engine
+    write = await start_statement(agent, WRITE, "Waiting for semi-sync ACK%")
+    await agent.stop_agent()
+    await engine.connect()
+    async with asyncio.timeout(OPERATION_TIMEOUT), engine.exclude_clients():
+        read = await start_statement(agent, "SELECT SLEEP(600) FROM mysql.help_topic", "User sleep")
+        await engine.set_ack_count(None)
+    assert (await engine.read_status()).is_read_only
+    assert not await write and not await read
+
+
+async def test_kill_by_the_driver_is_reported(agent):
+    engine = agent.host.instances[PRIMARY].engine
+    write = await start_statement(agent, WRITE, "Waiting for semi-sync ACK%")
+    with pytest.raises(TimeoutError):
+        async with engine.exclude_clients():
+            raise TimeoutError
+    assert "release" in await agent.wait_for_notice(PRIMARY, "server_killed")
     assert not await write
 
 

@@ -52,3 +52,19 @@ async def test_malformed_last_event_is_an_engine_error(mysql_cluster):
         log.write(struct.pack("<4xB4xI6x", 33, 19))  # A GTID event without a body.
     with pytest.raises(EngineError, match="malformed event"):
         await primary.engine.find_log_tail(order)
+
+
+async def test_crash_before_a_rotation_updates_the_index_leaves_the_log_readable(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    statuses = [await primary.engine.read_status()]
+    assert await primary.write_row("committed")
+    statuses.append(await primary.engine.read_status())
+    index_path = primary.context.data_directory / "binlog.index"
+    index = index_path.read_bytes()
+    await primary.execute_as_root("FLUSH LOCAL BINARY LOGS")
+    await primary.engine.stop()
+    index_path.write_bytes(index)
+    early_order, late_order = (CutTail.from_checkpoint(item.incarnation, item.held_set) for item in statuses)
+    assert await primary.engine.find_log_tail(late_order) is None
+    tail = await primary.engine.find_log_tail(early_order)
+    assert len(tail.gtid_set) == 1 and "are committed" in tail.cut_error

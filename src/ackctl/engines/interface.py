@@ -232,6 +232,10 @@ class Engine(ABC):
         """Return damage to the data files with which the process has started nevertheless."""
         return None
 
+    def pop_kill_cause(self) -> str | None:
+        """Return, once, why the driver has killed the process by itself."""
+        return None
+
     def read_last_error(self) -> str:
         """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""
         return f"see its log in {self.context.runtime_directory}"

@@ -194,6 +194,8 @@ class Supervisor:
         for task in tasks:
             with contextlib.suppress(asyncio.CancelledError):
                 task.result()
+        if cause := instance.engine.pop_kill_cause():
+            instance.add_notice("server_killed", f"the agent killed the process, because {cause}")
         if time.monotonic() - started_at >= STABLE_UPTIME:
             self._restart_backoff.reset()
         if not instance.has_process():

@@ -95,6 +95,7 @@ class MysqlEngine(Engine):
         self._declared_settings = context.settings
         self._declared_secrets: tuple[str, ...] | None = None
         self._prepared_users: set[str] = set()
+        self._kill_cause: str | None = None
         self._batch_schedule = RetrySchedule()
         self._keeps_readers = False
         """read_only stands in for offline_mode. After a new `connect`, the promotion is repeated."""
@@ -384,8 +385,13 @@ class MysqlEngine(Engine):
         ):
             yield has_running_writes
 
-    def _kill_server(self) -> None:
+    def _kill_server(self, cause: str) -> None:
+        self._kill_cause = cause
         self._process.send_signal(signal.SIGKILL)
+
+    def pop_kill_cause(self) -> str | None:
+        cause, self._kill_cause = self._kill_cause, None
+        return cause
 
     async def close_remote_gate(
         self, instance: str, address: str, incarnation: str, *, is_replica: bool = False
@@ -623,8 +629,9 @@ class MysqlEngine(Engine):
     async def find_log_tail(self, order: CutTail) -> LogTail | None:
         if process := await asyncio.to_thread(find_server_process, self.context.data_directory):
             raise EngineError(f"mysqld with pid={process.pid} still uses the log")
-        if log_path := await asyncio.to_thread(export.find_last_log_file, self._get_log_base("log_bin")):
-            return await asyncio.to_thread(log_tail.find_log_tail, log_path, self.context.keyring_path, order)
+        log_base, keyring_path = self._get_log_base("log_bin"), self.context.keyring_path
+        if log_path := await asyncio.to_thread(export.find_last_log_file, log_base, keyring_path):
+            return await asyncio.to_thread(log_tail.find_log_tail, log_path, keyring_path, order)
         return None
 
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:

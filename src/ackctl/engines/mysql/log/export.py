@@ -14,6 +14,7 @@ from typing import IO
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.encryption.export_files import create_export
 from ackctl.engines.mysql.encryption.log_files import open_log
+from ackctl.engines.mysql.log.log_tail import is_log_in_use
 from ackctl.protocol.gtid import GtidSet
 
 _MAGIC_SIZE = 4
@@ -35,16 +36,18 @@ def list_log_files(base_path: Path) -> list[Path]:
     )
 
 
-def find_last_log_file(base_path: Path) -> Path | None:
+def find_last_log_file(base_path: Path, keyring_path: Path) -> Path | None:
     """An imported server can have its index elsewhere."""
     paths, index_path = list_log_files(base_path), base_path.with_name(f"{base_path.name}.index")
-    if (
-        paths
-        and index_path.exists()
-        and not index_path.read_bytes().endswith(os.fsencode(f"{paths[-1].name}\n"))
-    ):
-        raise EngineError(f"{paths[-1]} is not the last file in {index_path}")
-    return paths[-1] if paths else None
+    if not paths or not index_path.exists():
+        return paths[-1] if paths else None
+    index = index_path.read_bytes()
+    for path in paths[-2:]:
+        # A rotation closes a file, creates the next one, and then adds that to the index.
+        is_indexed_last = index.endswith(os.fsencode(f"{path.name}\n"))
+        if is_indexed_last and (path == paths[-1] or not is_log_in_use(path, keyring_path)):
+            return path
+    raise EngineError(f"{paths[-1]} is not the last file in {index_path}")
 
 
 def _feed_logs(log_paths: list[Path], keyring_path: Path, pipe: IO[bytes]) -> str:

@@ -45,13 +45,18 @@ _ROW_TRANSACTION_STATEMENTS = (b"BEGIN", b"SAVEPOINT ")
 _DESCRIPTIONS_BY_STATEMENT = {b"XA ": "an XA transaction", b"COMMIT": "a non-transactional or empty change"}
 
 
-def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail | None:
-    """The tail has a `cut_error` unless it consists of row changes in transactional tables."""
-    scan = _TailScan(order)
+def is_log_in_use(log_path: Path, keyring_path: Path) -> bool:
     with open_log(log_path, keyring_path) as log:
         header = log.read(_FILE_FLAGS_OFFSET + 1)
-        if not header.startswith(_MAGIC):
-            raise EngineError(f"{log_path} is damaged")
+    if not header.startswith(_MAGIC) or len(header) <= _FILE_FLAGS_OFFSET:
+        raise EngineError(f"{log_path} is damaged")
+    return bool(header[_FILE_FLAGS_OFFSET] & _IN_USE_FLAG)
+
+
+def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail | None:
+    """The tail has a `cut_error` unless it consists of row changes in transactional tables."""
+    scan, is_in_use = _TailScan(order), is_log_in_use(log_path, keyring_path)
+    with open_log(log_path, keyring_path) as log:
         for offset, event_type, size in iterate_events(log):
             try:
                 scan.add_event(log, offset, event_type, size)
@@ -59,7 +64,7 @@ def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail
                 raise EngineError(f"{log_path} has a malformed event at {offset=}") from error
     if scan.last_number < scan.first_number:
         return None
-    if not header[_FILE_FLAGS_OFFSET] & _IN_USE_FLAG:
+    if not is_in_use:
         scan.cut_error = "was closed or recovered, so its transactions are committed"
     return LogTail(
         scan.create_prefix(scan.last_number),

@@ -8,8 +8,6 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator
 
-import structlog
-
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Session
@@ -21,13 +19,11 @@ STATUS_TIMEOUT = 5.0
 PROBE_INTERVAL = 0.05
 LOGIN_TIMEOUT = 0.5
 
-log = structlog.get_logger()
-
 
 class AccountLockWatchdog:
     """Valid for one connection to the server."""
 
-    def __init__(self, connector: Connector, session: Session, kill_server: Callable[[], None]) -> None:
+    def __init__(self, connector: Connector, session: Session, kill_server: Callable[[str], None]) -> None:
         self._connector = connector
         self._session = session
         self._kill_server = kill_server
@@ -55,10 +51,7 @@ class AccountLockWatchdog:
         while self._overdue_operations:
             with contextlib.suppress(EngineError):
                 if await self._is_agent_blocked() and self._overdue_operations:
-                    log.error(
-                        "server_killed", cause="an account statement waits for acks and blocks the agent"
-                    )
-                    self._kill_server()
+                    self._kill_server("an account statement waited for acks and blocked the agent")
                     return
             await asyncio.sleep(PROBE_INTERVAL)
 
@@ -89,5 +82,5 @@ async def _open_probe_session(connector: Connector) -> Session:
     return session
 
 
-async def open_watchdog(connector: Connector, kill_server: Callable[[], None]) -> AccountLockWatchdog:
+async def open_watchdog(connector: Connector, kill_server: Callable[[str], None]) -> AccountLockWatchdog:
     return AccountLockWatchdog(connector, await _open_probe_session(connector), kill_server)

@@ -18,11 +18,8 @@ _SET_READ_ONLY = (
     "FLUSH TABLES WITH READ LOCK; SET GLOBAL super_read_only = ON; UNLOCK TABLES"
 )
 """The assignment alone would release its lock between read_only and super_read_only."""
-_READ_ONLY_WAIT_STATES = (
-    "Waiting for global read lock",
-    "Waiting for table flush",
-    "Waiting for commit lock",
-)
+_FLUSH_WAIT_STATE = "Waiting for table flush"
+_READ_ONLY_WAIT_STATES = ("Waiting for global read lock", _FLUSH_WAIT_STATE, "Waiting for commit lock")
 _COMMIT_STATES = (
     "Waiting for semi-sync ACK from replica",
     "Waiting for semi-sync ACK from slave",
@@ -70,7 +67,7 @@ async def _end_client_sessions(session: Session) -> None:
 
 @contextlib.asynccontextmanager
 async def exclude_clients(
-    gate_session: SerialSession, locking_session: Session, kill_server: Callable[[], None]
+    gate_session: SerialSession, locking_session: Session, kill_server: Callable[[str], None]
 ) -> AsyncIterator[bool]:
     """Implement `Engine.exclude_clients`. offline_mode neither ends nor refuses a privileged session.
 
@@ -95,11 +92,18 @@ async def exclude_clients(
             request.result()
         try:
             yield not request.done()
-            await asyncio.shield(request)
+            while not (await asyncio.wait([request], timeout=RUNNING_WRITE_TIMEOUT))[0]:
+                # The flush also waits for a read that has begun since the request.
+                async with gate_session.acquire() as session:
+                    if await session.list_threads(
+                        "id = %s AND state = %s", locking_session.thread_id, _FLUSH_WAIT_STATE
+                    ):
+                        await _end_client_sessions(session)
+            request.result()
         finally:
             if not request.done() or request.exception():
                 # Semi-sync may be off, and the end of the request would admit the writes behind it.
-                kill_server()
+                kill_server("a release of waiting commits was interrupted")
     finally:
         request.cancel()
         await asyncio.wait([request])

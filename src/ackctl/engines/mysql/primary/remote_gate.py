@@ -1,18 +1,14 @@
 """Closes the gate of a deposed primary or a detached replica over TCP, when its own agent cannot."""
 
 import contextlib
-import ssl
-
-import asyncmy
-from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.configuration.options import UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.connection.password_hash import format_identification
-from ackctl.engines.mysql.connection.sessions import Session, StatementError, log_in
+from ackctl.engines.mysql.connection.remote import open_remote_session
+from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.server.password_rotation import add_second_password
 from ackctl.transport.addresses import parse_address
 
@@ -37,18 +33,7 @@ async def close_remote_gate(
     context: InstanceContext, address: str, incarnation: str, *, is_replica: bool
 ) -> None:
     host, port = parse_address(address)
-    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    # As for replication, the certificate identifies the cluster and not a host.
-    tls_context.check_hostname = False
-    tls_context.load_verify_locations(context.data_directory / get_authority_path(context))
-    connection = asyncmy.Connection(  # type: ignore[no-untyped-call]
-        host=host, port=port, user=FENCE_USER, password=derive_password(context, FENCE_USER), ssl=tls_context
-    )
-    with contextlib.closing(Session(connection)) as session:
-        try:
-            await log_in(connection)
-        except MySQLError as error:
-            raise StatementError(f"login of {FENCE_USER} at {address}", error) from None
+    with contextlib.closing(await open_remote_session(context, host, port, FENCE_USER)) as session:
         query = "SELECT @@server_uuid = %s AND NOT @@global.offline_mode AND (%s OR NOT @@global.read_only)"
         if await session.read_value(query, incarnation, is_replica):
             await session.execute("SET GLOBAL offline_mode = ON")

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import time
+from collections.abc import AsyncIterator
 
 import msgspec
 
@@ -12,15 +13,25 @@ from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection import secret_file
-from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, CLONE_USER, ROOT_USER, derive_password
 from ackctl.engines.mysql.connection.password_hash import format_identification, matches_hash
-from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
+from ackctl.engines.mysql.connection.remote import open_remote_session
+from ackctl.engines.mysql.connection.sessions import (
+    POLL_INTERVAL,
+    Connector,
+    Row,
+    SerialSession,
+    Session,
+    StatementError,
+)
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.server.read_only import StatementWriter, open_local_writer
 from ackctl.protocol.node.engine_status import EngineWarning
 
 RETRY_INTERVAL = 5.0
+SOURCE_LOCK_TIMEOUT = 1
+"""Seconds for each of: the login at the source, the request for its lock, and the receiver's login."""
 LOG_ROTATION_TIMEOUT = 0.5
 LOG_ROTATION_STATEMENT = "FLUSH LOCAL BINARY LOGS"
 """It waits for every commit that waits for acks, and KILL does not end it. Nothing may wait for its end."""
@@ -98,9 +109,10 @@ class PasswordUpdater:
             return
         channel = await replication.read_channel(session)
         if channel and channel["Replica_IO_Running"] != "No":
-            _, (stopped_channel,) = await session.execute_batch("STOP REPLICA IO_THREAD; SHOW REPLICA STATUS")
-            self._reconnection_set = stopped_channel["Retrieved_Gtid_Set"]
-            await replication.start_receiver(session, self._context)
+            async with _delay_account_statements(session, self._context, channel):
+                (stopped_channel,) = await session.execute("STOP REPLICA IO_THREAD; SHOW REPLICA STATUS")
+                self._reconnection_set = stopped_channel["Retrieved_Gtid_Set"]
+                await replication.start_receiver(session, self._context)
         elif await session.read_value("SELECT NOT (@@global.read_only OR @@global.offline_mode)"):
             await rotate_log(self._connector)
         secrets = msgspec.structs.replace(secrets, connected_with=secrets.accepted[0])
@@ -118,6 +130,46 @@ class PasswordUpdater:
                 return False
             self._reconnection_set = None
         return True
+
+
+@contextlib.asynccontextmanager
+async def _delay_account_statements(
+    session: Session, context: InstanceContext, channel: Row
+) -> AsyncIterator[None]:
+    """Hold the source's backup lock until the receiver, which the block restarts, has logged in.
+
+    An account statement that waited for this replica's ack would block that login.
+    """
+    source = None
+    if channel["Replica_IO_Running"] == "Yes":
+        # A source that refuses this login, as after a change of its certificate, must not stop the rotation.
+        with contextlib.suppress(StatementError, OSError):
+            async with asyncio.timeout(SOURCE_LOCK_TIMEOUT):
+                host, port = channel["Source_Host"], channel["Source_Port"]
+                source = await open_remote_session(context, host, port, CLONE_USER)
+    if source is None:
+        yield
+        return
+    with contextlib.closing(source):
+        try:
+            async with asyncio.timeout(SOURCE_LOCK_TIMEOUT):
+                # wait_timeout releases the lock if this host fails.
+                await source.execute(
+                    "SET SESSION lock_wait_timeout = %s, wait_timeout = %s; LOCK INSTANCE FOR BACKUP",
+                    2 * SOURCE_LOCK_TIMEOUT,
+                    5 * SOURCE_LOCK_TIMEOUT,
+                )
+        except TimeoutError:
+            raise TimeoutError("the reconnection waits for the end of DDL on the primary") from None
+        yield
+        deadline = time.monotonic() + SOURCE_LOCK_TIMEOUT
+        while time.monotonic() < deadline and not _is_receiving(await replication.read_channel(session)):
+            await asyncio.sleep(POLL_INTERVAL)
+
+
+def _is_receiving(channel: Row | None) -> bool:
+    """Only the states after the receiver's last query at the source name an event."""
+    return channel is not None and " event" in channel["Replica_IO_State"]
 
 
 async def _update_server(session: Session, context: InstanceContext, secrets: secret_file.SecretFile) -> bool:
