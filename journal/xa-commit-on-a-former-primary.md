@@ -18,7 +18,14 @@ and not at all after a restart.
 **What stays.** A client can still commit a branch on a replica that serves reads: at any replica's address, as an administrator behind the closed
 gate, or on a kept session within one poll of the cluster's first XA transaction. I found no way to refuse it. The only lock that the
 statement takes is the commit lock, which the applier needs too, and closing each replica while any branch is prepared would end all reads
-under XA load. The commit goes unreported if the server restarts before the next poll.
+under XA load.
+
+On 8.4.2 and 9.6.0, an account with only `SELECT` committed a branch on a replica under each of these: `transaction_read_only`, `autocommit = 0`,
+`xa_detach_on_prepare = OFF`, `require_row_format` and the smallest log caches. A transaction that `init_connect` opens refuses it only until
+the session's first `COMMIT`. Semi-sync on the replica blocks its applier.
+
+Such a commit went unreported if the server restarted before the next poll, or if 20 other local transactions preceded it. The stored state now names
+its incarnation, and each poll continues where the last one ended.
 
 For the same reason, a switchover still ends all sessions once XA has been used, even if no branch is open. Keeping them would allow this loss.
 

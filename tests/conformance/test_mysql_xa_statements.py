@@ -3,6 +3,7 @@
 import pytest
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.xa import MAX_EXAMINED_COUNT
 from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import wait_until
 
@@ -57,3 +58,18 @@ async def test_switchover_can_keep_sessions_after_a_completed_xa_transaction(mys
     await primary.execute_as_root(f"{BEGIN_BRANCH}; XA COMMIT 'a' ONE PHASE")
     await primary.engine.set_read_only(is_read_only=True)
     assert is_quiescent(await primary.engine.read_status())
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["after_other_transactions", "before_restart"])
+async def test_xa_commit_on_a_replica_is_found(mysql_cluster, restarts):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
+    await replica.wait_until_applied(primary)
+    flush_count = 0 if restarts else MAX_EXAMINED_COUNT
+    await replica.execute_as_root("FLUSH USER_RESOURCES; " * flush_count + "XA COMMIT 'a'")
+    if restarts:
+        await replica.restart_process()
+    await replica.engine.read_status()
+    commit_set = (await replica.engine.read_status()).replica_commit_set
+    assert [number for _, number in commit_set.iterate_gtids()] == [flush_count + 1]

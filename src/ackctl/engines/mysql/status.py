@@ -227,8 +227,9 @@ class StatusReader:
         if is_semi_sync or not variables["read_only"]:
             await self._branch_monitor.track_primary()
         else:
-            own_set = applied_set - purged_set - applied_set.exclude_uuid(variables["server_uuid"])
-            await self._branch_monitor.track_replica(session, own_set, Path(variables["log_bin_index"]))
+            await self._branch_monitor.track_replica(
+                session, applied_set - purged_set, variables["server_uuid"], Path(variables["log_bin_index"])
+            )
         skips_fsync = self._context.unsynced_marker_path.exists()
         if is_semi_sync and await self._semi_sync_changes.has_change(session):
             await self._semi_sync_changes.accept_changes(session)

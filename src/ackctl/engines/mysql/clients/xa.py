@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from ackctl.engines.interface import InstanceContext
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.replica.no_ops import read_events_after_gtid
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -40,6 +40,10 @@ class _State(Struct, frozen=True):
     """Set while the server is a primary, and until the branches from that time are resolved."""
     examined_set: str | None = None
     """The transactions of the server's own UUID. None until it is first seen as a replica."""
+    incarnation: str = ""
+    """That UUID."""
+    pending_set: str = ""
+    """The local transactions that a later status read must examine."""
 
 
 class BranchMonitor:
@@ -63,24 +67,30 @@ class BranchMonitor:
         self._own_branches = None
         await self._store_state(_State(may_hold_own_branches=True))
 
-    async def track_replica(self, session: Session, own_set: GtidSet, index_path: Path) -> None:
-        """`own_set` has the logged transactions of the server's UUID."""
+    async def track_replica(
+        self, session: Session, logged_set: GtidSet, incarnation: str, index_path: Path
+    ) -> None:
         if self._state.may_hold_own_branches:
             branches = {tuple(row.values()) for row in await session.execute("XA RECOVER CONVERT XID")}
             self._own_branches = branches if self._own_branches is None else self._own_branches & branches
+        own_set = logged_set - logged_set.exclude_uuid(incarnation)
+        pending_set = GtidSet.parse(self._state.pending_set) & logged_set
         if self._state.examined_set is not None:
-            new_set = own_set - GtidSet.parse(self._state.examined_set)
-            if new_set and await has_used_xa(session):
-                await self._find_commits(session, new_set, index_path)
-        await self._store_state(_State(bool(self._own_branches), str(own_set)))
-
-    async def _find_commits(self, session: Session, gtid_set: GtidSet, index_path: Path) -> None:
-        for origin, number in itertools.islice(gtid_set.iterate_gtids(), MAX_EXAMINED_COUNT):
-            events = await read_events_after_gtid(
-                session, index_path, self._keyring_path, (origin, number), 1
-            )
-            if any(event["Info"].startswith("XA COMMIT") for event in events):
-                self.committed_set |= GtidSet.from_intervals([(origin, number, number)])
+            examined_set = GtidSet.parse(self._state.examined_set)
+            if (new_set := own_set - examined_set) and await has_used_xa(session):
+                pending_set |= new_set
+            if self._state.incarnation and self._state.incarnation != incarnation:
+                pending_set |= logged_set - logged_set.exclude_uuid(self._state.incarnation) - examined_set
+        for origin, number in list(itertools.islice(pending_set.iterate_gtids(), MAX_EXAMINED_COUNT)):
+            # An unreadable transaction stays pending, and must not fail every status read.
+            with contextlib.suppress(EngineError, OSError, ValueError):
+                events = await read_events_after_gtid(
+                    session, index_path, self._keyring_path, (origin, number), 1
+                )
+                pending_set -= (gtid_set := GtidSet.from_intervals([(origin, number, number)]))
+                if any(event["Info"].startswith("XA COMMIT") for event in events):
+                    self.committed_set |= gtid_set
+        await self._store_state(_State(bool(self._own_branches), str(own_set), incarnation, str(pending_set)))
 
     async def _store_state(self, state: _State) -> None:
         self._state = state
