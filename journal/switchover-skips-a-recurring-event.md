@@ -10,9 +10,15 @@
 
 Making up for the run was rejected. The time of an event's last run is not replicated, so the successor could pay twice.
 
-**What stays.** A failover still skips a run. So does a switchover for intervals below 10 minutes, of which a few would leave it no gap.
+Staggered events then prevented every switchover. The wait now looks 30 s ahead, and ignores the most frequent events until a gap remains.
 
-**Cost.** Such a switchover begins about 12 s later, or after the event's end.
+A failover, a closed gate and an ignored event still skipped runs in silence. The primary now replicates the time of its scheduler's last run in
+`ackctl.event_progress`, and each start of a scheduler reports the events that were due since then. That record can lag a run by a second,
+so it cannot justify a repetition.
 
-**Tests.** `test_event_that_a_switchover_would_skip_is_found` and `test_due_event_blocks_a_demotion`.
+**What stays.** Those runs are reported, but not made up for. A run that a failover interrupts after it was recorded is not reported.
+
+**Cost.** A switchover begins up to 30 s later, or after the event's end. A cluster with recurring events has one more table, and up to one more commit per second.
+
+**Tests.** `tests/conformance/test_mysql_event_handover.py` and `test_due_event_blocks_a_demotion`.
 `test_recurring_event_that_is_due_during_a_switchover_runs`, an expected failure, shows what stays.

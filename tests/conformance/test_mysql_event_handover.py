@@ -1,5 +1,7 @@
 """A change of the primary neither repeats an event nor, if it is planned, interrupts one."""
 
+import re
+
 import pytest
 
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
@@ -81,3 +83,48 @@ async def test_event_that_a_switchover_would_skip_is_found(mysql_cluster, monkey
             )
         expected = "the next run of event app.job" if is_due else None
         assert await server.engine.find_due_event() == expected, (interval, start_delay)
+
+
+async def test_staggered_events_leave_time_for_a_switchover(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
+    statement = "CREATE EVENT app.{} ON SCHEDULE EVERY {} STARTS NOW() + INTERVAL {} SECOND DO DO 1"
+    await server.execute_as_root(
+        "; ".join(statement.format(f"job{delay}", "10 MINUTE", delay) for delay in range(0, 600, 8))
+    )
+    assert await server.engine.find_due_event() is None
+    await server.execute_as_root(statement.format("daily", "1 DAY", 10))
+    assert await server.engine.find_due_event() == "the next run of event app.daily"
+
+
+async def test_successor_reports_only_the_runs_that_were_skipped(mysql_cluster):
+    primary, successor = await mysql_cluster.start_members(1, ack_count=1)
+    await successor.attach_to(primary)
+    await wait_until(lambda: primary.execute_as_root("SELECT @@event_scheduler = 'ON'"))
+
+    async def create_event(name, interval, start):
+        await primary.execute_as_root(
+            f"SET time_zone = '+05:45'; CREATE EVENT app.{name} ON SCHEDULE EVERY {interval} "
+            f"STARTS NOW() + INTERVAL {start} SECOND DO DO 1"
+        )
+
+    await create_event("completed", "1 DAY", 1)
+    for query in ("SHOW TABLES FROM ackctl LIKE 'event_progress'", "SELECT * FROM ackctl.event_progress"):
+        await wait_until(lambda query=query: successor.execute_as_root(query))
+    await primary.execute_as_root("SET GLOBAL event_scheduler = OFF")
+    await create_event("daily", "1 DAY", 1 - 86_400)
+    await create_event("monthly", "1 MONTH", 1)
+    for index, interval in enumerate(["1 WEEK", "1 MONTH", "1 QUARTER", "'1-1' YEAR_MONTH"]):
+        await create_event(f"later{index}", interval, 1 - 86_400)
+    await wait_until(lambda: successor.execute_as_root("SELECT COUNT(*) = 7 FROM ackctl.event_states"))
+    await primary.engine.stop()
+    await successor.detach()
+    await successor.execute_as_root("DO SLEEP(2)")
+    await successor.promote(None)
+    status = await successor.wait_for_status(lambda status: "missed" in str(status.warnings))
+    assert sorted(re.findall(r"event app\.(\w+) may have missed", str(status.warnings))) == [
+        "daily",
+        "monthly",
+    ]
+    await successor.execute_as_root("ALTER EVENT app.daily ENABLE; DROP EVENT app.monthly")
+    await successor.wait_for_status(lambda status: "missed" not in str(status.warnings))

@@ -28,6 +28,11 @@ async def wait_for_execution(server, name):
     await wait_until(lambda: server.read_row(name), lambda port: port == str(server.context.port))
 
 
+def list_unexpected_warnings(status):
+    """An event with an interval of 1 s can be due during any change of the primary."""
+    return [warning for warning in status.warnings if "app.50% tick may have missed" not in warning.message]
+
+
 async def test_events_follow_a_switchover_and_a_failover_to_a_clone(mysql_cluster):
     first, second = await mysql_cluster.start_members(1, ack_count=1)
     await second.attach_to(first)
@@ -55,7 +60,7 @@ async def test_events_follow_a_switchover_and_a_failover_to_a_clone(mysql_cluste
         await replica.attach_to(second)
     await wait_for_execution(second, "50% tick")
     assert await read_events(second) == expected_events
-    assert not (await second.engine.read_status()).warnings
+    assert not list_unexpected_warnings(await second.engine.read_status())
     for replica in (first, clone):
         assert await replica.execute_as_root("SELECT @@event_scheduler") == "OFF"
         held_set = (await replica.engine.read_status()).held_set
@@ -70,7 +75,7 @@ async def test_events_follow_a_switchover_and_a_failover_to_a_clone(mysql_cluste
     await clone.promote(None)
     await wait_for_execution(clone, "50% tick")
     assert (await read_events(clone))[:4] == expected_events
-    (warning,) = (await clone.wait_for_status(lambda status: status.warnings)).warnings
+    (warning,) = list_unexpected_warnings(await clone.wait_for_status(list_unexpected_warnings))
     assert "app.unseen does not run" in warning.message
     assert [await clone.read_row(name) for name in ("off", "unseen")] == [None, None]
     assert await clone.read_row("once") == str(first.context.port)

@@ -2,33 +2,29 @@
 
 A replica stores every event that it receives as REPLICA_SIDE_DISABLED, whether the user enabled it or not.
 The primary therefore records each status in a replicated table, with the time of the event's last change.
+It also records the time of the last run, from which the next primary finds the runs that were skipped.
 """
 
 import asyncio
 import contextlib
-import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime
+from typing import NamedTuple
 
 from msgspec import Struct
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
-from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
+from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
+from ackctl.engines.mysql.primary.markers import MISSING_TABLE_ERRORS
+from ackctl.engines.mysql.server.event_schedules import find_awaited_schedule, read_schedules
 
-NO_SUCH_TABLE_ERROR = 1146
 IS_EVENT_WORKER = "name = 'thread/sql/event_worker'"
 DUE_EVENT_WINDOW = 10
 """Seconds for which a switchover, including its rollback, can leave the cluster without a scheduler."""
-MIN_AWAITED_INTERVAL = 600
-"""A few events with shorter intervals, in seconds, could leave no time for a switchover."""
-_SECONDS_BY_UNIT = {"SECOND": 1, "MINUTE": 60, "HOUR": 3600, "DAY": 86_400, "WEEK": 604_800}
+MIN_WARNING_DURATION = 3
+"""Seconds for which a skipped run is reported at least, so that the agent's polls see it."""
 
-_SCHEDULE_QUERY = """
-    SELECT CONCAT(event_schema, '.', event_name) AS name, interval_value AS value, interval_field AS unit,
-        TIMESTAMPDIFF(SECOND, CONVERT_TZ(UTC_TIMESTAMP(), '+00:00', time_zone), starts) AS start_delay
-        FROM information_schema.events
-        WHERE @@global.event_scheduler = 'ON' AND status = 'ENABLED' AND event_type = 'RECURRING'
-"""
 _SERVER_QUERY = """
     SELECT @@global.read_only AS is_read_only, @@global.offline_mode AS is_gate_closed,
         @@global.event_scheduler = 'ON' AS is_scheduler_on,
@@ -39,14 +35,32 @@ _EVENT_QUERY = """
     SELECT event_schema AS schema_name, event_name AS name, definer AS definer, status AS status,
         UNIX_TIMESTAMP(last_altered) DIV 1 AS altered_at,
         UNIX_TIMESTAMP(CONVERT_TZ(execute_at, time_zone, '+00:00')) DIV 1 AS execute_at,
+        UNIX_TIMESTAMP(CONVERT_TZ(last_executed, time_zone, '+00:00')) DIV 1 AS executed_at,
         character_set_client AS character_set, collation_connection AS collation_name
         FROM information_schema.events
 """
-_CREATE_TABLE = (
-    "CREATE TABLE IF NOT EXISTS ackctl.event_states (schema_name VARCHAR(64), event_name VARCHAR(64), "
-    "altered_at BIGINT NOT NULL, is_enabled BOOL NOT NULL, PRIMARY KEY (schema_name, event_name)) "
-    "ENGINE = InnoDB COLLATE = utf8mb4_bin"
+
+
+class _Table(NamedTuple):
+    name: str
+    columns: str
+    key_condition: str
+    """True for every row. sql_safe_updates refuses a DELETE without one."""
+
+
+_STATUS_TABLE = _Table(
+    "ackctl.event_states",
+    "schema_name VARCHAR(64), event_name VARCHAR(64), altered_at BIGINT NOT NULL, is_enabled BOOL NOT NULL, "
+    "PRIMARY KEY (schema_name, event_name)",
+    "schema_name > ''",
 )
+_PROGRESS_TABLE = _Table("ackctl.event_progress", "executed_at BIGINT PRIMARY KEY", "executed_at > 0")
+
+
+class _SkippedRun(NamedTuple):
+    due_at: int
+    found_at: int
+
 
 EventVersion = tuple[str, str, int]
 """The schema, the name, and the time of the last change, which is the same on every copy."""
@@ -60,6 +74,8 @@ class Event(Struct, frozen=True, kw_only=True):
     altered_at: int
     execute_at: int | None
     """None for a recurring event."""
+    executed_at: int | None = None
+    """When its last run on this server began."""
     character_set: str
     collation_name: str
 
@@ -79,19 +95,6 @@ def decide_event_status(event: Event, recorded_status: bool | None, now: int) ->
         # The completion of a one-time event is not logged, so an earlier primary may have run it.
         return False if recorded_status is False else event.is_enabled
     return recorded_status if event.is_enabled is None else event.is_enabled
-
-
-def is_run_due(start_delay: int, value: str, unit: str) -> bool:
-    """The event runs EVERY `value` `unit`. `start_delay` is the time until its STARTS, in seconds."""
-    if (last_unit := unit.rpartition("_")[2]) in _SECONDS_BY_UNIT:
-        factors = [factor for factor in _SECONDS_BY_UNIT.values() if factor >= _SECONDS_BY_UNIT[last_unit]]
-        counts = map(int, reversed(re.findall("[0-9]+", value)))
-        interval = sum(count * factor for count, factor in zip(counts, factors, strict=False))
-    else:
-        interval = _SECONDS_BY_UNIT["DAY"]  # Any number of months is a multiple of it.
-    # The worker of a run that is due in this or the previous second may not exist yet.
-    delay = start_delay + 1
-    return interval >= MIN_AWAITED_INTERVAL and max(delay, delay % interval) <= DUE_EVENT_WINDOW + 1
 
 
 async def stop_scheduler(session: Session) -> None:
@@ -141,13 +144,23 @@ async def _forget_due_statuses(session: Session, now: int) -> None:
             await _alter_status(session, event, is_enabled=None)
 
 
-async def _read_recorded_statuses(session: Session) -> dict[EventVersion, bool] | None:
-    """Return None without the table, which a cluster gets with its first event."""
+async def _read_table(session: Session, table: _Table) -> list[Row] | None:
+    """Return None without the table, which a cluster gets with its first row."""
     try:
-        rows = await session.execute("SELECT * FROM ackctl.event_states")
+        return await session.execute(f"SELECT * FROM {table.name}")
     except StatementError as error:
-        if error.code != NO_SUCH_TABLE_ERROR:
+        if error.code not in MISSING_TABLE_ERRORS:
             raise
+        return None
+
+
+async def _read_recorded_progress(session: Session) -> int | None:
+    rows = await _read_table(session, _PROGRESS_TABLE)
+    return None if rows is None else max((int(row["executed_at"]) for row in rows), default=0)
+
+
+async def _read_recorded_statuses(session: Session) -> dict[EventVersion, bool] | None:
+    if (rows := await _read_table(session, _STATUS_TABLE)) is None:
         return None
     return {
         (row["schema_name"], row["event_name"], row["altered_at"]): bool(row["is_enabled"]) for row in rows
@@ -163,6 +176,7 @@ class EventScheduler:
         self._is_declared_on = is_declared_on
         self._needs_start = False
         self._may_follow_other_primary = True
+        self._skipped_runs: dict[EventVersion, _SkippedRun] = {}
         self._recording: asyncio.Task[str | None] | None = None
         """It waits for acks. Its result is its error."""
 
@@ -179,14 +193,11 @@ class EventScheduler:
             self._recording.cancel()
 
     async def find_due_event(self) -> str | None:
-        """A scheduler never makes up for a run of a recurring event that was due before its start."""
         async with self._session.acquire() as session:
-            for row in await session.execute(_SCHEDULE_QUERY):
-                if row["start_delay"] is not None and is_run_due(
-                    row["start_delay"], row["value"], row["unit"]
-                ):
-                    return f"the next run of event {row['name']}"
-        return None
+            is_scheduler_on = await session.read_value("SELECT @@global.event_scheduler = 'ON'")
+            schedules = await read_schedules(session) if is_scheduler_on else []
+        schedule = find_awaited_schedule(schedules, DUE_EVENT_WINDOW)
+        return f"the next run of event {schedule.schema_name}.{schedule.name}" if schedule else None
 
     async def prepare_demotion(self) -> None:
         """Stop the events and record their last changes. This can block behind waiting commits.
@@ -232,39 +243,95 @@ class EventScheduler:
             recorded = await _read_recorded_statuses(session) if events else {}
             statuses, warnings = await _restore_statuses(session, events, recorded or {}, server["now"])
             if may_run and self._needs_start:
-                await session.execute("SET GLOBAL event_scheduler = ON")
-                self._needs_start = False
+                await self._start_scheduler(session, [] if server["is_scheduler_on"] else events)
             elif may_run and not server["is_scheduler_on"] and any(statuses.values()):
                 warnings.append("no event runs until you run SET GLOBAL event_scheduler = ON")
+            warnings += self._list_skipped_runs(events, server["now"])
             if self._recording and not self._recording.done():
                 return warnings
             if self._recording and (error := self._recording.result()):
                 warnings.append(f"cannot record the status of the events: {error}")
             # A further change within the current second would have the same version.
             statuses = {key: value for key, value in statuses.items() if is_final or key[2] != server["now"]}
-            if statuses != (recorded or {}) and server["is_semi_sync"]:
-                if recorded is None:
-                    await session.execute(f"GRANT CREATE ON ackctl.* TO {MARKER_USER}@localhost")
-                self._recording = asyncio.create_task(
-                    self._record_statuses(statuses, creates_table=recorded is None)
-                )
+            if not server["is_semi_sync"]:
+                return warnings
+            if statuses != (recorded or {}):
+                rows = [(*version, int(is_enabled)) for version, is_enabled in statuses.items()]
+                await self._start_recording(session, _STATUS_TABLE, rows, creates_table=recorded is None)
+            elif may_run and server["is_scheduler_on"] and (progress := self._get_progress(events)):
+                recorded_progress = await _read_recorded_progress(session)
+                if progress > (recorded_progress or 0):
+                    await self._start_recording(
+                        session, _PROGRESS_TABLE, [(progress,)], creates_table=recorded_progress is None
+                    )
             return warnings
 
-    async def _record_statuses(
-        self, statuses: Mapping[EventVersion, bool], *, creates_table: bool
+    def _get_progress(self, events: list[Event]) -> int:
+        """Return a time until which this server has started or reported each run of a recurring event."""
+        times = [event.executed_at or 0 for event in events if event.execute_at is None]
+        return max([0, *times, *(run.found_at for run in self._skipped_runs.values())])
+
+    async def _start_scheduler(self, session: Session, events: list[Event]) -> None:
+        progress = max(self._get_progress(events), await _read_recorded_progress(session) or 0)
+        # One timestamp applies to both queries.
+        try:
+            read_at = await session.read_value("SET timestamp = UNIX_TIMESTAMP(); SELECT UNIX_TIMESTAMP()")
+            schedules = {(item.schema_name, item.name): item for item in await read_schedules(session)}
+        finally:
+            if session.is_open:
+                await session.execute("SET timestamp = DEFAULT")
+        started_at = await session.read_value("SET GLOBAL event_scheduler = ON; SELECT UNIX_TIMESTAMP()")
+        self._needs_start = False
+        for event in events:
+            if schedule := schedules.get((event.schema_name, event.name)):
+                min_delay = max(progress + 1, event.altered_at) - read_at
+                delay = next(schedule.iterate_delays(min_delay, started_at - read_at), None)
+                if delay is not None:
+                    self._skipped_runs[event.version] = _SkippedRun(read_at + int(delay), started_at)
+
+    def _list_skipped_runs(self, events: list[Event], now: int) -> list[str]:
+        """A warning lasts until its event runs again or is altered."""
+        self._skipped_runs = {
+            event.version: run
+            for event in events
+            if (run := self._skipped_runs.get(event.version))
+            and ((event.executed_at or 0) < run.due_at or now < run.found_at + MIN_WARNING_DURATION)
+        }
+        return [
+            f"event {schema_name}.{name} may have missed its runs from {_format_time(run.due_at)} to "
+            f"{_format_time(run.found_at)}, when no primary ran events; MySQL does not make up for them"
+            for (schema_name, name, _), run in self._skipped_runs.items()
+        ]
+
+    async def _start_recording(
+        self, session: Session, table: _Table, rows: Sequence[tuple[object, ...]], *, creates_table: bool
+    ) -> None:
+        if creates_table:
+            await session.execute(f"GRANT CREATE ON ackctl.* TO {MARKER_USER}@localhost")
+        self._recording = asyncio.create_task(self._replace_rows(table, rows, creates_table=creates_table))
+
+    async def _replace_rows(
+        self, table: _Table, rows: Sequence[tuple[object, ...]], *, creates_table: bool
     ) -> str | None:
         try:
             with contextlib.closing(await self._connector.open_session(MARKER_USER)) as session:
                 if creates_table:
-                    await session.execute(_CREATE_TABLE)
-                await session.execute("BEGIN; DELETE FROM ackctl.event_states WHERE schema_name > ''")
-                if rows := [(*version, int(is_enabled)) for version, is_enabled in statuses.items()]:
+                    await session.execute(
+                        f"CREATE TABLE IF NOT EXISTS {table.name} ({table.columns}) "
+                        "ENGINE = InnoDB COLLATE = utf8mb4_bin"
+                    )
+                await session.execute(f"BEGIN; DELETE FROM {table.name} WHERE {table.key_condition}")
+                if rows:
                     placeholders = ", ".join(["%s"] * len(rows))
-                    await session.execute(f"INSERT INTO ackctl.event_states VALUES {placeholders}", *rows)
+                    await session.execute(f"INSERT INTO {table.name} VALUES {placeholders}", *rows)
                 await session.execute("COMMIT")
         except EngineError as error:
             return str(error)
         return None
+
+
+def _format_time(timestamp: int) -> str:
+    return f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
 async def _restore_statuses(
