@@ -15,4 +15,8 @@ Letting a long `CALL` run on was rejected: nothing tells whether it will write a
 **Cost.** Long committed `CALL`s without a pause prevent a switchover until `skip-wait`, as long transactions do. A `CALL` with 100 `SELECT`s before its
 first write can lose its connection, or with 10 until the server has restarted. The history needs more memory, which was not measured.
 
+**Regression.** Overlapping reports of 100 `SELECT`s counted as long writes, and prevented every switchover. Now a session that has never allocated a
+binary log cache is known not to have committed. Any other such `CALL` delays a switchover only if it was seen writing, or for half of the timeout if it
+is older than the preparation. The demotion ends it after 0.1 s, which can prolong the stall of writes by 0.2 s.
+
 **Tests.** `tests/conformance/test_mysql_procedure_calls.py` and `tests/agent/test_preparation.py`.

@@ -8,6 +8,9 @@
 
 **Fix.** Any running event blocks the preparation, during which the scheduler stays on.
 
-**Cost.** Events that always overlap prevent a switchover until `skip-wait`.
+Short events that always overlap then prevented every switchover. One that starts during the preparation now blocks only after 1 s
+(`test_overlapping_work_does_not_prevent_a_demotion`).
+
+**Cost.** Longer events that always overlap prevent a switchover until `skip-wait`.
 
 **Test.** `test_event_blocks_a_demotion_between_its_transactions`.

@@ -12,6 +12,9 @@ It does so for `read_only` and again for `super_read_only`, because a privileged
 
 Waiting for a moment without a `CALL` would never end under load, and `FLUSH TABLES WITH READ LOCK` would wait for long reads. Neither was built.
 
+A later independent test of clients (a model) still got the error with `autocommit = 0` and a `SELECT` before the `CALL`. The driver had compared the
+transaction's start with that of the `CALL`, and now compares its end.
+
 **What stays.** A `CALL` whose first write is the `COMMIT` of a transaction that its client had opened can begin after the last check.
 
 **Cost.** Such a `CALL` stays half done, with an unknown outcome for its client. A procedure of one transaction keeps its session.

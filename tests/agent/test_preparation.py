@@ -1,8 +1,10 @@
 """The agent reports what must keep a switchover from beginning."""
 
+import itertools
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.engines.interface import ClientSession, EngineError
 from ackctl.engines.sim.engine import SimEngine
@@ -45,3 +47,32 @@ async def test_due_event_blocks_a_demotion(agent, monkeypatch):
     monkeypatch.setattr(SimEngine, "find_due_event", AsyncMock(return_value="event app.job"))
     await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 60))
     await agent.wait_until(PRIMARY, lambda seen: seen.preparation_blocker == "event app.job")
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"is_scheduled_event": True}, {"may_have_committed": True, "duration": 1.5}],
+    ids=["short_events", "reading_calls"],
+)
+async def test_overlapping_work_does_not_prevent_a_demotion(agent, monkeypatch, fields):
+    await agent.create_cluster(REPLICA)
+    session = ClientSession(session_id=7, user="app", activity="report", **fields)
+    monkeypatch.setattr(SimEngine, "list_client_sessions", AsyncMock(return_value=[session]))
+    await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 3600))
+    await agent.wait_until(PRIMARY, lambda seen: seen.preparation_blocker)
+    successors = ([replace(session, session_id=session_id)] for session_id in itertools.count(8))
+    monkeypatch.setattr(SimEngine, "list_client_sessions", AsyncMock(side_effect=successors))
+    await agent.wait_until(PRIMARY, lambda seen: not seen.preparation_blocker)
+
+
+@pytest.mark.parametrize("is_writing", [False, True])
+async def test_endless_call_keeps_blocking_only_if_it_was_seen_writing(agent, monkeypatch, is_writing):
+    await agent.create_cluster(REPLICA)
+    call = ClientSession(session_id=7, user="app", activity="first", duration=900, may_have_committed=True)
+    sessions = [replace(call, is_writing=is_writing, holds_backup_lock=True)]
+    monkeypatch.setattr(SimEngine, "list_client_sessions", AsyncMock(return_value=sessions))
+    await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 1e-6))
+    await agent.wait_until(PRIMARY, lambda seen: seen.preparation_blocker)
+    sessions[0] = replace(call, activity="second")
+    observation = await agent.wait_until(PRIMARY, lambda seen: "first" not in str(seen.preparation_blocker))
+    assert bool(observation.preparation_blocker) == is_writing

@@ -1,5 +1,7 @@
 """Error 1290 tells a client that nothing was committed, so a CALL that has committed must not get it."""
 
+import contextlib
+
 import pytest
 
 from ackctl.engines.mysql.connection.sessions import StatementError
@@ -11,7 +13,7 @@ PAUSE = "DO SLEEP(0.1)"
 READ = "SELECT COUNT(*) INTO @row_count FROM app.items WHERE name = 'absent'; "
 
 
-async def collect_call_errors(mysql_cluster, definer, body):
+async def collect_call_errors(mysql_cluster, definer, body, prefix=""):
     """Return the error of each client's last CALL, and whether that CALL has committed its payment."""
     (server,) = await mysql_cluster.start_members(0, ack_count=None)
     await server.execute_as_root(
@@ -22,7 +24,7 @@ async def collect_call_errors(mysql_cluster, definer, body):
         async with server.open_app_session() as session:
             while True:
                 try:
-                    await session.execute("CALL pay(%s)", request := request + 1)
+                    await session.execute(f"{prefix}CALL pay(%s)", request := request + 1)
                 except StatementError as error:
                     return error.code, await server.read_row(f"payment-{request}") is not None
 
@@ -45,6 +47,12 @@ async def collect_call_errors(mysql_cluster, definer, body):
 )
 async def test_call_that_has_committed_is_not_refused(mysql_cluster, definer, body):
     assert (1290, True) not in await collect_call_errors(mysql_cluster, definer, body)
+
+
+@pytest.mark.parametrize("prefix", ["BEGIN; ", f"SET autocommit = OFF; {READ}"], ids=["begin", "read"])
+async def test_call_that_has_committed_its_clients_transaction_is_not_refused(mysql_cluster, prefix):
+    body = f"{PAYMENT}; COMMIT; {PAUSE}; {AUDIT}; COMMIT"
+    assert (1290, True) not in await collect_call_errors(mysql_cluster, "app", body, prefix)
 
 
 @pytest.mark.parametrize("definer", ["app", "root@localhost"])
@@ -73,3 +81,22 @@ async def test_call_that_has_committed_is_listed_as_a_long_write(mysql_cluster):
         )
         await root.execute("DO RELEASE_LOCK('report')")
         await get_result(call)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+async def test_long_call_that_only_reads_does_not_prevent_a_demotion(mysql_cluster, has_written):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.execute_as_root(
+        f"CREATE PROCEDURE app.report() BEGIN {READ * 120} DO GET_LOCK('report', -1); END"
+    )
+    async with server.open_root_session() as root, server.open_app_session() as client:
+        await root.execute("DO GET_LOCK('report', 0)")
+        if has_written:
+            await client.execute("INSERT INTO items VALUES ('earlier', '')")
+        call = server.start_task(client.execute("CALL report()"))
+        await wait_until(lambda: root.list_threads("state = 'User lock'"))
+        assert not any(session.is_writing for session in await server.engine.list_client_sessions())
+        await get_result(server.engine.set_read_only(is_read_only=True))
+        await root.execute("DO RELEASE_LOCK('report')")
+        with pytest.raises(StatementError, match="2013") if has_written else contextlib.nullcontext():
+            await get_result(call)

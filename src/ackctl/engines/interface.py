@@ -98,6 +98,8 @@ class ClientSession(Struct, frozen=True, kw_only=True):
     is_operator: bool = False
     """It belongs to an administrator, a backup or a log reader."""
     is_writing: bool = False
+    may_have_committed: bool = False
+    """The engine cannot tell whether its running procedure has only read."""
     holds_backup_lock: bool = False
     may_run_schema_change: bool = False
     """Its user has begun an online schema change of short transactions, which a demotion would abort."""

@@ -21,19 +21,48 @@ WRITER_POLL_INTERVAL = 0.2
 """Listing the sessions at each of the frequent polls of a switchover would prolong its stall."""
 
 
-def _find_demotion_blockers(sessions: list[ClientSession], previous_ids: set[int]) -> list[ClientSession]:
-    """A session in `previous_ids` blocks until it pauses, or each of its long writes would cause a stall."""
-    return [
-        session
-        for session in sessions
-        if session.holds_backup_lock
-        or session.may_run_schema_change
-        or session.is_scheduled_event
-        or (
-            session.is_writing
-            and (session.duration >= TIMEOUTS.long_write or session.session_id in previous_ids)
+class _DemotionWait:
+    """Valid for one preparation."""
+
+    def __init__(self, timeout: float) -> None:
+        self._started_at = time.monotonic()
+        self._uncertain_deadline = self._started_at + timeout / 2
+        self._blocker_ids: set[int] = set()
+        self._written_at: dict[int, float] = {}
+        self._event_start_times: dict[int, float] | None = None
+
+    def find_blockers(self, sessions: list[ClientSession]) -> list[ClientSession]:
+        now = time.monotonic()
+        start_time = -math.inf if self._event_start_times is None else now
+        self._event_start_times = event_start_times = {
+            session.session_id: (self._event_start_times or {}).get(session.session_id, start_time)
+            for session in sessions
+            if session.is_scheduled_event
+        }
+        blockers = [
+            session
+            for session in sessions
+            if session.holds_backup_lock
+            or session.may_run_schema_change
+            # Short events can always overlap. They end once the demotion has stopped the scheduler.
+            or now - event_start_times.get(session.session_id, now) >= TIMEOUTS.long_write
+            or self._has_long_write(session, now)
+        ]
+        self._blocker_ids = {session.session_id for session in blockers}
+        self._written_at |= {session.session_id: now for session in sessions if session.is_writing}
+        return blockers
+
+    def _has_long_write(self, session: ClientSession, now: float) -> bool:
+        """A blocker stays one until it pauses, or each of its long writes would cause a stall."""
+        is_writing = session.is_writing
+        if session.may_have_committed:
+            began_at = now - session.duration
+            is_writing |= began_at < self._written_at.get(session.session_id, -math.inf)
+            # It may have written before the preparation, but a long report must not prevent a switchover.
+            is_writing |= began_at < self._started_at and now < self._uncertain_deadline
+        return is_writing and (
+            session.duration >= TIMEOUTS.long_write or session.session_id in self._blocker_ids
         )
-    ]
 
 
 def _describe_sessions(sessions: list[ClientSession]) -> str | None:
@@ -72,7 +101,7 @@ class ClientMonitor:
         self._completed_preparation: Preparation | None = None
         self._preparation_error: str | None = None
         self._preparation_retry_at = -math.inf
-        self._demotion_blocker_ids: set[int] = set()
+        self._demotion_wait: _DemotionWait | None = None
         self._writable_at = -math.inf if self._drain_timeout is None else time.monotonic()
         self._writers_listed_at = self._next_count_at = -math.inf
         self._failure_counts: dict[int, int] | None = None
@@ -100,7 +129,7 @@ class ClientMonitor:
     async def enforce_policy(self, preparation: Preparation | None, role: Role, status: EngineStatus) -> None:
         instance, now = self._instance, time.monotonic()
         if preparation is None:
-            self._preparation_error, self._demotion_blocker_ids = None, set()
+            self._preparation_error = self._demotion_wait = None
         if preparation is None or preparation.kind is not PreparationKind.STOP:
             instance.drain_started_at = None
         elif instance.drain_started_at is None:
@@ -130,8 +159,8 @@ class ClientMonitor:
                 return await self._drain_readers()
             case PreparationKind.DEMOTION if not status.is_read_only:
                 sessions = await engine.list_client_sessions()
-                blockers = _find_demotion_blockers(sessions, self._demotion_blocker_ids)
-                self._demotion_blocker_ids = {session.session_id for session in blockers}
+                self._demotion_wait = self._demotion_wait or _DemotionWait(preparation.timeout)
+                blockers = self._demotion_wait.find_blockers(sessions)
                 return _describe_sessions(blockers) or await engine.find_due_event()
             case PreparationKind.PROMOTION if preparation != self._completed_preparation:
                 return await self._prepare_promotion(preparation)

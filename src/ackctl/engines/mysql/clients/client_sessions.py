@@ -80,11 +80,12 @@ async def list_sessions(session: Session) -> list[ClientSession]:
     writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
     backup_threads = {row["thread_id"] for row in locks if row["is_backup"]}
     refused_threads = {row["thread_id"] for row in refusals}
+    uncertain_threads: set[int] = set()
     if threads and not await session.read_value("SELECT @@global.read_only"):
         # A demotion waits for a CALL that has committed, as it does for a transaction.
         for thread_id, call in (await list_running_calls(session)).items():
-            if call.may_have_committed:
-                writing_threads.add(thread_id)
+            if call.has_committed or call.is_history_incomplete:
+                (writing_threads if call.has_committed else uncertain_threads).add(thread_id)
                 transaction_seconds[thread_id] = max(call.duration, transaction_seconds.get(thread_id, 0.0))
 
     def create_session(row: Row) -> ClientSession:
@@ -116,6 +117,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             is_idle=not (is_running or holds_lock or thread_id in transaction_seconds),
             is_operator=bool(row["is_operator"]),
             is_writing=thread_id in writing_threads,
+            may_have_committed=thread_id in uncertain_threads,
             holds_backup_lock=holds_lock,
             may_run_schema_change=altered_table is not None,
             is_scheduled_event=row["command"] == "Event",

@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import math
+import time
 from typing import NamedTuple
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, SerialSession, Session
 
+UNCERTAIN_CALL_TIMEOUT = 0.1
+"""Seconds for which writes wait for the end of a CALL with an incomplete history."""
 _BLOCKED_STATE = "Waiting for global read lock"
 _NEED_QUERIES = (
     "SELECT 1 FROM DUAL WHERE NOT (@@global.offline_mode OR @@global.super_read_only); "
@@ -25,12 +28,18 @@ _CALL_QUERY = """
     FROM performance_schema.events_statements_current WHERE end_event_id IS NULL GROUP BY thread_id
     HAVING MAX(event_name = 'statement/sql/call_procedure' OR object_type <=> 'PROCEDURE')
 """
-_HISTORY_QUERIES = """
+_LOG_CACHE_INSTRUMENT = "memory/sql/binlog_cache_mngr"
+"""A session allocates this at its first logged write."""
+_HISTORY_QUERIES = f"""
     SELECT thread_id AS thread_id, COUNT(*) AS entry_count, MIN(event_id) AS first_event_id,
-        MAX(IF(state = 'COMMITTED' AND INSTR(gtid, ':'), event_id, 0)) AS commit_event_id
+        MAX(IF(state = 'COMMITTED' AND INSTR(gtid, ':'), end_event_id, 0)) AS commit_event_id
     FROM performance_schema.events_transactions_history WHERE thread_id IN %s GROUP BY thread_id;
     SELECT @@performance_schema_events_transactions_history_size * (enabled = 'YES') AS history_size
-    FROM performance_schema.setup_consumers WHERE name = 'events_transactions_history'
+    FROM performance_schema.setup_consumers WHERE name = 'events_transactions_history';
+    SELECT thread_id AS thread_id FROM performance_schema.memory_summary_by_thread_by_event_name
+    WHERE thread_id IN %s AND event_name = '{_LOG_CACHE_INSTRUMENT}' AND count_alloc = 0 AND EXISTS (
+        SELECT 1 FROM performance_schema.setup_instruments
+        WHERE name = '{_LOG_CACHE_INSTRUMENT}' AND enabled = 'YES')
 """
 
 
@@ -41,17 +50,14 @@ class RunningCall(NamedTuple):
     is_history_incomplete: bool
     """A commit may have left the thread's transaction history, in which each SELECT has an entry too."""
 
-    @property
-    def may_have_committed(self) -> bool:
-        return self.has_committed or self.is_history_incomplete
-
 
 async def list_running_calls(session: Session) -> dict[int, RunningCall]:
     """The keys are the thread IDs of performance_schema."""
     if not (rows := await session.execute(_CALL_QUERY)):
         return {}
     thread_ids = tuple(row["thread_id"] for row in rows)
-    histories, (settings,) = await session.execute_batch(_HISTORY_QUERIES, thread_ids)
+    histories, (settings,), readers = await session.execute_batch(_HISTORY_QUERIES, thread_ids, thread_ids)
+    reader_ids = {row["thread_id"] for row in readers}
     history_size = settings["history_size"]
     commit_event_ids = {row["thread_id"]: row["commit_event_id"] for row in histories}
     truncation_event_ids = {
@@ -61,8 +67,9 @@ async def list_running_calls(session: Session) -> dict[int, RunningCall]:
         row["thread_id"]: RunningCall(
             row["event_id"],
             row["seconds"] or 0.0,
-            commit_event_ids.get(row["thread_id"], 0) > row["event_id"],
-            not history_size or truncation_event_ids.get(row["thread_id"], 0) > row["event_id"],
+            commit_event_ids.get(row["thread_id"], 0) >= row["event_id"],
+            row["thread_id"] not in reader_ids
+            and (not history_size or truncation_event_ids.get(row["thread_id"], 0) > row["event_id"]),
         )
         for row in rows
     }
@@ -88,13 +95,14 @@ async def _enable_variable(
     await locking_session.execute("LOCK TABLES mysql.help_keyword WRITE")
     assignment = asyncio.create_task(session.execute(f"SET GLOBAL {variable} = ON"))
     writable_calls: dict[int, float] = {}
+    deadline = time.monotonic() + UNCERTAIN_CALL_TIMEOUT
     try:
         while not assignment.done():
             async with query_session.acquire() as reader:
                 is_waiting = await reader.list_threads(
                     "id = %s AND state = %s", session.thread_id, _BLOCKED_STATE
                 )
-                if is_waiting and await _end_committed_calls(reader, writable_calls):
+                if is_waiting and await _end_committed_calls(reader, writable_calls, deadline):
                     break
             await asyncio.sleep(POLL_INTERVAL)
         await locking_session.execute("UNLOCK TABLES")
@@ -110,15 +118,16 @@ async def _enable_variable(
         raise
 
 
-async def _end_committed_calls(session: Session, writable_calls: dict[int, float]) -> bool:
+async def _end_committed_calls(session: Session, writable_calls: dict[int, float], deadline: float) -> bool:
     """Return False while a CALL that may have written still runs, and so can commit or end by itself.
 
     `writable_calls` accumulates, for each thread, the event ID of the last CALL that had a chance to write.
+    After `deadline`, those that show no write are ended, once nothing else is awaited.
     """
     threads, locks = await session.execute_batch(_THREAD_QUERIES)
     calls = await list_running_calls(session)
     writer_ids = {row["thread_id"] for row in locks}
-    is_complete = True
+    is_complete, uncertain_ids = True, []
     for thread in threads:
         thread_id = thread["thread_id"]
         call = calls.get(thread_id)
@@ -132,7 +141,13 @@ async def _end_committed_calls(session: Session, writable_calls: dict[int, float
             call.is_history_incomplete and call.event_id <= writable_calls[thread_id]
         )
         if not thread["is_blocked"]:
-            is_complete &= not (may_have_committed or thread_id in writer_ids)
+            is_complete &= not (call.has_committed or thread_id in writer_ids)
+            if may_have_committed:
+                uncertain_ids.append(thread["id"])
         elif may_have_committed:
             await session.kill_threads([thread["id"]])
+    if is_complete and uncertain_ids:
+        if time.monotonic() < deadline:
+            return False
+        await session.kill_threads(uncertain_ids)
     return is_complete
