@@ -76,3 +76,13 @@ async def test_endless_call_keeps_blocking_only_if_it_was_seen_writing(agent, mo
     sessions[0] = replace(call, activity="second")
     observation = await agent.wait_until(PRIMARY, lambda seen: "first" not in str(seen.preparation_blocker))
     assert bool(observation.preparation_blocker) == is_writing
+
+
+async def test_session_with_only_short_writes_after_a_long_one_stops_blocking(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    sessions = [ClientSession(session_id=7, user="app", activity="update", duration=1.3, is_writing=True)]
+    monkeypatch.setattr(SimEngine, "list_client_sessions", AsyncMock(return_value=sessions))
+    await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 3600))
+    await agent.wait_until(PRIMARY, lambda seen: seen.preparation_blocker)
+    sessions[0] = replace(sessions[0], duration=0.1)
+    await agent.wait_until(PRIMARY, lambda seen: not seen.preparation_blocker)

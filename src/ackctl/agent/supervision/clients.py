@@ -17,6 +17,8 @@ HEALTH_CHECK_MAX_AGE = 10.0
 PREPARATION_POLL_INTERVAL = 0.05
 PREPARATION_RETRY_INTERVAL = 1.0
 MAX_COUNTING_TIME_SHARE = 0.1
+LONG_WRITER_TIMEOUT = 4 * TIMEOUTS.long_write
+"""Seconds after its last long write for which a busy session still blocks a demotion."""
 WRITER_POLL_INTERVAL = 0.2
 """Listing the sessions at each of the frequent polls of a switchover would prolong its stall."""
 
@@ -28,6 +30,7 @@ class _DemotionWait:
         self._started_at = time.monotonic()
         self._uncertain_deadline = self._started_at + timeout / 2
         self._blocker_ids: set[int] = set()
+        self._long_write_at: dict[int, float] = {}
         self._written_at: dict[int, float] = {}
         self._event_start_times: dict[int, float] | None = None
 
@@ -46,13 +49,13 @@ class _DemotionWait:
             or session.may_run_schema_change
             # Short events can always overlap. They end once the demotion has stopped the scheduler.
             or now - event_start_times.get(session.session_id, now) >= TIMEOUTS.long_write
-            or self._has_long_write(session, now)
+            or self._detect_long_write(session, now)
         ]
         self._blocker_ids = {session.session_id for session in blockers}
         self._written_at |= {session.session_id: now for session in sessions if session.is_writing}
         return blockers
 
-    def _has_long_write(self, session: ClientSession, now: float) -> bool:
+    def _detect_long_write(self, session: ClientSession, now: float) -> bool:
         """A blocker stays one until it pauses, or each of its long writes would cause a stall."""
         is_writing = session.is_writing
         if session.may_have_committed:
@@ -60,9 +63,11 @@ class _DemotionWait:
             is_writing |= began_at < self._written_at.get(session.session_id, -math.inf)
             # It may have written before the preparation, but a long report must not prevent a switchover.
             is_writing |= began_at < self._started_at and now < self._uncertain_deadline
-        return is_writing and (
-            session.duration >= TIMEOUTS.long_write or session.session_id in self._blocker_ids
-        )
+        if is_writing and session.duration >= TIMEOUTS.long_write:
+            self._long_write_at[session.session_id] = now
+            return True
+        is_recent = now - self._long_write_at.get(session.session_id, -math.inf) < LONG_WRITER_TIMEOUT
+        return is_writing and is_recent and session.session_id in self._blocker_ids
 
 
 def _describe_sessions(sessions: list[ClientSession]) -> str | None:

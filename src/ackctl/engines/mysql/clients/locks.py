@@ -7,6 +7,7 @@ from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 
+BLOCKED_WRITE_STATE = "Waiting for global read lock"
 _WORKER_IDS = f"SELECT thread_id FROM {WORKER_TABLE}"
 _CLIENT_THREADS = f"""(
     SELECT DISTINCT thread_id, processlist_id, processlist_user FROM performance_schema.threads
@@ -53,6 +54,18 @@ _APPLIER_BLOCKERS_QUERY = f"""
     ) AS waits JOIN {_CLIENT_THREADS} ON thread_id = holder ORDER BY id
 """
 """Selects the workers' requests before the join, because thousands of readers can be queued behind them."""
+_DEADLOCKED_WRITERS_QUERY = f"""
+    WITH blocked AS (
+        SELECT DISTINCT thread_id, trx_id FROM performance_schema.threads
+        LEFT JOIN information_schema.innodb_trx ON trx_mysql_thread_id = processlist_id
+        WHERE processlist_state = '{BLOCKED_WRITE_STATE}')
+    SELECT processlist_id AS id FROM (
+        SELECT DISTINCT requesting_thread_id FROM performance_schema.data_lock_waits
+        WHERE blocking_thread_id IN (SELECT thread_id FROM blocked)
+            OR blocking_engine_transaction_id IN (SELECT trx_id FROM blocked)
+    ) AS waits JOIN {_CLIENT_THREADS} ON thread_id = requesting_thread_id
+"""
+"""The lock of an inserted row names the wrong thread. innodb_trx is stale until it goes unread for 0.1 s."""
 
 
 class LockHolder(NamedTuple):
@@ -102,3 +115,11 @@ async def end_blocking_sessions(session: Session) -> int:
     session_ids |= await list_explicit_lock_holders(session) | await list_backup_lock_holders(session)
     await session.kill_threads(session_ids)
     return len(session_ids)
+
+
+async def end_deadlocked_writers(session: Session) -> None:
+    """End each session that waits for a row of a transaction which a pending read_only blocks.
+
+    That assignment in turn waits for their statements, and MySQL detects no cycle over both kinds of lock.
+    """
+    await session.kill_threads([row["id"] for row in await session.execute(_DEADLOCKED_WRITERS_QUERY)])

@@ -7,18 +7,21 @@ import time
 from typing import NamedTuple
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.locks import BLOCKED_WRITE_STATE, end_deadlocked_writers
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, SerialSession, Session
 
 UNCERTAIN_CALL_TIMEOUT = 0.1
 """Seconds for which writes wait for the end of a CALL with an incomplete history."""
-_BLOCKED_STATE = "Waiting for global read lock"
+MIN_DEADLOCK_CHECK_INTERVAL = 0.02
+MAX_DEADLOCK_CHECK_INTERVAL = 0.12
 _NEED_QUERIES = (
     "SELECT 1 FROM DUAL WHERE NOT (@@global.offline_mode OR @@global.super_read_only); "
     "SHOW GLOBAL STATUS WHERE variable_name = 'Com_call_procedure' AND value != '0'"
 )
 # A transaction releases its locks after its commit, so they are read before the history.
 _THREAD_QUERIES = f"""
-    SELECT thread_id AS thread_id, processlist_id AS id, processlist_state = '{_BLOCKED_STATE}' AS is_blocked
+    SELECT thread_id AS thread_id, processlist_id AS id,
+        processlist_state = '{BLOCKED_WRITE_STATE}' AS is_blocked
     FROM performance_schema.threads WHERE connection_type IS NOT NULL AND processlist_command != 'Killed';
     SELECT DISTINCT owner_thread_id AS thread_id FROM performance_schema.metadata_locks
     WHERE lock_status = 'GRANTED' AND (lock_type LIKE 'SHARED_WRITE%' OR object_type = 'GLOBAL');
@@ -79,9 +82,36 @@ async def enable_super_read_only(
     session: Session, spare_session: SerialSession, query_session: SerialSession
 ) -> None:
     """A CALL that has committed and is about to write again loses its connection instead."""
-    if not all(await session.execute_batch(_NEED_QUERIES)):
-        await session.execute("SET GLOBAL super_read_only = ON")
+    is_serving, has_run_call = await session.execute_batch(_NEED_QUERIES)
+    operation = (
+        _enable_variables(session, spare_session, query_session)
+        if is_serving and has_run_call
+        else session.execute("SET GLOBAL super_read_only = ON")
+    )
+    if not is_serving:
+        await operation
         return
+    assignment, interval = asyncio.create_task(operation), MIN_DEADLOCK_CHECK_INTERVAL
+    try:
+        while not (await asyncio.wait([assignment], timeout=interval))[0]:
+            # A cancellation would close `query_session`, and logins can be blocked.
+            await asyncio.shield(_break_deadlocks(query_session))
+            interval = min(2 * interval, MAX_DEADLOCK_CHECK_INTERVAL)
+        assignment.result()
+    finally:
+        assignment.cancel()
+        await asyncio.wait([assignment])
+
+
+async def _break_deadlocks(query_session: SerialSession) -> None:
+    with contextlib.suppress(EngineError):
+        async with query_session.acquire() as session:
+            await end_deadlocked_writers(session)
+
+
+async def _enable_variables(
+    session: Session, spare_session: SerialSession, query_session: SerialSession
+) -> None:
     # The first variable refuses ordinary definers, and the second privileged ones.
     for variable in ("read_only", "super_read_only"):
         async with spare_session.acquire() as locking_session:
@@ -100,7 +130,7 @@ async def _enable_variable(
         while not assignment.done():
             async with query_session.acquire() as reader:
                 is_waiting = await reader.list_threads(
-                    "id = %s AND state = %s", session.thread_id, _BLOCKED_STATE
+                    "id = %s AND state = %s", session.thread_id, BLOCKED_WRITE_STATE
                 )
                 if is_waiting and await _end_committed_calls(reader, writable_calls, deadline):
                     break
