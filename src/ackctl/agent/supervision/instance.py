@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import operator
+import os
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ from ackctl.agent.storage.position_file import LogPosition, PositionFile
 from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision.reported_texts import append_notice, mask_control_characters
 from ackctl.agent.supervision.start_tracker import StartTracker
+from ackctl.agent.takeover.retained_directory import RetainedDirectory
 from ackctl.agent.timing import RATE_WINDOW, wait_for_event
 from ackctl.agent.transfer.bases import BasisStore
 from ackctl.agent.transfer.clone_gaps import close_clone_gaps
@@ -116,6 +118,7 @@ class Instance:
         self.clone_timer: CloneTimer | None = None
         self.bases = BasisStore(state_file.directory / "bases", host.deletion_pacer)
         self.log_directories = LogDirectories(self)
+        self.retained_directory = RetainedDirectory(self.engine)
         self._compression_sampler = CompressionSampler()
         self.start_tracker = StartTracker()
         self.observation: Observation | None = None
@@ -254,6 +257,8 @@ class Instance:
         return has_files
 
     def has_process(self) -> bool:
+        if self.retained_directory.is_recorded:
+            return False
         return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)
 
     async def stop_process(self) -> None:
@@ -280,6 +285,7 @@ class Instance:
 
     async def delete_files(self) -> None:
         """A recipient on this host keeps the pages as a basis, and frees them as its clone advances."""
+        await self._unlink_reused_directory()
         if self.state_file.current.provisioning.has_had_data:
             paths = await asyncio.to_thread(self.engine.list_page_files, is_receiving=False)
             for other in self.list_colocated_instances():
@@ -287,14 +293,31 @@ class Instance:
                     await other.bases.take_over_files(self.name, paths)
         await self.bases.delete_bases()
         await self.delete_engine_files()
+        await asyncio.to_thread(self.retained_directory.delete_listing)
+
+    async def _unlink_reused_directory(self) -> None:
+        """A link that remained would let a later run of the agent delete whatever is there by then."""
+        context, link = self.engine.context, self.engine.context.data_directory
+        if not link.is_symlink():
+            return
+        is_tombstone = not self.state_file.current.port
+        if not link.exists():
+            link.unlink()
+        elif is_tombstone or await asyncio.to_thread(self.retained_directory.has_foreign_database):
+            message = f"data_directory={link.resolve()} is not deleted, because another server may use it"
+            if os.path.lexists(directory := context.keyring_path.parent):
+                message += f"; its keys are in {directory.rename(f'{directory}-kept').resolve()}"
+            self.add_notice("directory_kept", message)
+            link.unlink()
 
     async def delete_engine_files(self) -> None:
+        foreign_paths = await asyncio.to_thread(self.retained_directory.list_foreign_files)
         self.position_file.delete()
         context = self.engine.context
         for directory in (context.data_directory, context.runtime_directory, context.keyring_path.parent):
             if directory.exists():
                 await self.host.deletion_pacer.delete_directory(
-                    directory, self.host.list_protected_paths(self)
+                    directory, [*self.host.list_protected_paths(self), *foreign_paths]
                 )
         await self.log_directories.delete_directories()
 

@@ -82,7 +82,7 @@ class Supervisor:
             if not (configuration.is_final or configuration.errant_set <= state.exported_set):
                 timeout = MISSING_DATA_POLL_INTERVAL
             await instance.wait_for_wakeup(timeout)
-        elif instance.state_file.current.fingerprint:
+        elif instance.state_file.current.fingerprint or instance.retained_directory.is_recorded:
             await self._clear_fingerprint()
         elif not instance.state_file.current.provisioning.has_had_data:
             await provision_instance(instance)
@@ -207,6 +207,9 @@ class Supervisor:
 
     async def _retire_instance(self, configuration: Configuration) -> None:
         instance = self._instance
+        if not instance.state_file.current.port:
+            # The tombstone of an earlier release can still link to a directory, and owns no process there.
+            await asyncio.to_thread(instance.retained_directory.record_files)
         can_fingerprint = configuration.lifecycle is Lifecycle.STOPPED and instance.has_process()
         applied_set = instance.observation.applied_set if instance.observation else EMPTY_GTID_SET
         if (can_fingerprint and configuration.is_reusable) or (
@@ -216,6 +219,7 @@ class Supervisor:
                 lambda: not (instance.configuration.is_supervised or instance.configuration.is_final)
             )
         await instance.stop_process()
+        await asyncio.to_thread(instance.retained_directory.record_files)
         if configuration.lifecycle is Lifecycle.STOPPED and instance.engine.has_data_files():
             await examine_tail(instance)
         await export_errant_transactions(instance, configuration)
@@ -301,6 +305,8 @@ class Supervisor:
             await asyncio.sleep(SHUTDOWN_POLL_INTERVAL)
 
     async def _find_fingerprint_mismatch(self) -> str | None:
+        if await asyncio.to_thread(self._instance.retained_directory.has_foreign_database):
+            return "another server has used the data directory since the instance was stopped"
         fingerprint, directory = (
             self._instance.state_file.current.fingerprint,
             self._instance.engine.context.data_directory,
@@ -322,6 +328,8 @@ class Supervisor:
             instance.publish_observation(InstanceState.WIPED, error=violation)
             await instance.wait_for_wakeup(None)
         else:
-            instance.advance_provisioning(ProvisioningEvent.COPY_REUSED)
+            await asyncio.to_thread(instance.retained_directory.reclaim_directory)
+            if instance.state_file.current.fingerprint:
+                instance.advance_provisioning(ProvisioningEvent.COPY_REUSED)
             await instance.state_file.save(fingerprint=None)
             self._restart_backoff.reset()

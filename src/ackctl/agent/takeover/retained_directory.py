@@ -1,0 +1,76 @@
+"""An imported server's data directory is the operator's, who can reuse it after the instance's stop."""
+
+import errno
+import os
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from ackctl.agent.storage.files import iterate_entries
+from ackctl.engines.interface import Engine
+from ackctl.transport.files import sync_directory, write_private_file
+
+LISTING_NAME = "retained-files.json"
+_AGENT_FILE_PREFIX = ".ackctl-"
+
+_Listing = dict[bytes, tuple[int, int, int]]
+"""By path, a file's inode, size and modification time."""
+
+
+class RetainedDirectory:
+    """Lists the files that a stopped instance has left. Each method blocks."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine, self._link = engine, engine.context.data_directory
+        self._listing_path = self._link.with_name(LISTING_NAME)
+        self.is_recorded = self._listing_path.exists()
+        """The instance's last process has ended, so one that uses the directory is not the agent's."""
+
+    def _list_files(self) -> _Listing:
+        return {
+            os.fsencode(entry.path): (status.st_ino, status.st_size, status.st_mtime_ns)
+            for entry in iterate_entries(self._link.resolve())
+            if entry.is_file(follow_symlinks=False) and not entry.name.startswith(_AGENT_FILE_PREFIX)
+            for status in [entry.stat(follow_symlinks=False)]
+        }
+
+    def record_files(self) -> None:
+        if self.is_recorded or not self._link.is_symlink():
+            return
+        try:
+            write_private_file(self._listing_path, msgspec.json.encode(self._list_files()), is_durable=True)
+            self.is_recorded = True
+        except OSError as error:
+            # The stop must be confirmed before a deletion can free any space.
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            structlog.get_logger().warning("retained_files_not_recorded", error=str(error))
+
+    def delete_listing(self) -> None:
+        if self.is_recorded:
+            self._listing_path.unlink(missing_ok=True)
+            sync_directory(self._listing_path.parent)
+
+    def reclaim_directory(self) -> None:
+        self.delete_listing()
+        self.is_recorded = False
+
+    def list_foreign_files(self) -> set[Path]:
+        """Return the resolved paths written since the stop. An interrupted deletion only shrinks a file."""
+        if not (self.is_recorded and self._link.is_symlink()):
+            return set()
+        listing = msgspec.json.decode(self._listing_path.read_bytes(), type=_Listing)
+
+        def is_retained(path: bytes, identity: tuple[int, int, int]) -> bool:
+            inode, size, _ = recorded = listing.get(path, (0, 0, 0))
+            return identity == recorded or (identity[0] == inode and identity[1] < size)
+
+        files = self._list_files().items()
+        return {Path(os.fsdecode(path)) for path, identity in files if not is_retained(path, identity)}
+
+    def has_foreign_database(self) -> bool:
+        if not (foreign_paths := self.list_foreign_files()):
+            return False
+        page_paths = self._engine.list_page_files(is_receiving=False).values()
+        return any(path.resolve() in foreign_paths for path in page_paths)

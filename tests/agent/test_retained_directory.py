@@ -1,0 +1,48 @@
+"""A linked data directory loses only the files that its instance has left."""
+
+import os
+import shutil
+
+import pytest
+
+from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.observation import InstanceState
+from tests.support.agent_harness import PRIMARY
+
+
+@pytest.fixture
+async def volume(agent, tmp_path):
+    """The data directory of a stopped instance."""
+    await agent.bootstrap_primary()
+    directory = (link := agent.get_directory(PRIMARY) / "data").rename(tmp_path / "volume")
+    link.symlink_to(directory)
+    (directory / "large").write_bytes(bytes(100))
+    await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED, is_reusable=True)
+    return directory
+
+
+async def test_interrupted_deletion_resumes_and_spares_new_files(agent, volume):
+    os.truncate(volume / "large", 50)
+    (volume / "new").touch()
+    await agent.restart_agent()
+    await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.DELETED)
+    assert [path.name for path in volume.iterdir()] == ["new"]
+
+
+async def test_tombstone_deletes_no_directory_that_was_missing_at_its_deletion(agent, volume):
+    shutil.rmtree(volume)
+    await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.DELETED)
+    await agent.stop_agent()
+    volume.mkdir()
+    (volume / "new").touch()
+    # Release 0.4.0 has left this link.
+    (link := agent.get_directory(PRIMARY) / "data").unlink(missing_ok=True)
+    link.symlink_to(volume)
+    await agent.start_agent()
+    await agent.confirm_configuration(PRIMARY)
+    assert (volume / "new").exists() and not link.is_symlink()
+
+
+async def test_unchanged_directory_is_reused(agent, volume):
+    await agent.send_configuration(PRIMARY, lifecycle=Lifecycle.RUNNING)
+    assert (await agent.wait_for_state(PRIMARY, InstanceState.RUNNING)).incarnation
