@@ -19,6 +19,7 @@ from ackctl.controller.state.schema import CLUSTER_PREFIX, StoredCluster
 from ackctl.lab.faults.store import apply_fleet_file, recover_clusters
 from ackctl.lab.model import faults, liveness, restore
 from ackctl.lab.model.state import Node
+from ackctl.lab.waiting import wait_until
 from ackctl.protocol.commands import create_record
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.record import CreationDeferred
@@ -104,6 +105,20 @@ def test_restored_drain_and_tombstone_have_no_effect(start_fleet, tmp_path):
     )
     fleet.kill_nodes([fleet.layout.get_node(host)])
     fleet.run_command("drain", host)
+
+
+def test_backup_and_restore_do_not_count_a_deleted_cluster(start_fleet, tmp_path):
+    fleet = start_fleet(format_fleet_file("old", replicas=1), host_count=2)
+    fleet.run_command("delete", "old", "--confirm", "old", "--wait")
+    wait_until(lambda: read_record(fleet, "old").is_tombstone, "the deletion", 60)
+    backup_count = back_up_store(get_config_path(fleet), tmp_path / "backup")
+    kill_controllers(fleet)
+    output = fleet.run_command(
+        "store", "restore", str(tmp_path / "backup"), "--config", str(get_config_path(fleet)), "--overwrite"
+    ).stdout
+    fleet.start_process("controller-1")
+    assert "no clusters" in fleet.run_command("status").stdout
+    assert (backup_count, "restored 0 clusters" in output, "adopt '*'" in output) == (0, True, False)
 
 
 def test_unconfirmed_creation_needs_its_confirmation_after_a_restore(start_fleet, tmp_path):

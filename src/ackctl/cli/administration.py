@@ -101,4 +101,5 @@ def restore_backup(backup_file: Path, config: Path, overwrites: bool) -> None:
     with _report_store_errors():
         cluster_count = restore_store(config, backup_file, overwrites=overwrites)
     click.echo(f"restored {render.format_count(cluster_count, 'cluster')}")
-    click.echo("start the controllers, apply the current fleet file, then run: ackctl adopt '*' --wait")
+    command = "adopt '*' --wait" if cluster_count else "status"
+    click.echo(f"start the controllers, apply the current fleet file, then run: ackctl {command}")

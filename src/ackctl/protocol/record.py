@@ -331,6 +331,8 @@ class Recovering(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     conflicting_histories: tuple[HistorySummary, ...] = ()
     needs_confirmation: bool = False
     """The backup had the cluster as a creation that no operator had confirmed."""
+    import_hosts: tuple[str, ...] | UnsetType = UNSET
+    """The backup had the cluster as an incomplete import of the servers on these hosts."""
 
 
 class Importing(Struct, frozen=True, tag=True, forbid_unknown_fields=True):

@@ -28,6 +28,7 @@ from ackctl.protocol import commands
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import Configuration, Peer, PrimaryRole, ReplicaRole, Role
 from ackctl.protocol.record import ClusterRecord, Importing, Recovering
+from ackctl.protocol.recovery.inventory import Inventory, get_import_hosts
 from ackctl.protocol.recovery.rebuild import recover_cluster
 from ackctl.protocol.safety.guard import Transition
 from ackctl.protocol.safety.guard.recovery import ImportReservation, Rebuild
@@ -38,7 +39,21 @@ ResponseT = TypeVar("ResponseT")
 
 
 def _get_import_hosts(record: ClusterRecord) -> tuple[str, ...]:
-    return record.mode.hosts if isinstance(record.mode, Importing) else ()
+    return get_import_hosts(record.mode)
+
+
+def _require_incomplete_import(record: ClusterRecord, inventory: Inventory) -> None:
+    """After the backup of a restored record, its import may have completed and the cluster failed over."""
+    if inventory.list_manifests():
+        raise CommandError(
+            f"{record.name}: the import completed after the backup; "
+            f"apply the fleet file and run `ackctl adopt {record.name}` without --server"
+        )
+    if hosts := sorted(inventory.unreachable_hosts.intersection(_get_import_hosts(record))):
+        raise CommandError(
+            f"{record.name}: the import may have completed after the backup; "
+            f"start the agents on {', '.join(hosts)}, or cordon and retire those hosts"
+        )
 
 
 class ServerImport:
@@ -74,6 +89,8 @@ class ServerImport:
                 f"{self._name}: the agents on {', '.join(sorted(managed_hosts))} already have this cluster; "
                 f"apply the fleet file and run `ackctl adopt {self._name}` without --server"
             )
+        if record and isinstance(record.mode, Recovering):
+            _require_incomplete_import(record, inventory.get_inventory(self._name))
         if record and _get_import_hosts(record)[0] in managed_hosts:
             instances = self._name_instances(_get_import_hosts(record))
             report = ImportReport(cluster=self._name, spec=record.spec, instances=instances)

@@ -15,7 +15,7 @@ from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.writer import create_cluster_put
 from ackctl.protocol.record import Recovering
-from ackctl.protocol.recovery.inventory import needs_confirmation
+from ackctl.protocol.recovery.inventory import get_import_hosts, needs_confirmation
 from ackctl.protocol.safety.guard.recovery import Suspension
 from ackctl.store import Store, open_store
 from ackctl.store.interface import Delete, Put, StoreError, write_batches
@@ -77,7 +77,12 @@ async def _open_configured_store(settings: ControllerSettings) -> AsyncIterator[
 
 
 def _count_clusters(backup: Backup) -> int:
-    return sum(key.startswith(schema.CLUSTER_PREFIX) for key in backup.values)
+    """Omit the tombstones of deleted clusters, as `status` and patterns do."""
+    return sum(
+        not schema.decode_value(bytes(value), schema.StoredCluster).record.is_tombstone
+        for key, value in backup.values.items()
+        if key.startswith(schema.CLUSTER_PREFIX)
+    )
 
 
 async def _back_up_store(config_path: Path, output_path: Path) -> int:
@@ -120,7 +125,11 @@ def _create_restored_put(key: str, content: bytes) -> Put:
         return schema.create_put(key, value)
     record = value.record
     if not record.is_tombstone:
-        mode = Recovering(needs_fleet_file=True, needs_confirmation=needs_confirmation(record.mode))
+        mode = Recovering(
+            needs_fleet_file=True,
+            needs_confirmation=needs_confirmation(record.mode),
+            import_hosts=get_import_hosts(record.mode) or msgspec.UNSET,
+        )
         record = replace(record, mode=mode)
     return create_cluster_put(
         value, schema.StoredCluster(record=record, resized_counts=value.resized_counts), Suspension()

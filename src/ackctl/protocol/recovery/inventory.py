@@ -6,12 +6,18 @@ from msgspec import Struct
 
 from ackctl.protocol.configuration import Configuration, Disposition, Manifest, ReplicaRole
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import CreationDeferred, Mode, Placement, Recovering
+from ackctl.protocol.record import CreationDeferred, Importing, Mode, Placement, Recovering
 from ackctl.protocol.recovery.summary import RecordSummary
 
 
 def needs_confirmation(mode: Mode) -> bool:
     return isinstance(mode, CreationDeferred | Recovering) and mode.needs_confirmation
+
+
+def get_import_hosts(mode: Mode) -> tuple[str, ...]:
+    if isinstance(mode, Recovering):
+        return mode.import_hosts or ()
+    return mode.hosts if isinstance(mode, Importing) else ()
 
 
 class InventoryEntry(Struct, frozen=True):

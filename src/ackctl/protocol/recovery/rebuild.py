@@ -44,7 +44,7 @@ from ackctl.protocol.recovery import serving
 from ackctl.protocol.recovery.derived_manifest import derive_manifest
 from ackctl.protocol.recovery.histories import History, collect_terms, find_histories, get_record_history
 from ackctl.protocol.recovery.identity import is_same_instance
-from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
+from ackctl.protocol.recovery.inventory import FoundInstance, Inventory, get_import_hosts
 from ackctl.protocol.recovery.modes import find_awaited_hosts, is_newer_than_record
 from ackctl.protocol.recovery.orphans import contradicts_record
 from ackctl.protocol.recovery.summary import RecordSummary
@@ -72,8 +72,10 @@ def recover_cluster(
     record: ClusterRecord, inventory: Inventory, now: float, kept_history_id: str | None = None
 ) -> ClusterRecord:
     """Return the managed record, or raise `CommandError` with what the operator must provide."""
-    if isinstance(record.mode, Importing):
-        raise _create_error(record, ImportIncomplete(record.name, record.mode.hosts))
+    # Only a complete import sends manifests. Until then, servers without an agent can hold the data.
+    import_hosts = get_import_hosts(record.mode)
+    if isinstance(record.mode, Importing) or (import_hosts and not inventory.list_manifests()):
+        raise _create_error(record, ImportIncomplete(record.name, import_hosts))
     if not inventory.placements:
         raise CommandError(f"{record.name}: no host is registered; apply the fleet file with all its hosts")
     histories = find_histories(record, inventory) or [get_record_history(record)]

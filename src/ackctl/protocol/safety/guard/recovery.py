@@ -5,7 +5,7 @@ from msgspec import Struct
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, PrimaryRole
 from ackctl.protocol.record import ClusterRecord, CreationDeferred, Importing, Recovering
 from ackctl.protocol.recovery.identity import create_manifest
-from ackctl.protocol.recovery.inventory import FoundInstance, Inventory
+from ackctl.protocol.recovery.inventory import FoundInstance, Inventory, get_import_hosts
 from ackctl.protocol.safety.guard.commands import check_new_record
 from ackctl.protocol.safety.guard.errors import require
 from ackctl.protocol.safety.guard.fields import (
@@ -52,7 +52,7 @@ class ImportReservation:
     def check_change(self, before: ClusterRecord, after: ClusterRecord) -> None:
         check_new_record(after)
         require(
-            isinstance(before.mode, Importing)
+            get_import_hosts(before.mode)
             and isinstance(after.mode, Importing)
             and after.cluster_secret == before.cluster_secret,
             f"an import replaces the record or the secret of {after.name}",
