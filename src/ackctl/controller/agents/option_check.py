@@ -13,6 +13,7 @@ from ackctl.controller.agents.client import AgentClient, FleetInventory
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.state.cache import StoreCache
 from ackctl.engines.mysql.configuration.options import (
+    INVALID_TLS_FILES_PREFIX,
     OPTION_CHECK_PATH,
     TLS_OPTION_NAMES,
     OptionCheck,
@@ -94,6 +95,8 @@ class _OptionChecker:
                 else "correct the option, or give it the prefix loose_ if its plugin or component "
                 "is not installed yet"
             )
+            if error.startswith(INVALID_TLS_FILES_PREFIX):
+                action = f"overwrite those files on every host, and run `ackctl rotate-passwords {name}`"
             return f"{name}: mysqld on {host} rejects mysql.options: {error.rstrip('.')}; {action}"
         if tls_cluster and (silent_hosts := ", ".join(sorted(member_hosts - answers.keys()))):
             return (

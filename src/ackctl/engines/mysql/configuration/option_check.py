@@ -13,7 +13,7 @@ from ackctl.engines.mysql.configuration.options import (
     normalize_option_name,
     validate_mysql_options,
 )
-from ackctl.engines.mysql.configuration.tls_files import TlsFiles, find_handshake_error
+from ackctl.engines.mysql.configuration.tls_files import TlsFiles, find_cipher_error, find_handshake_error
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.encryption.keyring import find_keyring_conflict
 
@@ -48,6 +48,8 @@ def find_option_error(program: str, options: Mapping[str, str], known_names: Col
         tls_files = TlsFiles._make(options[name] for name in TLS_OPTION_NAMES)
         if handshake_error := find_handshake_error(tls_files, tls_files):
             return handshake_error
+    if cipher_error := find_cipher_error(options):
+        return cipher_error
     options = {
         f"loose_{name}" if name in known_names else name: value
         for name, value in options.items()

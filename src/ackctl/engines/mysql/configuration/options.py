@@ -65,6 +65,7 @@ UNLIMITED_CONNECTIONS = f"WITH MAX_USER_CONNECTIONS {MAX_CONNECTION_COUNT}"
 OPTION_CHECK_PATH = "/v1/options/check"
 
 TLS_OPTION_NAMES = ("ssl_ca", "ssl_cert", "ssl_key")
+INVALID_TLS_FILES_PREFIX = "the present TLS files are invalid, so no restarted member could rejoin: "
 
 SMALL_FOOTPRINT_OPTIONS = {
     "innodb_buffer_pool_size": "64M",

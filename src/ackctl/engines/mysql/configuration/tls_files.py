@@ -3,11 +3,20 @@
 import contextlib
 import ssl
 from collections.abc import Mapping
+from pathlib import Path
 from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.rsa import RSAPublicKey
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.configuration.options import TLS_OPTION_NAMES, normalize_option_name
+from ackctl.engines.mysql.configuration.options import (
+    INVALID_TLS_FILES_PREFIX,
+    TLS_OPTION_NAMES,
+    normalize_option_name,
+    remove_loose_prefixes,
+)
 
 
 class TlsFiles(NamedTuple):
@@ -38,6 +47,25 @@ def find_handshake_error(client: TlsFiles, server: TlsFiles) -> str | None:
     return None
 
 
+def find_cipher_error(options: Mapping[str, str]) -> str | None:
+    """Unlike a suite of TLS 1.3, a cipher of TLS 1.2 works with one type of key."""
+    options = remove_loose_prefixes(options)
+    if "1.3" in options.get("tls_version", "1.3") or not (ciphers := options.get("ssl_cipher")):
+        return None
+    key_type = "ECDSA"
+    if path := options.get("ssl_cert"):
+        public_key = x509.load_pem_x509_certificate(Path(path).read_bytes()).public_key()
+        key_type = "RSA" if isinstance(public_key, RSAPublicKey) else key_type
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    with contextlib.suppress(ssl.SSLError):
+        context.set_ciphers(ciphers)
+        if any(cipher["auth"] == f"auth-{key_type.lower()}" for cipher in context.get_ciphers()):
+            return None
+    return (
+        f"ssl_cipher={ciphers!r} would prevent replication; add a cipher for the certificate's {key_type} key"
+    )
+
+
 def _resolve_files(context: InstanceContext, options: Mapping[str, str]) -> TlsFiles:
     directory = context.runtime_directory.absolute()
     default_names = (files.CERTIFICATE_NAME, files.CERTIFICATE_NAME, files.KEY_NAME)
@@ -54,7 +82,7 @@ def find_transition_error(context: InstanceContext, options: Mapping[str, str]) 
     if started == declared:
         return None
     # A certificate that has expired must not prevent its own replacement.
-    is_started_valid = find_handshake_error(started, started) is None
-    return find_handshake_error(started, declared) or (
-        find_handshake_error(declared, started) if is_started_valid else None
-    )
+    error = find_handshake_error(started, declared)
+    if started_error := find_handshake_error(started, started):
+        return error and f"{INVALID_TLS_FILES_PREFIX}{started_error}"
+    return error or find_handshake_error(declared, started)
