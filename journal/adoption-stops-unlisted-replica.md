@@ -8,6 +8,7 @@
 
 **Fix.** The primary logs the creation first, while its earlier ackers and timeout still apply.
 
-**Cost.** Two more transactions. They are skipped if commits already lack their ackers, because the step would wait too.
+**Cost.** Two more transactions. If commits already lack their ackers, that step would wait too, so they precede the first barrier instead.
+The first version skipped them then, which a later test (a model) showed with an idle primary.
 
 **Tests.** `test_unlisted_replica_keeps_applying`.

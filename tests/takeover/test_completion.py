@@ -59,12 +59,13 @@ def test_released_cluster_on_another_account_is_adopted(fleet, start_servers, id
     assert [replica.read_variable("server_id") - id_offset for replica in replicas] == [2, 3]
 
 
-def test_unlisted_replica_keeps_applying(fleet, start_servers):
+@pytest.mark.parametrize("has_acker", [True, False])
+def test_unlisted_replica_keeps_applying(fleet, start_servers, has_acker):
     primary, replica, reader = start_servers(1, 2, 3)
     primary.execute("CREATE USER reader IDENTIFIED BY %s", SHARED_PASSWORD)
     primary.execute("GRANT REPLICATION SLAVE ON *.* TO reader")
     primary.enable_source(ack_count=1)
-    replica.follow_source(primary)
+    replica.follow_source(primary, acking=has_acker)
     reader.follow_source(primary, acking=False)
     reader.execute("STOP REPLICA; CHANGE REPLICATION SOURCE TO SOURCE_USER = 'reader'; START REPLICA")
     adopt_servers(fleet, [primary, replica])

@@ -141,7 +141,9 @@ class ServerTakeover:
             plugins = await session.execute("SELECT plugin_name AS name FROM information_schema.plugins")
             for name in files.PLUGIN_LIBRARIES.keys() - {row["name"] for row in plugins}:
                 await writer.execute(f"INSTALL PLUGIN {name} SONAME %s", files.PLUGIN_LIBRARIES[name])
-            for statement in (*files.list_account_statements(context), *files.MARKER_TABLE_STATEMENTS):
+            # A primary that lacks ackers logs the table before its first barrier.
+            table_statements = () if isinstance(self._role, PrimaryRole) else files.MARKER_TABLE_STATEMENTS
+            for statement in (*files.list_account_statements(context), *table_statements):
                 await writer.execute(statement)
             if self._plan.replaces_certificate:
                 await session.execute(
@@ -209,6 +211,7 @@ class ServerTakeover:
 
     async def _pass_barrier(self) -> None:
         """A replica that reconnects does not ack what it holds, so each further marker asks for a new ack."""
+        await _log_marker_table(self._session)
         async with self._connect_engine() as engine:
             markers: set[asyncio.Task[object]] = set()
             try:
