@@ -10,6 +10,7 @@ returned.
 **Fix.** A host is assigned to a mass failure when the outage begins.
 
 **Cost.** The last hosts of an outage wait for `mass_failure_grace` even if the others return. A new `mass_failure_hosts`
-does not end a hold. The assignment is in memory, so a restarted controller counts only the hosts that are not draining.
+does not end a hold. The assignment is in memory, so `drain` asks the host's agent and stores whether it had failed. A restarted controller counts such a host
+until it is retired or uncordoned, which can delay the rebuilds of a later, smaller outage.
 
 **Test.** `tests/controller/test_resources.py`

@@ -1,9 +1,16 @@
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
+from ackctl.api.types import DrainRequest
 from ackctl.config.limits import FleetLimits
+from ackctl.controller.agents.client import FleetInventory
 from ackctl.controller.capacity.claims import FLEET_CLONE_POOL, HOST_CLONE_POOL, count_required_claims
 from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.http.commands.common import CommandContext
+from ackctl.controller.http.commands.hosts import handle_drain
+from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.record import ReplacementCause, RequestedReplacement
 from ackctl.protocol.record_updates import configure_instance, update_instance
 from ackctl.protocol.safety.invariant import Member
@@ -174,11 +181,14 @@ def test_each_hop_of_a_chain_counts_against_the_budgets(limits, expected_count):
     assert all(count <= resources.get_limit(pool) for pool, count in counts.items())
 
 
-@pytest.mark.xfail(strict=True, reason="the store does not say whether a drain followed the host's failure")
-def test_hold_survives_a_drain_and_a_restart_of_the_controller():
+async def test_hold_survives_a_drain_and_a_restart_of_the_controller():
     resources = create_resources("a1 a2 a3", mass_failure_hosts=3)
     fail_hosts(resources, dict.fromkeys(resources.hosts, 1000.0))
-    resources.hosts["a2"] = replace(resources.hosts["a2"], is_draining=True)
+    cache = StoreCache(None)
+    cache.hosts.values = resources.hosts
+    agents = mock.Mock(read_inventory=mock.AsyncMock(return_value=FleetInventory(resources.hosts, {})))
+    (edit,) = await handle_drain(CommandContext(cache, agents), DrainRequest(hosts=("a2",)))
+    resources.hosts["a2"], _ = edit.compute_value()
     restarted = FleetResources()
     restarted.hosts = resources.hosts
     fail_hosts(restarted, dict.fromkeys(resources.hosts, 1100.0))

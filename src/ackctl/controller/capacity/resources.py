@@ -349,7 +349,11 @@ class FleetResources:
     def mark_host_unreachable(self, host: str, now: float) -> None:
         """An outage is classified as it begins, so that the drain or return of one host affects no other."""
         self.unreachable_since[host] = now
-        failures = {name: time for name, time in self.unreachable_since.items() if not self.is_draining(name)}
+        failures = {
+            name: time
+            for name, time in self.unreachable_since.items()
+            if not self.is_draining(name) or self.hosts[name].has_failed_before_drain
+        }
         times = sorted(failures.values())
         for name, time in failures.items():
             start = bisect.bisect_left(times, time - MASS_FAILURE_WINDOW)

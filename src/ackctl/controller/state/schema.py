@@ -124,6 +124,8 @@ class StoredHost(StoredValue, frozen=True, kw_only=True):
     spec: HostSpec
     is_cordoned: bool = False
     is_draining: bool = False
+    has_failed_before_drain: bool | msgspec.UnsetType = msgspec.UNSET
+    """Its agent did not answer at the `drain`, so the host still counts toward a mass failure."""
     agent_id: str | None = None
     """The agent that last answered at the address. No other host name may use it.
 

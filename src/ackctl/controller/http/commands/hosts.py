@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Callable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.api import types as api
@@ -35,7 +36,10 @@ async def handle_uncordon(context: CommandContext, request: api.UncordonRequest)
     # A rollout can request further replacements until the hosts are stored.
     drains = [rollout for rollout in cache.list_unfinished_rollouts() if rollout.command == "drain"]
     return _create_host_edits(
-        context, "uncordon", request, lambda _, host: replace(host, is_cordoned=False, is_draining=False)
+        context,
+        "uncordon",
+        request,
+        lambda _, host: replace(host, is_cordoned=False, is_draining=False, has_failed_before_drain=UNSET),
     ) + [
         _create_cluster_edit(context, "uncordon", name, withdraw_replacements)
         for name in list_drained_clusters(cache, request.hosts)
@@ -45,10 +49,15 @@ async def handle_uncordon(context: CommandContext, request: api.UncordonRequest)
 
 
 async def handle_drain(context: CommandContext, request: api.DrainRequest) -> list[Edit]:
+    def drain_host(name: str, host: StoredHost) -> StoredHost:
+        if not host.is_draining:
+            host = replace(host, has_failed_before_drain=name not in inventory.answering_hosts or UNSET)
+        return replace(host, is_cordoned=True, is_draining=True)
+
     await _refuse_awaited_hosts(context, request)
-    return _create_host_edits(
-        context, "drain", request, lambda _, host: replace(host, is_cordoned=True, is_draining=True)
-    )
+    hosts = {name: host for name, host in context.cache.hosts.values.items() if name in request.hosts}
+    inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
+    return _create_host_edits(context, "drain", request, drain_host)
 
 
 async def handle_retire(context: CommandContext, request: api.RetireRequest) -> list[Edit]:
