@@ -8,12 +8,12 @@
 
 **Failed attempt.** `log_error_suppression_list` accepts that code, but the line stayed on 8.4 and 9, because it is an error.
 
-**Fix.** In an encrypted cluster the agent adds `log_filter_dragnet` to the running server before it starts the applier. One rule replaces
-the text of those messages. The option file is unchanged, so an installation without that component still starts, with a warning in the status.
+**Fix.** In an encrypted cluster the agent adds `log_filter_dragnet` to the running server before it starts the applier. Its rules replace
+the text of those messages, and of a scheduled event's (MY-010045). The option file is unchanged, so an installation without that component still starts, with a warning in the status.
 
-**Cost.** The error log no longer says why replication failed. The status keeps the error code, and the running server the full text.
+**Cost.** The error log no longer says why replication or an event failed. The status keeps the error code, and the running server the full text.
 
-**Open.** InnoDB cannot encrypt a temporary tablespace, and a `tmpfs` would let one query exhaust the host's memory. The report of a crash and the
-error of a scheduled event are not filtered (not tested).
+**Open.** InnoDB cannot encrypt a temporary tablespace, and a `tmpfs` would let one query exhaust the host's memory. The report of a crash is
+not filtered (not tested).
 
 **Test.** `tests/conformance/test_mysql_clear_text.py`, with an `xfail` test of the temporary tablespace.

@@ -46,6 +46,18 @@ async def test_error_log_omits_a_row_that_failed_to_replicate(mysql_cluster, wor
     assert "[ERROR] [MY-010584]" in text and "Shutdown complete" in text
 
 
+async def test_error_log_omits_the_row_of_a_failed_event(mysql_cluster):
+    (primary,) = await mysql_cluster.start_copies(1, settings=create_settings(event_scheduler="ON"))
+    await primary.promote(ack_count=None)
+    statement = f"INSERT INTO app.items VALUES ('{CARD_NUMBER}', 'value')"
+    await primary.execute_as_root(
+        f"{statement}; CREATE EVENT app.duplicate ON SCHEDULE EVERY 1 SECOND DO {statement}"
+    )
+    path = primary.context.runtime_directory / ERROR_LOG_NAME
+    await primary.wait_for_status(lambda _: "execution failed" in path.read_text())
+    assert not [line for line in path.read_text().splitlines() if CARD_NUMBER in line]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="InnoDB cannot encrypt a temporary tablespace")
 async def test_temporary_tablespace_has_no_row_in_clear_text(encrypted_cluster):
     settings = create_settings(innodb_buffer_pool_size="16M")

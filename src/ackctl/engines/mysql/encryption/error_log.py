@@ -1,11 +1,14 @@
-"""Keeps the rows that fail to replicate out of the error log of an encrypted cluster."""
+"""Keeps the rows that an applier or an event fails to write out of the error log of an encrypted cluster."""
 
 from ackctl.engines.mysql.connection.sessions import Session
 
 _FILTER = "log_filter_dragnet"
 """log_error_suppression_list has no effect on errors."""
-_RULES = 'IF err_code == MY-010584 THEN set msg := "replication message omitted, see SHOW REPLICA STATUS".'
-"""Every error of an applier has this code in the log, whatever its cause."""
+_RULES = (
+    'IF err_code == MY-010584 THEN set msg := "replication message omitted, see SHOW REPLICA STATUS". '
+    'IF err_code == MY-010045 THEN set msg := "message of a scheduled event omitted".'
+)
+"""Every error of an applier or an event has one of these codes in the log, whatever its cause."""
 
 
 async def ensure_row_filter(session: Session) -> None:
