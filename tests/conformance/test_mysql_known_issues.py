@@ -6,12 +6,10 @@ import shutil
 import signal
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.cloning.page_check import find_damaged_page
-from ackctl.engines.mysql.server.imported import IMPORT_FILE_NAME, ImportedServer
 from tests.conformance.test_mysql_ack_receiver import IS_READING_QUERY, allow_acker
 from tests.conformance.test_mysql_clone_stages import (
     CAPACITY_QUERY,
@@ -64,23 +62,6 @@ async def test_damage_is_found_in_every_page_format(mysql_cluster, tmp_path, alg
         path = shutil.copyfile(server.context.data_directory / "app/pages.ibd", tmp_path / "pages.ibd")
     overwrite_bytes(path, LEAF_PAGE_NUMBER * PAGE_SIZE + 200, b"damage")
     assert find_damaged_page(path, tmp_path / "keys.json", checkpoint_lsn=0) == LEAF_PAGE_NUMBER
-
-
-@mark_known_issue("the start uses the adopted pid_file, and the agent cannot create a directory in /run")
-async def test_adopted_server_starts_without_the_directory_of_its_pid_file(
-    mysql_cluster, mysqld_path, tmp_path
-):
-    (server,) = await mysql_cluster.start_copies(1)
-    imported_server = ImportedServer(
-        program=str(mysqld_path),
-        options={"pid_file": str(tmp_path / "removed/mysqld.pid")},
-        option_files=(),
-        locked_accounts=frozenset(),
-        error_log_offset=0,
-    )
-    await server.engine.stop()
-    (server.context.runtime_directory / IMPORT_FILE_NAME).write_bytes(msgspec.json.encode(imported_server))
-    assert await get_engine_error(server.start_process()) is None
 
 
 @pytest.mark.xfail(reason="MySQL fixes the size of the redo archive when the page copy starts")

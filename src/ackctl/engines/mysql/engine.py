@@ -128,6 +128,7 @@ class MysqlEngine(Engine):
             await self._process.prepare_keyring()
             cloned_keys.mark_first_recovery(self.context)
             files.renew_server_uuid(self.context)
+            files.link_imported_socket(self.context, is_starting=True)
             is_empty_recipient = initialization.write_start_options(self.context)
             arguments = await self._process.prepare_recovery_run()
             # An empty recipient has no clients, and shuts itself down after its clone.
@@ -172,6 +173,7 @@ class MysqlEngine(Engine):
         await self.disconnect()
         if self.get_process_state() in (ProcessState.EXITED, ProcessState.SHUT_DOWN):
             raise EngineError(f"mysqld is not running: {self._process.read_errors()}")
+        files.link_imported_socket(self.context)
         connector = Connector(self.context)
 
         async def open_serial_session() -> SerialSession:

@@ -283,8 +283,23 @@ def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
         **get_log_paths(context),
         **FENCING_OPTIONS,
         **_RUNTIME_OPTIONS,
-        **(imported_server.options if imported_server else {}),
+        **(imported_server.get_usable_options() if imported_server else {}),
     }
+
+
+def link_imported_socket(context: InstanceContext, *, is_starting: bool = False) -> None:
+    """Without the original socket's directory, a start puts its socket in the data directory.
+
+    The server's former service creates that directory, and then the original socket.
+    """
+    server, link = load_imported_server(context.runtime_directory), context.runtime_directory / SOCKET_NAME
+    if server is None or "socket" not in server.options:
+        return
+    original_path = context.data_directory.resolve() / server.options["socket"]
+    path = original_path if original_path.parent.is_dir() else context.data_directory.resolve() / SOCKET_NAME
+    if (is_starting or original_path.exists()) and link.resolve() != path.resolve():
+        link.unlink(missing_ok=True)
+        link.symlink_to(path)
 
 
 def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = False) -> None:

@@ -31,6 +31,14 @@ class ImportedServer(Struct, frozen=True, kw_only=True):
     """The option files fence a restart. Until then, a restart must keep the server's UUID."""
     own_options: tuple[OwnOption, ...] = ()
 
+    def get_usable_options(self) -> dict[str, str]:
+        """A reboot removes the directories in /run, and the agent's user cannot create one there."""
+        return {
+            name: value
+            for name, value in self.options.items()
+            if name not in ("socket", "pid_file") or not os.path.isabs(value) or Path(value).parent.is_dir()
+        }
+
     def add_own_options(self, declared_options: dict[str, str]) -> dict[str, str]:
         declared_values = remove_loose_prefixes(declared_options)
         return declared_options | {

@@ -115,7 +115,7 @@ def _check_startup(facts: ServerFacts) -> Iterator[tuple[Severity, str, str]]:
     for name in ("socket", "pid_file"):
         if (path := facts.variables.get(name, "")).startswith(("/run/", "/var/run/")):
             message = (
-                f"the server cannot restart without the directory of {name}={path}; keep that directory "
+                f"without the directory of {name}={path}, a restart uses another path; keep that directory "
                 "with RuntimeDirectoryPreserve=yes in its service and an entry in tmpfiles.d"
             )
             yield "warning", "runtime_directory", message
