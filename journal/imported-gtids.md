@@ -14,6 +14,6 @@ A dump sets its GTIDs first, so a clone during the import would have them withou
 The first version also counted the agent's own assignments, as after batches, which an independent test (a model) noticed.
 
 **Cost.** Every replica is cloned again. The primary refuses an old replica that reconnects meanwhile, which can stop writes until
-the first clone ends. A primary that is lost before its next report, at most about 1.5 s after `SET gtid_purged`, leaves no evidence.
+the first clone ends. A primary that is lost before its next report [leaves no evidence until it returns](unreported-import.md).
 
 **Tests.** `tests/protocol/test_incomplete_replicas.py`, `tests/conformance/test_mysql_import.py`.

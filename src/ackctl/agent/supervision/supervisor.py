@@ -9,6 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.agent.storage.errant_export import export_errant_transactions
+from ackctl.agent.storage.final_status import read_final_status
 from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
 from ackctl.agent.storage.log_tail import cut_tail, examine_tail, is_recovery_deferred
 from ackctl.agent.supervision.incarnation import IncarnationMonitor
@@ -210,6 +211,7 @@ class Supervisor:
         if not instance.state_file.current.port:
             # The tombstone of an earlier release can still link to a directory, and owns no process there.
             await asyncio.to_thread(instance.retained_directory.record_files)
+        await read_final_status(instance)
         can_fingerprint = configuration.lifecycle is Lifecycle.STOPPED and instance.has_process()
         applied_set = instance.observation.applied_set if instance.observation else EMPTY_GTID_SET
         if (can_fingerprint and configuration.is_reusable) or (

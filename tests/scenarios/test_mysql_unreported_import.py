@@ -1,0 +1,34 @@
+"""The primary is lost after a dump has set `gtid_purged`, and before its agent has reported that."""
+
+import uuid
+
+import pytest
+
+from ackctl.lab import faults
+from tests.support.scenario import CLUSTER
+
+pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
+SETTINGS = {"replicas": 2, "ack_floor": 1, "host_count": 4, "removal_retention": "0s"}
+
+
+@pytest.mark.parametrize(("last_event", "replace_after"), [("promote", "10m"), ("stop_instance", "5s")])
+def test_returning_primary_is_kept_and_its_import_reported(start_scenario, last_event, replace_after):
+    imported_gtids = f"{uuid.uuid4()}:1-500"
+    with start_scenario(**SETTINGS, replace_after=replace_after) as scenario:
+        primary = scenario.primary
+        with scenario.inject(faults.Pause(f"agent:{primary}")):
+            scenario.run_as_root(
+                primary,
+                f"SET sql_log_bin = 0; SET GLOBAL gtid_purged = '+{imported_gtids}';"
+                "INSERT INTO app.single_write VALUES ('imported')",
+            )
+            outage = scenario.inject(faults.PowerLoss(f"host:{primary}"))
+        with outage:
+            scenario.wait_for_events(last_event)
+        status = scenario.wait_for_status(
+            lambda item: item.state == "blocked" or scenario.get_events("delete_instance")
+        )
+        assert status.reason_code == "committed_writes_lost" and imported_gtids in status.reason
+        assert not scenario.get_events("delete_instance")
+        scenario.fleet.run_command("replace", CLUSTER, primary)
+        scenario.wait_for_events("delete_instance")
