@@ -11,9 +11,9 @@ later `CREATE TABLE` but not the GTID of the `DROP`, and auto-positioning fetche
 order. A gap in the primary's GTIDs that the donor has applied is therefore added to `gtid_purged`. With a gap of another origin, or a donor that does not answer in 5 s, the
 clone is discarded. Always discarding was rejected: with frequent `CREATE TABLE IF NOT EXISTS` no clone would ever finish.
 
-The last GTID of another origin leaves no gap, and is not found. A loss then needs that statement, and a conflicting one of the next origin, within the clone's last milliseconds.
-Only a scan of the donor's log would show it.
+The last GTIDs of a former primary leave no gap, but the checkpoint has them. A clone that lacks them is discarded if it has begun another origin that is the primary's or is
+incomplete too. An origin of which the donor has more than the checkpoint is exempt: a client replays it, and would otherwise fail every clone.
 
-**Cost.** Rarely, a second clone.
+**Cost.** Rarely, a second clone. That includes one whose check follows the end of a replay and a barrier.
 
 **Tests.** `tests/agent/test_clone_gaps.py`. The original reproduction closed a gap and lost none of 2,075 tables in four clones.

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from ackctl.agent.transfer import clone_gaps
-from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from tests.support.agent_harness import PRIMARY, REPLICA
 
 
@@ -31,6 +31,7 @@ async def test_gap_is_closed_only_if_the_donor_committed_it_in_order(
     manifest = SimpleNamespace(
         primary=(PRIMARY, "other" if case == "foreign_origin" else donor.incarnation),
         checkpoint=cloned_set if case == "gap_in_history" else donor.applied_set,
+        no_op_set=EMPTY_GTID_SET,
     )
     instance = mock.Mock(host=agent.host.instances[REPLICA].host, engine=mock.AsyncMock())
     instance.configuration = SimpleNamespace(manifest=manifest, provisioning=agent.create_clone_order())
@@ -41,10 +42,29 @@ async def test_gap_is_closed_only_if_the_donor_committed_it_in_order(
     assert instance.engine.add_purged_set.mock_calls == ([mock.call(gap_set)] if is_closed else [])
 
 
-@pytest.mark.xfail(reason="GTID sets give no order between origins", strict=True)
-async def test_missing_last_transaction_of_the_previous_primary_is_found(monkeypatch):
-    donor_set, instance = GtidSet.parse("old:1-5,new:1-2"), mock.Mock(engine=mock.AsyncMock())
-    instance.configuration.manifest = SimpleNamespace(primary=(PRIMARY, "new"), checkpoint=donor_set)
-    instance.engine.read_status.return_value = SimpleNamespace(applied_set=GtidSet.parse("old:1-4,new:1-2"))
+@pytest.mark.parametrize(
+    ("cloned", "checkpoint", "donor_surplus", "is_discarded"),
+    [
+        ("old:1-4,new:1-2", "old:1-5,new:1-2", "", True),
+        ("old:1-4,new:1-2", "old:1-5", "new:3-9,old:6", True),
+        ("first:1-4,old:1-2", "first:1-5,old:1-5,new:1-2", "", True),
+        ("old:1-5,new:1-2", "old:1-6,new:1-9", "", False),
+        ("old:1-4", "old:1-5,new:1-2", "", False),
+        ("old:1-4,new:1", "old:1-5,new:1-2", "", False),
+        ("first:1-4", "first:1-5,old:1-5,new:1-2", "", False),
+        ("replayed:1-4,new:1-2", "replayed:1-5,new:1-3", "replayed:6", False),
+    ],
+)
+async def test_missing_last_transaction_of_the_previous_primary_is_found(
+    monkeypatch, cloned, checkpoint, donor_surplus, is_discarded
+):
+    cloned_set, checkpoint_set, surplus_set = map(GtidSet.parse, (cloned, checkpoint, donor_surplus))
+    instance = mock.Mock(engine=mock.AsyncMock())
+    instance.configuration.manifest = SimpleNamespace(
+        primary=(PRIMARY, "new"), checkpoint=checkpoint_set, no_op_set=GtidSet.parse("new:1,old:6")
+    )
+    instance.engine.read_status.return_value = SimpleNamespace(applied_set=cloned_set)
+    donor_set = cloned_set | checkpoint_set | surplus_set
     monkeypatch.setattr(clone_gaps, "_read_donor_set", mock.AsyncMock(return_value=donor_set))
-    assert await clone_gaps.close_clone_gaps(instance) or instance.engine.add_purged_set.called
+    assert bool(await clone_gaps.close_clone_gaps(instance)) == is_discarded
+    assert not instance.engine.add_purged_set.called

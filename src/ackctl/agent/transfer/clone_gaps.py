@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 import aiohttp
 import msgspec
 
-from ackctl.protocol.configuration import CloneOrder
+from ackctl.protocol.configuration import CloneOrder, Manifest
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import Observation
 from ackctl.transport.client import get_base_url
@@ -27,19 +27,40 @@ def _find_gaps(gtid_set: GtidSet) -> GtidSet:
     return GtidSet.from_intervals(gtid_set.iterate_gaps())
 
 
+def _find_overtaken_set(applied_set: GtidSet, manifest: Manifest | None) -> GtidSet:
+    """Return the missing last transactions of each origin whose successor may have begun in `applied_set`.
+
+    They leave no gap. The checkpoint has all transactions of each former primary.
+    """
+    if not (manifest and manifest.primary):
+        return EMPTY_GTID_SET
+    missing_set = manifest.checkpoint - applied_set - manifest.no_op_set
+    unfinished_origins = {manifest.primary[1], *(origin for origin, _ in missing_set.entries)}
+    begun_origins = unfinished_origins & {origin for origin, _ in (applied_set - manifest.no_op_set).entries}
+    return GtidSet.from_intervals(
+        (origin, first, last)
+        for origin, first, last in missing_set.exclude_uuid(manifest.primary[1]).iterate_intervals()
+        if begun_origins > {origin}
+    )
+
+
 async def close_clone_gaps(instance: "Instance") -> str | None:
     """Call before the clone first gets a source. Return why it must be discarded, or None."""
     applied_set, manifest = (await instance.engine.read_status()).applied_set, instance.configuration.manifest
     # An imported history can have gaps of its own.
     gap_set = _find_gaps(applied_set) - _find_gaps(manifest.checkpoint if manifest else EMPTY_GTID_SET)
-    if not gap_set:
+    overtaken_set = _find_overtaken_set(applied_set, manifest)
+    if not (missing_set := gap_set | overtaken_set):
         return None
     if (donor_set := await _read_donor_set(instance, applied_set)) is None:
-        return f"the clone lacks {gap_set} before transactions that it has, and its donor does not answer"
+        return f"the clone lacks {missing_set} before transactions that it has, and its donor does not answer"
     gap_set &= donor_set
     # Only the numbers that a primary assigns show the order of commits, of which a clone has a prefix.
     unordered_set = gap_set.exclude_uuid(manifest.primary[1]) if manifest and manifest.primary else gap_set
-    if unordered_set:
+    # An origin that has passed the checkpoint is no former primary: a client replays its transactions.
+    for origin, _ in (donor_set - manifest.checkpoint - manifest.no_op_set).entries if manifest else ():
+        overtaken_set = overtaken_set.exclude_uuid(origin)
+    if unordered_set := unordered_set | overtaken_set:
         return f"the clone lacks {unordered_set}, which may precede transactions that it has"
     if gap_set:
         await instance.engine.add_purged_set(gap_set)
