@@ -20,7 +20,6 @@ extent's descriptor page now dates their allocation. Every clone of a directory 
 
 **Cost.** One more read of each clone, which only its priority paces, and the dependency `google-crc32c`. If every donor is damaged, no clone succeeds.
 
-**Limits.** The damaged donor stays a member until an operator replaces it. Pages with transparent compression, a legacy checksum or a key on a key server are not verified.
-Neither is a zeroed descriptor page, or a zeroed page without a link whose descriptor page has changed since the checkpoint.
+**Limits.** The damaged donor stays a member until an operator replaces it. [Some pages](unverified-page-formats.md) are not verified.
 
 **Tests.** `tests/mysql/test_page_check.py`.

@@ -2,14 +2,12 @@
 
 import asyncio
 import contextlib
-import shutil
 import signal
 from pathlib import Path
 
 import pytest
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.cloning.page_check import find_damaged_page
 from tests.conformance.test_mysql_ack_receiver import IS_READING_QUERY, allow_acker
 from tests.conformance.test_mysql_clone_stages import (
     CAPACITY_QUERY,
@@ -19,16 +17,12 @@ from tests.conformance.test_mysql_clone_stages import (
     suspend_in_stage,
 )
 from tests.conformance.test_mysql_donor import stall_thread
-from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
-from tests.support.batches import commit_in_batches, start_backlog
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until
-from tests.support.known_issues import mark_known_issue
 from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
 
-PAGE_SIZE = 16384
 WRITE = "REPLACE INTO app.items VALUES ('key', UUID())"
 
 
@@ -38,30 +32,6 @@ async def get_engine_error(operation):
     except EngineError as error:
         return error
     return None
-
-
-@mark_known_issue("only MySQL's own applier is exempt from super_read_only, so batches disable it")
-async def test_copy_refuses_a_write_of_root_while_it_applies_batches(mysql_cluster):
-    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
-    await start_backlog(primary, replica)
-    await commit_in_batches(primary, replica, [WRITE])
-    assert await get_engine_error(replica.execute_as_root(WRITE))
-
-
-@mark_known_issue("the page check neither decompresses a page nor computes the legacy checksum")
-@pytest.mark.parametrize(("algorithm", "compression"), [("innodb", "none"), ("crc32", "zlib")])
-async def test_damage_is_found_in_every_page_format(mysql_cluster, tmp_path, algorithm, compression):
-    (server,) = await mysql_cluster.start_members(0, ack_count=None)
-    rows = ",".join(["(REPEAT(UUID(), 6))"] * 2000)
-    async with server.open_root_session() as session:
-        await session.execute(
-            f"SET GLOBAL innodb_checksum_algorithm = {algorithm}; CREATE TABLE app.pages "
-            f"(id INT AUTO_INCREMENT PRIMARY KEY, value BLOB) COMPRESSION = '{compression}'; "
-            f"INSERT INTO app.pages (value) VALUES {rows}; FLUSH TABLES app.pages FOR EXPORT"
-        )
-        path = shutil.copyfile(server.context.data_directory / "app/pages.ibd", tmp_path / "pages.ibd")
-    overwrite_bytes(path, LEAF_PAGE_NUMBER * PAGE_SIZE + 200, b"damage")
-    assert find_damaged_page(path, tmp_path / "keys.json", checkpoint_lsn=0) == LEAF_PAGE_NUMBER
 
 
 @pytest.mark.xfail(reason="MySQL fixes the size of the redo archive when the page copy starts")

@@ -15,23 +15,52 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.cloning.clone import list_page_files
+from ackctl.engines.mysql.cloning.legacy_checksum import find_legacy_mismatch
 from ackctl.engines.mysql.encryption.keyring_file import read_key
 
 _HEADER = struct.Struct(">I4xIIQH")
 """The checksum, the previous and the next page, the LSN and the type."""
 _SPACE_HEADER_TYPE, _INDEX_TYPE, _RTREE_TYPE = 8, 17855, 17854
-_ENCRYPTED_TYPE, _ENCRYPTED_RTREE_TYPE = 15, 17
-_OPAQUE_TYPES = (14, 15, 16, 17)
-"""Transparently compressed or encrypted. The checksum covers the original content."""
+_COMPRESSED_TYPE = 14
+_ENCRYPTED_TYPES = _ENCRYPTED_TYPE, _ENCRYPTED_COMPRESSED_TYPE, _ENCRYPTED_RTREE_TYPE = 15, 16, 17
+"""The checksum of a transparently compressed or encrypted page covers the original content."""
+_COMPRESSION_HEADER = struct.Struct(">26xBB2sHH")
+"""The version, the algorithm, the original type, and the original and the compressed size of the data."""
+_ZLIB_ALGORITHM, _LZ4_ALGORITHM = 1, 2
 _DATA_OFFSET, _DESCRIPTORS_OFFSET = 38, 150
 _CHECKPOINT_LSN_OFFSET = 520
 _NO_CHECKSUM = 0xDEADBEEF
 _MAX_PAGE_SIZE = 65536
 _READ_SIZE = 1024**2
+_LEGACY_BATCH_SIZE = 64 * 1024**2
 
 
 def _compute_crc(data: bytes) -> int:
     return int(google_crc32c.value(data))
+
+
+def _decompress_data(algorithm: int, data: bytes, original_size: int) -> bytes:
+    """Return no bytes if `data` is damaged."""
+    if algorithm == _ZLIB_ALGORITHM:
+        with contextlib.suppress(zlib.error):
+            return zlib.decompress(data)
+    elif algorithm == _LZ4_ALGORITHM:
+        import lz4.block  # Each agent imports this module, and few tables need the library.
+
+        with contextlib.suppress(lz4.block.LZ4BlockError):
+            return bytes(lz4.block.decompress(data, uncompressed_size=original_size))
+    return b""
+
+
+def _decompress_page(page: bytes) -> bytes:
+    """A page that cannot be decompressed keeps `_COMPRESSED_TYPE`."""
+    if int.from_bytes(page[24:26]) != _COMPRESSED_TYPE:
+        return page
+    version, algorithm, original_type, original_size, size = _COMPRESSION_HEADER.unpack_from(page)
+    data = _decompress_data(algorithm, page[_DATA_OFFSET : _DATA_OFFSET + size], original_size)
+    if version not in (1, 2) or not len(data) == original_size == len(page) - _DATA_OFFSET:
+        return page
+    return b"".join((page[:24], original_type, page[26:_DATA_OFFSET], data))
 
 
 class _Tablespace:
@@ -41,6 +70,8 @@ class _Tablespace:
         self.page_size = 512 << compressed_shift if compressed_shift else logical_size
         self._is_compressed = bool(compressed_shift)
         self._extent_size = max(64, 1024**2 // logical_size)
+        self.free_limit = int.from_bytes(first_page[50:54])
+        """Each descriptor page below this page number has been initialized."""
         self.is_system = first_page[34:38] == bytes(4)
         self.doublewrite_numbers = range(self._extent_size, 3 * self._extent_size if self.is_system else 0)
         """MySQL before 8.0.20 has left images of other tablespaces' pages in these."""
@@ -69,23 +100,40 @@ class _Tablespace:
         return descriptor_page[offset + 23] > 1 and not is_free
 
     def decrypt_page(self, page: bytes) -> bytes:
-        """InnoDB encrypts the whole blocks, and then the last 32 bytes again."""
+        """InnoDB encrypts the whole blocks, and then the last 32 bytes again if a partial block remains."""
         page_type = int.from_bytes(page[24:26])
-        if self._cipher is None or page_type not in (_ENCRYPTED_TYPE, _ENCRYPTED_RTREE_TYPE):
+        if self._cipher is None or page_type not in _ENCRYPTED_TYPES:
             return page
-        data = page[_DATA_OFFSET:-32] + self._cipher.decryptor().update(page[-32:])
-        blocks = self._cipher.decryptor().update(data)
+        end = len(page)
         original_type = page[28:30] if page_type == _ENCRYPTED_TYPE else _RTREE_TYPE.to_bytes(2)
-        return b"".join((page[:24], original_type, page[26:_DATA_OFFSET], blocks, data[len(blocks) :]))
+        if page_type == _ENCRYPTED_COMPRESSED_TYPE:
+            version, *_, size = _COMPRESSION_HEADER.unpack_from(page)
+            if version == 1:
+                return page  # The encrypted length depends on the block size of the writer's file system.
+            end, original_type = _DATA_OFFSET + max(size, 32), _COMPRESSED_TYPE.to_bytes(2)
+        data = page[_DATA_OFFSET:end]
+        if len(data) % 16:
+            data = data[:-32] + self._cipher.decryptor().update(data[-32:])
+        blocks = self._cipher.decryptor().update(data)
+        return b"".join(
+            (page[:24], original_type, page[26:_DATA_OFFSET], blocks, data[len(blocks) :], page[end:])
+        )
+
+    def needs_legacy_check(self, page: bytes) -> bool:
+        """Only the legacy algorithm stores two different checksums."""
+        return not (
+            page[:4] == page[-8:-4] or self._is_compressed or int.from_bytes(page[24:26]) in _ENCRYPTED_TYPES
+        )
 
     def is_damaged(self, page: bytes) -> bool:
         checksum, *_, page_type = _HEADER.unpack_from(page)
-        if page_type in _OPAQUE_TYPES or checksum == _NO_CHECKSUM:
+        if page_type == _COMPRESSED_TYPE:
+            return True
+        if page_type in _ENCRYPTED_TYPES or checksum == _NO_CHECKSUM:
             return False
         if self._is_compressed:
             crc = _compute_crc(page[4:16]) ^ _compute_crc(page[24:26]) ^ _compute_crc(page[34:])
             return checksum not in (crc, zlib.adler32(page[4:16] + page[24:26] + page[34:], 0))
-        # The legacy algorithm stores two different checksums.
         is_crc = page[:4] == page[-8:-4]
         return page[20:24] != page[-4:] or (
             is_crc and checksum != _compute_crc(page[4:26]) ^ _compute_crc(page[_DATA_OFFSET:-8])
@@ -103,8 +151,10 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
         page_count = path.stat().st_size // page_size
         descriptor_page = empty_page = bytes(page_size)
         are_required = bytearray(page_count)
+        legacy_pages: dict[int, bytes] = {}
+        has_old_header = _HEADER.unpack_from(first_page)[3] < checkpoint_lsn
         for number in range(page_count):
-            page = tablespace.decrypt_page(file.read(page_size))
+            page = _decompress_page(tablespace.decrypt_page(file.read(page_size)))
             if number in tablespace.doublewrite_numbers:
                 continue
             if is_descriptor := number % page_size == 0:
@@ -112,6 +162,8 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
                 os.posix_fadvise(file.fileno(), 0, file.tell(), os.POSIX_FADV_DONTNEED)
             is_allocated = tablespace.is_allocated(descriptor_page, number)
             if page == empty_page:
+                if is_descriptor and has_old_header and number < tablespace.free_limit:
+                    return number
                 empty_numbers += [number] if is_allocated else []
                 # The system tablespace has pages that are allocated and never written.
                 if is_allocated and not tablespace.is_system:
@@ -119,11 +171,19 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
             elif is_allocated or is_descriptor:
                 if tablespace.is_damaged(page):
                     return number
+                if tablespace.needs_legacy_check(page):
+                    legacy_pages[number] = page
+                    if len(legacy_pages) * page_size >= _LEGACY_BATCH_SIZE:
+                        if (damaged_number := find_legacy_mismatch(legacy_pages)) is not None:
+                            return damaged_number
+                        legacy_pages.clear()
                 _, *neighbors, lsn, page_type = _HEADER.unpack_from(page)
                 for neighbor in neighbors:
                     if page_type == _INDEX_TYPE and lsn < checkpoint_lsn and neighbor < page_count:
                         are_required[neighbor] = True
-    return next((number for number in empty_numbers if are_required[number]), None)
+    return next(
+        (number for number in empty_numbers if are_required[number]), find_legacy_mismatch(legacy_pages)
+    )
 
 
 def find_clone_damage(data_directory: Path, redo_directory: Path, keyring_path: Path) -> str | None:

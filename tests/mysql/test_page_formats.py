@@ -1,0 +1,107 @@
+"""The page check on a clone with transparent compression, legacy checksums and several descriptor pages."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.mysql.cloning import page_check
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
+from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
+from tests.support.known_issues import mark_known_issue
+
+pytestmark = pytest.mark.mysql
+
+PAGE_SIZE = 16384
+LEAF_OFFSET = LEAF_PAGE_NUMBER * PAGE_SIZE
+FORMATS = {
+    "plain": ("crc32", "ENCRYPTION = 'N'", 17855),
+    "encrypted": ("crc32", "", 15),
+    "zlib": ("crc32", "ENCRYPTION = 'N' COMPRESSION = 'zlib'", 14),
+    "lz4": ("crc32", "ENCRYPTION = 'N' COMPRESSION = 'lz4'", 14),
+    "zlib_encrypted": ("crc32", "COMPRESSION = 'zlib'", 16),
+    "lz4_encrypted": ("crc32", "COMPRESSION = 'lz4'", 16),
+    "legacy": ("innodb", "ENCRYPTION = 'N'", 17855),
+    "legacy_lz4_encrypted": ("innodb", "COMPRESSION = 'lz4'", 16),
+}
+"""The checksum algorithm, the table options and the type of a leaf page, by table name."""
+
+
+async def create_clone(directory, mysqld_path):
+    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS, encryption=True)
+    async with EngineCluster(directory, mysqld_path, directory / "template") as cluster:
+        (donor,), recipient = await asyncio.gather(
+            cluster.start_copies(1, settings=settings), cluster.start_recipient(settings=settings)
+        )
+        await donor.promote(ack_count=None)
+
+        async def create_table(name, options, value, row_count):
+            await donor.execute_as_root(
+                f"CREATE TABLE app.{name} (id INT AUTO_INCREMENT PRIMARY KEY, value LONGBLOB) {options}; "
+                f"INSERT INTO app.{name} (value) VALUES {','.join([f'({value})'] * row_count)}; "
+                f"FLUSH TABLES app.{name} FOR EXPORT"
+            )
+
+        await create_table("small_pages", "KEY_BLOCK_SIZE = 1", "RANDOM_BYTES(1000)", 1000)
+        await create_table("large_value", "", "REPEAT('x', 200000)", 2)
+        for name, (algorithm, options, _) in FORMATS.items():
+            await donor.execute_as_root(f"SET GLOBAL innodb_checksum_algorithm = {algorithm}")
+            await create_table(name, options, "REPEAT(UUID(), 6)", 4000)
+        await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
+        await get_result(recipient.engine.wait_for_exit())
+        context = recipient.context
+        data_directory = context.data_directory
+        assert page_check.find_clone_damage(data_directory, data_directory, context.keyring_path) is None
+        output_directory = shutil.copytree(data_directory / "app", directory / "cloned")
+        shutil.copyfile(context.keyring_path, output_directory / "keys.json")
+        return output_directory
+
+
+@pytest.fixture(scope="module")
+def cloned_directory(tmp_path_factory, mysqld_path):
+    return asyncio.run(create_clone(tmp_path_factory.mktemp("formats"), mysqld_path))
+
+
+@pytest.fixture
+def check_damage(cloned_directory, tmp_path):
+    def find_page(name, offset, content, checkpoint_lsn=2**63, keyring_name="keys.json"):
+        path = shutil.copyfile(cloned_directory / f"{name}.ibd", tmp_path / "damaged.ibd")
+        overwrite_bytes(path, offset, content)
+        return page_check.find_damaged_page(path, cloned_directory / keyring_name, checkpoint_lsn)
+
+    return find_page
+
+
+def test_damage_is_found_in_every_page_format(cloned_directory, check_damage):
+    results = {}
+    for name, (*_, page_type) in FORMATS.items():
+        content = (cloned_directory / f"{name}.ibd").read_bytes()
+        assert int.from_bytes(content[LEAF_OFFSET + 24 : LEAF_OFFSET + 26]) == page_type, name
+        for offset in (0, 200, 32 if page_type in (14, 16) else PAGE_SIZE - 8):
+            results[name, offset] = check_damage(name, LEAF_OFFSET + offset, b"\0\1\2\3", checkpoint_lsn=0)
+    assert results == dict.fromkeys(results, LEAF_PAGE_NUMBER)
+
+
+def test_legacy_checksums_are_verified_in_each_batch(check_damage, monkeypatch):
+    monkeypatch.setattr(page_check, "_LEGACY_BATCH_SIZE", 20 * PAGE_SIZE)
+    assert check_damage("legacy", 30 * PAGE_SIZE + 200, b"damage") == 30
+
+
+def test_empty_descriptor_page_is_damaged_unless_recovery_can_fill_it(check_damage):
+    assert check_damage("small_pages", 0, b"") is None
+    assert check_damage("small_pages", 1024 * 1024, bytes(1024)) == 1024
+    assert check_damage("small_pages", 1024 * 1024, bytes(1024), checkpoint_lsn=1) is None
+
+
+@mark_known_issue("only the redo log shows whether recovery initializes a page")
+def test_empty_page_of_a_large_value_is_found_after_a_later_allocation(cloned_directory, check_damage):
+    content = (cloned_directory / "large_value.ibd").read_bytes()
+    page_lsn = int.from_bytes(content[LEAF_OFFSET + 16 : LEAF_OFFSET + 24])
+    assert check_damage("large_value", LEAF_OFFSET, bytes(PAGE_SIZE), page_lsn + 1) == LEAF_PAGE_NUMBER
+
+
+@mark_known_issue("only the server can get a master key from a key server")
+def test_damage_is_found_without_a_keyring_file(check_damage):
+    assert check_damage("encrypted", LEAF_OFFSET + 200, b"damage", keyring_name="absent") == LEAF_PAGE_NUMBER
