@@ -7,6 +7,13 @@
 **Cause.** MySQL's applier computes the column again. The log has the session's time zone only if the transaction's first statement has used it.
 
 **Attempts.** On 8.4.2 and 9.6.0, a replica stored hour 16 instead of 1 with each `binlog_row_image`, with `binlog_rows_query_log_events`, and with `binlog_row_metadata = FULL`.
+It also differed with `binlog_transaction_compression`, `replica_exec_mode = IDEMPOTENT`, `replica_type_conversions` and `replica_parallel_workers = 0`.
+Only `binlog_format = MIXED` kept the value, because a statement event has the time zone. That format still logs rows for an unsafe statement.
+
 A rebuild would not last, since every such write differs again. I know of no setting that refuses such a column, or `SET time_zone`.
 
-**Test.** `test_stored_generated_column_of_a_timestamp_is_equal_on_all_copies` is expected to fail.
+**Mitigation.** The primary's status names each table with such a value in a stored column, an index or its partitioning. MySQL refuses a partitioning function that depends on
+the time zone, but not a virtual column that does. Switchovers are not blocked: such a table is correct while all sessions share a time zone, and a block would stop every restart of its cluster.
+The scan costs one session and at most 0.2% of its time, or one scan a minute. It misses a cast of a string that has an offset.
+
+**Tests.** `test_mysql_diverging_statements.py`, in which `test_stored_generated_column_of_a_timestamp_is_equal_on_all_copies` is expected to fail.

@@ -9,10 +9,14 @@
 **Fix.** While `Com_alter_table` shows a statement, the primary's agent searches the new part of its log. If one has added such a column to a table that has several rows and
 no other primary key, it adds a GTID with the tag `renumbered_rows` to `gtid_purged`. The cluster is then exposed and its replicas are rebuilt, as after an imported dump.
 
+`MODIFY` and `CHANGE` number each `NULL` and 0 too, but have the text of a common, harmless change. The dictionary decides: the statement is harmless if the table has a
+primary key that it did not add, or if an earlier snapshot has that column as `AUTO_INCREMENT`. A `CREATE TABLE`, a rename or another `ALTER TABLE` of that table since the
+snapshot voids it, as does the agent's restart. It is renewed after DDL, in at most 0.2% of the time or once a minute.
+
 `sql_require_primary_key` was not tried: it would break applications, and leave existing tables as they are. A scan of the catalog would miss a table that is created and altered between two scans.
 
-**Cost.** Every replica is cloned again, also if the orders were equal, or the table got its rows between the statement and the check. Meanwhile a failover needs the primary's log, and an old replica cannot reconnect.
+**Cost.** Every replica is cloned again, also if the orders were equal, a modified column had no `NULL` or 0, or the table got its rows between the statement and the check. Meanwhile a failover needs the primary's log, and an old replica cannot reconnect.
 
-**What remains.** A promotion before the agent's next check, which runs every 0.5 s. A table that is renamed before that check. Numbering by `MODIFY` or `CHANGE`, whose text is that of a common, harmless change.
+**What remains.** A promotion before the agent's next check, which runs every 0.5 s. A table that is renamed before that check.
 
 **Test.** `test_mysql_diverging_statements.py`.

@@ -1,4 +1,4 @@
-"""Has the replicas rebuilt after an ALTER TABLE adds an AUTO_INCREMENT column to a table without a key.
+"""Has the replicas rebuilt after an ALTER TABLE gives a table without a key an AUTO_INCREMENT column.
 
 Each server numbers such rows in the order in which it has inserted them, and later row events then overwrite
 other rows without an error. The primary gets a GTID that no replica can receive, so rule 19 applies.
@@ -23,6 +23,7 @@ from ackctl.engines.mysql.batches.keys import quote_name
 from ackctl.engines.mysql.connection.sessions import Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.encryption.log_files import get_header_size, open_log
 from ackctl.engines.mysql.log.log_tail import iterate_events
+from ackctl.engines.mysql.replica.auto_increment_columns import ColumnSnapshot, refresh_snapshot
 from ackctl.transport.files import write_private_file
 
 FILE_NAME = "examined-log-position"
@@ -45,6 +46,16 @@ _ADDED_COLUMN_PATTERN = re.compile(
     r"(?:SERIAL\b|[^,`]*\bAUTO_INCREMENT\b(?!\s*[=\d]))",
     re.IGNORECASE,
 )
+_MODIFIED_COLUMN_PATTERN = re.compile(
+    rf"\b(?:MODIFY|(CHANGE))\b\s*+(?:COLUMN\b)?+\s*({_NAME})\s*(?(1){_NAME}\s*)"
+    r"[^,`]*\b(?:SERIAL|AUTO_INCREMENT)\b(?!\s*[=\d])",
+    re.IGNORECASE,
+)
+_KEY_PATTERN = re.compile(
+    r"`(?:[^`]|``)*+`|\b(?:ADD|DROP|RENAME|UNIQUE|FOREIGN|FULLTEXT|SPATIAL)\s+KEY\b|\b(KEY)\b", re.IGNORECASE
+)
+"""The group matches for a primary key, which a column's definition can declare without PRIMARY."""
+_RENAME_PATTERN = re.compile(r"\bRENAME\b", re.IGNORECASE)
 _DROPPED_KEY_PATTERN = re.compile(r"\bDROP\s+PRIMARY\s+KEY\b", re.IGNORECASE)
 _PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
 _UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b(?!`)", re.IGNORECASE)
@@ -78,6 +89,12 @@ class _Alteration(msgspec.Struct, frozen=True):
         """It adds an AUTO_INCREMENT column, and drops no primary key."""
         has_added_column = _ADDED_COLUMN_PATTERN.search(self.clauses) is not None
         return has_added_column and not _DROPPED_KEY_PATTERN.search(self.clauses)
+
+    @property
+    def modified_column(self) -> str | None:
+        """The previous name of a column that it declares as AUTO_INCREMENT, which numbers each NULL and 0."""
+        match = _MODIFIED_COLUMN_PATTERN.search(self.clauses)
+        return _unquote_name(match[2]) if match else None
 
 
 class _Position(msgspec.Struct, frozen=True):
@@ -146,6 +163,14 @@ def _had_clustered_key(keys: list[Row], clauses: str) -> bool:
     return len(candidates) > max(len(_UNIQUE_KEY_PATTERN.findall(clauses)) - auto_increment_count, 0)
 
 
+def _had_primary_key(keys: list[Row], clauses: str) -> bool:
+    return any(key["is_primary"] for key in keys) and not any(_KEY_PATTERN.findall(clauses))
+
+
+def _forget_table(snapshot: ColumnSnapshot, alteration: _Alteration) -> None:
+    snapshot.forget_table(None if _RENAME_PATTERN.search(alteration.clauses) else alteration.table_name)
+
+
 async def _has_several_rows(session: Session, table_name: tuple[str, str]) -> bool:
     try:
         return bool(
@@ -155,6 +180,12 @@ async def _has_several_rows(session: Session, table_name: tuple[str, str]) -> bo
         if error.code not in (ER.NO_SUCH_TABLE, ER.BAD_DB_ERROR):
             raise
         return False
+
+
+async def _add_mark(session: Session, gtid: str, table_name: tuple[str, str]) -> None:
+    is_marked = await session.read_value("SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid)
+    if not is_marked and await _has_several_rows(session, table_name):
+        await session.execute("SET GLOBAL gtid_purged = IF(@@global.read_only, '+', %s)", f"+{gtid}")
 
 
 def _list_logs(index_path: Path) -> list[Path]:
@@ -170,6 +201,10 @@ class RenumberingCheck:
         self._path = context.runtime_directory / FILE_NAME
         self._is_position_stored = False
         self._position: _Position | None = None
+        self._snapshot = ColumnSnapshot()
+        """It precedes each statement that no scan has found yet."""
+        self._examined_gtids: set[str] = set()
+        """The next scan can find these statements again, with a later snapshot."""
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             self._position = msgspec.json.decode(self._path.read_bytes(), type=_Position)
 
@@ -182,40 +217,58 @@ class RenumberingCheck:
             offset = last_path.stat().st_size - get_header_size(last_path)
             if server["read_only"] or previous is None or previous.server_uuid != server["server_uuid"]:
                 previous = self._position = _Position(server["server_uuid"], 0, last_path.name, offset)
-                self._is_position_stored = False
+                self._is_position_stored, self._snapshot = False, ColumnSnapshot()
             if server["read_only"]:
                 return []
+            snapshot = await refresh_snapshot(session, self._snapshot)
             (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_alter_table'")
             needs_scan = previous.is_alter_pending or int(counter["Value"]) != previous.alter_count
             is_pending = needs_scan and bool(await session.list_threads(_IS_ALTER_THREAD))
         if needs_scan:
-            await self._mark_renumberings(index_path, previous, server)
+            alterations = await asyncio.to_thread(self._find_alterations, index_path, previous, server)
+            await self._mark_renumberings(alterations, index_path, previous, server)
+            for alteration in alterations.values():
+                _forget_table(snapshot, alteration)
+            self._examined_gtids &= alterations.keys()
+        self._snapshot = snapshot
         position = _Position(previous.server_uuid, int(counter["Value"]), last_path.name, offset, is_pending)
         if not self._is_position_stored or replace(position, offset=previous.offset) != previous:
             await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
         self._position, self._is_position_stored = position, True
         return []
 
-    async def _mark_renumberings(self, index_path: Path, start: _Position, server: Row) -> None:
-        alterations = await asyncio.to_thread(self._find_alterations, index_path, start, server)
-        tables = {gtid: item.table_name for gtid, item in alterations.items() if item.is_renumbering}
-        if not tables:
+    async def _mark_renumberings(
+        self, alterations: dict[str, _Alteration], index_path: Path, start: _Position, server: Row
+    ) -> None:
+        names = {
+            item.table_name for item in alterations.values() if item.is_renumbering or item.modified_column
+        }
+        if not names:
             return
         async with self._session.acquire() as session:
-            keys = {name: await session.execute(_UNIQUE_KEYS_QUERY, *name, *name) for name in tables.values()}
+            keys = {name: await session.execute(_UNIQUE_KEYS_QUERY, *name, *name) for name in names}
         # Only a scan after the catalog's read has every statement that has added one of `keys`.
-        alterations |= await asyncio.to_thread(self._find_alterations, index_path, start, server)
-        for gtid, table_name in tables.items():
-            later_alterations = list(alterations.values())[list(alterations).index(gtid) :]
-            clauses = ",".join(item.clauses for item in later_alterations if item.table_name == table_name)
-            if _had_clustered_key(keys[table_name], clauses):
-                continue
-            async with self._session.acquire() as session:
-                is_marked = await session.read_value("SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid)
-                if not is_marked and await _has_several_rows(session, table_name):
-                    await session.execute(
-                        "SET GLOBAL gtid_purged = IF(@@global.read_only, '+', %s)", f"+{gtid}"
-                    )
+        logged = alterations | await asyncio.to_thread(self._find_alterations, index_path, start, server)
+        for index, (gtid, alteration) in enumerate(alterations.items()):
+            if (name := alteration.table_name) in names and gtid not in self._examined_gtids:
+                later_alterations = list(logged.values())[index:]
+                clauses = ",".join(item.clauses for item in later_alterations if item.table_name == name)
+                async with self._session.acquire() as session:
+                    if await self._may_differ(session, alteration, keys[name], clauses):
+                        await _add_mark(session, gtid, name)
+                self._examined_gtids.add(gtid)
+            _forget_table(self._snapshot, alteration)
+
+    async def _may_differ(
+        self, session: Session, alteration: _Alteration, keys: list[Row], clauses: str
+    ) -> bool:
+        if _had_clustered_key(keys, clauses):
+            return False
+        if alteration.is_renumbering:
+            return True
+        if (column_name := alteration.modified_column) is None or _had_primary_key(keys, clauses):
+            return False
+        return not await self._snapshot.has_column(session, alteration.table_name, column_name)
 
     def _find_alterations(self, index_path: Path, start: _Position, server: Row) -> dict[str, _Alteration]:
         """The keys are GTIDs that identify the statements, so a repeated scan causes no second rebuild."""

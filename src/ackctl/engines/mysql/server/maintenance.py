@@ -27,6 +27,7 @@ from ackctl.engines.mysql.primary.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
+from ackctl.engines.mysql.replica.time_zone_columns import list_time_zone_warnings
 from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.server.imported import load_imported_server
@@ -55,6 +56,7 @@ class Maintenance:
         process: ServerProcess,
     ) -> None:
         self._context = context
+        self._connector = connector
         self._session = session
         self._limiter = limiter
         self._ddl_watchdog = BlockedDdlWatchdog(connector)
@@ -85,6 +87,8 @@ class Maintenance:
         # This precedes the first start of the applier. The periodic task reports a failure.
         with contextlib.suppress(StatementError):
             await self._filter_error_log()
+        # A scan of all columns can take seconds, and a change of the role waits for `_session`.
+        dictionary = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
@@ -96,7 +100,7 @@ class Maintenance:
                 ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
-                ("renumbered_rows", RenumberingCheck(self._context, self._session).examine_log),
+                ("renumbered_rows", RenumberingCheck(self._context, dictionary).examine_log),
                 ("unmanaged_copy", self._find_copies),
                 ("shutdown_guard", self._check_shutdown_guard),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),
@@ -107,6 +111,9 @@ class Maintenance:
         }
         self._tasks["omitted_data"] = PeriodicTask(
             "omitted_data", self.omitted_data.list_warnings, is_scan=True
+        )
+        self._tasks["time_zone"] = PeriodicTask(
+            "time_zone", lambda: list_time_zone_warnings(dictionary), is_scan=True
         )
         self._tasks["tablespace"] = PeriodicTask("tablespace", self.tablespaces.update_error, is_scan=True)
         if load_imported_server(self._context.runtime_directory):
