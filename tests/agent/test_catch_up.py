@@ -6,10 +6,11 @@ import os
 import socket
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from ackctl.agent.transfer import catch_up
+from ackctl.agent.transfer import catch_up, window_proxy
 from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.throttle import POLL_INTERVAL
 from ackctl.agent.transfer.window_proxy import (
@@ -19,10 +20,14 @@ from ackctl.agent.transfer.window_proxy import (
     MIN_STREAM_SIZE,
     WindowProxy,
 )
+from ackctl.controller.preview.agents import ModeledAgents
+from ackctl.protocol import steps
 from ackctl.protocol.configuration import FENCED_ROLE, Peer, ReplicaRole
+from ackctl.protocol.planner import advance_record
 from ackctl.sim.peer import SEND_WINDOW_FIELD
 from ackctl.transport.addresses import format_address, parse_address
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT, AgentHarness
+from tests.support.guard_refusals import NOW, create_ready_cluster, create_state
 
 
 @pytest.fixture
@@ -170,7 +175,7 @@ async def test_throttle_starts_only_after_more_bytes_than_a_login(monkeypatch):
                 await has_started.wait()
 
 
-@pytest.mark.parametrize(("receive_rate", "is_raised"), [(5000, False), (1100, True)])
+@pytest.mark.parametrize(("receive_rate", "is_raised"), [(5000, False), (1100, False), (1020, True)])
 def test_back_offs_apply_unless_the_receiver_is_measured_to_be_too_slow(monkeypatch, receive_rate, is_raised):
     host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
     instance = SimpleNamespace(cluster="orders", host=host)
@@ -195,3 +200,53 @@ async def test_an_unreachable_upstream_closes_the_connection():
             _,
         ):
             assert await reader.read() == b""
+
+
+@pytest.mark.parametrize(("share", "exceeds_log_rate"), [(1.0, True), (1 / 8, False)])
+async def test_window_of_a_long_round_trip_permits_the_peak_log_rate(monkeypatch, share, exceeds_log_rate):
+    round_trip_time, peak_log_rate, size, window_sizes = 0.05, 6 * 10**6, 2 * 1024**2, []
+    monkeypatch.setattr(window_proxy, "read_round_trip_time", lambda _: round_trip_time, raising=False)
+
+    async def serve_content(reader, writer):
+        with contextlib.closing(writer):
+            writer.write(bytes(size))
+
+    limit_window = WindowProxy._limit_window
+
+    def record_window(self, upstream):
+        limit_window(self, upstream)
+        window_sizes.append(self._get_window_size())
+
+    monkeypatch.setattr(WindowProxy, "_limit_window", record_window)
+    async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
+        address = format_address(*server.sockets[0].getsockname())
+        async with connect_through_proxy(address, lambda: share) as (reader, _):
+            await reader.readexactly(size)
+    assert (window_sizes[-1] / round_trip_time > peak_log_rate) == exceeds_log_rate
+
+
+def test_catch_up_does_not_accelerate_while_commits_stay_slow():
+    host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
+    throttle = catch_up.CatchUpThrottle(instance := SimpleNamespace(cluster="db", host=host))
+    with mock.patch.object(catch_up, "time") as clock:
+        for count in range(100):
+            clock.monotonic.return_value, instance.last_held_set = count / 10, range(count * 1100)
+            feedback = LatencyFeedback(
+                state=LatencyState.SLOW, back_off_count=count, transaction_count=10**7, commit_rate=10_000
+            )
+            throttle._apply_feedback({"db": feedback})
+    assert throttle.get_share() <= catch_up.START_SHARE
+
+
+async def test_catch_up_of_a_returning_replica_is_paced():
+    record, observations = create_state([steps.StopAcking("db-4", "outage", has_failed=True)], {})
+    agents, resources = ModeledAgents(record, observations), create_ready_cluster().resources
+    while not (role := record.instances["db-4"].configuration.role).source:
+        progress = advance_record(record, agents.create_observations(record, NOW), NOW, resources)
+        assert progress.record != record
+        record = progress.record
+    settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
+    pacer = catch_up.CatchUpPacer(SimpleNamespace(host=SimpleNamespace(settings=settings)))
+    routed_role = await pacer.route_role(role)
+    pacer.close_proxy()
+    assert routed_role.source.address != role.source.address

@@ -12,7 +12,7 @@ from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.start_pacer import MARKER_FILE
 from ackctl.protocol.configuration import Bootstrap
 from ackctl.protocol.observation import InstanceState
-from tests.support.agent_harness import REPLICA, WAIT_TIMEOUT
+from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 
 OTHER_PRIMARY = "ledger-1"
 
@@ -30,9 +30,11 @@ async def shared_agent(agent, monkeypatch):
     await agent.bootstrap_primary()
     other, counter = agent.host.instances[OTHER_PRIMARY], itertools.count()
 
+    get_local_feedback = throttle.get_local_feedback
+
     def get_feedback(instance):
         slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=next(counter))
-        return slow if instance is other else LatencyFeedback()
+        return slow if instance is other else get_local_feedback(instance)
 
     monkeypatch.setattr(throttle, "get_local_feedback", get_feedback)
     monkeypatch.setattr(throttle, "_get_dependent_commit_rate", lambda instance: 1000 * (instance is other))
@@ -65,3 +67,13 @@ async def test_recovery_is_suspended_in_part_and_the_next_agent_resumes_it(share
 
     await agent.wait_for_state(REPLICA, InstanceState.RUNNING)
     assert process.is_running()
+
+
+async def test_clone_that_writes_wait_for_yields_to_no_other_cluster(shared_agent):
+    agent, max_rate = shared_agent, 8 * 1024
+    await agent.send_configuration(REPLICA, provisioning=agent.create_clone_order(max_rate=max_rate))
+    await agent.wait_until(REPLICA, lambda seen: seen.clone and 0 < seen.clone.rate_limit < max_rate / 8)
+
+    agent.host.instances[PRIMARY].ack_waits.has_acknowledged_commits = True
+
+    await agent.wait_until(REPLICA, lambda seen: seen.clone and seen.clone.rate_limit == max_rate)

@@ -1,4 +1,4 @@
-"""Paces a replica's catch-up by the primary's ack-wait latency. journal/catch-up.md has the measurements."""
+"""Paces a replica's catch-up by the primary's commit latency. journal/catch-up.md has the measurements."""
 
 import asyncio
 import contextlib
@@ -20,13 +20,17 @@ START_SHARE = 1 / 32
 MIN_BACKLOG_DURATION = 1.0
 """Seconds of commits. A receiver with less is current, within the age of the two positions."""
 MIN_RECEIVE_RATE_FACTOR = 1.25
+"""A receiver below this multiple of the commit rate does not back off."""
+MIN_SLOW_RECEIVE_RATE_FACTOR = 1.05
+"""Only a receiver below this multiple is accelerated while commits are slow."""
 
 
 class CatchUpThrottle(Throttle):
     """Keeps the receiver faster than the primary's commits, whatever their latency, so that it finishes."""
 
     def __init__(self, instance: Instance) -> None:
-        super().__init__(instance, START_SHARE)
+        # In repeated pauses of several seconds, the backlog would grow.
+        super().__init__(instance, START_SHARE, can_pause_for_tail=False)
         self.is_paused = False
         self._receive_meter = RateMeter()
         self._measured_at = math.inf
@@ -46,8 +50,15 @@ class CatchUpThrottle(Throttle):
                 controller.is_paused = False
             min_rate = MIN_RECEIVE_RATE_FACTOR * feedback.commit_rate
             if now >= self._measured_at and self._receive_meter.rate < min_rate:
-                controller.law.rate = min(1.0, previous_share * (1 + MAX_GROWTH))
-        self.is_paused = controller.is_paused
+                is_gaining = self._receive_meter.rate >= MIN_SLOW_RECEIVE_RATE_FACTOR * feedback.commit_rate
+                keeps_share = is_gaining and any(map(_is_slow, feedback_by_cluster.values()))
+                controller.raise_share(previous_share * (1 if keeps_share else 1 + MAX_GROWTH))
+        self.is_paused = controller.is_paused and not self._has_write_outage
+
+
+def _is_slow(feedback: LatencyFeedback) -> bool:
+    states = {feedback.state, (feedback.tail or feedback).state}
+    return not states <= {LatencyState.IDLE, LatencyState.NORMAL}
 
 
 class CatchUpPacer:

@@ -12,7 +12,7 @@ from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.timing import align_poll_interval
 from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
 from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
-from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole
+from ackctl.protocol.configuration import CloneOrder, Peer, PrimaryRole, ReplicaRole
 from ackctl.transport.client import get_base_url
 from ackctl.transport.settings import SettingsError
 
@@ -27,24 +27,32 @@ MIN_COLOCATED_COMMIT_RATE = 50.0
 
 
 def get_local_feedback(instance: Instance) -> LatencyFeedback:
-    is_primary = isinstance(instance.state_file.current.configuration.role, PrimaryRole)
-    is_serving = is_primary and instance.observation is not None and instance.observation.is_gate_open
-    return instance.ack_waits.request_feedback(time.monotonic()) if is_serving else LatencyFeedback()
+    configuration, observation = instance.state_file.current.configuration, instance.observation
+    if not isinstance(role := configuration.role, PrimaryRole) or observation is None:
+        return LatencyFeedback()
+    if observation.is_gate_open:
+        return instance.ack_waits.request_feedback(time.monotonic())
+    # No client waits for a cluster that is being created.
+    is_established = instance.ack_waits.has_acknowledged_commits or bool(
+        configuration.manifest and configuration.manifest.checkpoint
+    )
+    lacks_ackers = observation.connected_acker_count - len(observation.late_replicas) < role.ack_count
+    return LatencyFeedback(has_write_outage=is_established and lacks_ackers)
 
 
 class Throttle:
     """Protects the cluster of `instance` if that replicates, and those whose commits depend on its host."""
 
-    def __init__(self, instance: Instance, start_share: float) -> None:
-        self.primary: Peer | None = None
-        """One more primary to protect."""
+    def __init__(self, instance: Instance, start_share: float, *, can_pause_for_tail: bool = True) -> None:
         self._instance = instance
-        self._controller = LatencyController(start_share)
+        self._controller = LatencyController(start_share, can_pause_for_tail=can_pause_for_tail)
         self._is_enabled = instance.host.settings.paces_clones
         self._has_logged_failure = False
+        self._has_write_outage = False
+        """The writes of the own cluster wait for this transfer, so no other cluster slows it."""
 
     def get_share(self) -> float:
-        if not self._is_enabled:
+        if not self._is_enabled or self._has_write_outage:
             return 1.0
         return MIN_SHARE if self._controller.is_paused else self._controller.law.rate
 
@@ -59,6 +67,8 @@ class Throttle:
             await asyncio.sleep(align_poll_interval(IDLE_POLL_INTERVAL if is_idle else POLL_INTERVAL))
 
     def _apply_feedback(self, feedback_by_cluster: dict[str, LatencyFeedback]) -> None:
+        own_feedback = feedback_by_cluster.get(self._instance.cluster, LatencyFeedback())
+        self._has_write_outage = own_feedback.has_write_outage
         self._controller.update_share(feedback_by_cluster)
 
     async def _fetch_feedback_by_cluster(self) -> dict[str, LatencyFeedback]:
@@ -66,17 +76,27 @@ class Throttle:
         own, feedback_by_cluster, primaries = self._instance, {}, {}
         colocated = (item for item in own.host.list_instances() if item.cluster != own.cluster)
         busiest = heapq.nlargest(MAX_COLOCATED_CLUSTER_COUNT, colocated, key=_get_dependent_commit_rate)
-        for instance in (own, *filter(_get_dependent_commit_rate, busiest)):
-            role = instance.configuration.role
-            source = role.source if isinstance(role, ReplicaRole) else None
-            if primary := source or (self.primary if instance is own else None):
-                primaries[instance.cluster] = primary
+        others = list(filter(_get_dependent_commit_rate, busiest))
+        is_recipient = False
+        for instance in (own, *others):
+            role, order = instance.configuration.role, instance.configuration.provisioning
+            if isinstance(role, ReplicaRole) and role.source:
+                primaries[instance.cluster] = role.source
+            elif (
+                instance is own and others and isinstance(role, ReplicaRole) and isinstance(order, CloneOrder)
+            ):
+                primaries[own.cluster], is_recipient = order.primary, True
             else:
                 feedback_by_cluster[instance.cluster] = get_local_feedback(instance)
         fetched = await asyncio.gather(*map(self._fetch_feedback, primaries.values()))
-        return feedback_by_cluster | {
+        feedback_by_cluster |= {
             name: feedback for name, feedback in zip(primaries, fetched, strict=True) if feedback
         }
+        if is_recipient:
+            # The donor's throttle follows the latency of this cluster.
+            has_write_outage = feedback_by_cluster.get(own.cluster, LatencyFeedback()).has_write_outage
+            feedback_by_cluster[own.cluster] = LatencyFeedback(has_write_outage=has_write_outage)
+        return feedback_by_cluster
 
     async def _fetch_feedback(self, primary: Peer) -> LatencyFeedback | None:
         host = self._instance.host

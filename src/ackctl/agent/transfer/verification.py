@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.cpu_priority import lower_cpu_priority
 from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.transfer.start_pacer import pace_clone_check
 from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.protocol.instance.activity import (
     PAGE_CHECK_DETAIL,
@@ -29,11 +30,14 @@ async def find_clone_damage(instance: Instance) -> str | None:
     clone = (instance.observation and instance.observation.clone) or CloneProgress(attempt=attempt)
     child = await asyncio.create_subprocess_exec(*command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
     output, meter, progress = asyncio.create_task(child.communicate()), ProcessWorkMeter(), None
+    pacing = asyncio.create_task(pace_clone_check(instance, child.pid))
     try:
         await asyncio.to_thread(lower_cpu_priority, child.pid)
         while not output.done():
             if instance.configuration.is_final:
                 return "its check was interrupted"
+            if pacing.done():
+                pacing.result()  # A failure can have left the check suspended.
             sample = ActivitySample(position=meter.read_position(child.pid), detail=PAGE_CHECK_DETAIL)
             progress, activity = classify_activity(progress, sample, STALL_TIMEOUT, time.monotonic())
             instance.publish_observation(
@@ -43,6 +47,7 @@ async def find_clone_damage(instance: Instance) -> str | None:
             )
             await asyncio.wait([output], timeout=POLL_INTERVAL)
     finally:
+        pacing.cancel()
         output.cancel()
         if child.returncode is None:
             child.kill()

@@ -7,6 +7,7 @@ The proxy copies bytes only: TLS and the login stay between the two engines.
 import asyncio
 import contextlib
 import socket
+import struct
 from collections.abc import Callable
 
 from ackctl.engines.clone_stream import write_bytes
@@ -15,6 +16,11 @@ from ackctl.transport.addresses import format_address, parse_address
 
 MAX_WINDOW_SIZE = 192 * 1024
 """Within the receive buffer that Linux grants by default (net.core.rmem_max)."""
+MIN_WINDOW_SIZE = 3 * 1024
+LONG_ROUND_TRIP_TIME = 0.004
+"""On a longer path the largest window grows with the round trip, so that it still permits 49 MB/s."""
+ROUND_TRIP_TIME_FIELD = struct.Struct("=68xI")
+"""`tcpi_rtt` of Linux's `struct tcp_info`, in microseconds."""
 MAX_SEGMENT_SIZE = 1400
 """A sender whose segment exceeds the window sends only when its persist timer fires."""
 MIN_ROUND_TRIP_TIME = 0.002
@@ -23,6 +29,11 @@ MAX_BURST_DURATION = 0.01
 PAUSE_POLL_INTERVAL = 0.02
 MIN_STREAM_SIZE = 32 * 1024
 """More than the replies to a TLS handshake and a login."""
+
+
+def read_round_trip_time(connection: socket.socket) -> float:
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, ROUND_TRIP_TIME_FIELD.size)
+    return float(ROUND_TRIP_TIME_FIELD.unpack(info)[0]) / 1e6
 
 
 class WindowProxy:
@@ -40,6 +51,7 @@ class WindowProxy:
         self._upstream_address = upstream_address
         self._get_share = get_share
         self._is_paused = is_paused
+        self._window_factor = 1.0
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start_listening(self) -> str:
@@ -72,7 +84,8 @@ class WindowProxy:
         async def forward_replies(upstream: socket.socket) -> None:
             read_at, total_size = loop.time(), 0
             while data := await loop.sock_recv(
-                upstream, MAX_SEGMENT_SIZE if self._is_paused() else self._get_window_size()
+                upstream,
+                MAX_SEGMENT_SIZE if self._is_paused() else min(MAX_WINDOW_SIZE, self._get_window_size()),
             ):
                 # The kernel resets the limit whenever it revises its estimate of the buffer's overhead.
                 self._limit_window(upstream)
@@ -80,7 +93,7 @@ class WindowProxy:
                     self.has_stream.set()
                 write_bytes(writer, data)
                 await writer.drain()
-                duration = MIN_ROUND_TRIP_TIME * len(data) / self._get_window_size()
+                duration = MIN_ROUND_TRIP_TIME * len(data) / (MAX_WINDOW_SIZE * self._get_share())
                 read_at = max(read_at, loop.time() - MAX_BURST_DURATION) + duration
                 # Neither call above yields while data is ready, which would starve the agent.
                 await asyncio.sleep(PAUSE_POLL_INTERVAL if self._is_paused() else read_at - loop.time())
@@ -104,16 +117,20 @@ class WindowProxy:
                     upstream.setblocking(False)
                     upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_SIZE)
-                    # A fixed buffer turns off the kernel's own tuning of the window.
-                    upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAX_WINDOW_SIZE)
                     await loop.sock_connect(upstream, address)
+                    self._window_factor = max(1.0, read_round_trip_time(upstream) / LONG_ROUND_TRIP_TIME)
+                    if self._window_factor == 1:
+                        # This turns off the kernel's own tuning, which alone can exceed net.core.rmem_max.
+                        upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAX_WINDOW_SIZE)
                     self._limit_window(upstream)
                     exit_stack.pop_all()
                     return upstream
         raise ConnectionError(f"cannot connect to upstream_address={self._upstream_address}")
 
     def _get_window_size(self) -> int:
-        return int(MAX_WINDOW_SIZE * self._get_share())
+        """The factor hardly affects a low share, because a queue can have prolonged the round trip."""
+        share = self._get_share()
+        return max(MIN_WINDOW_SIZE, int(MAX_WINDOW_SIZE * share * self._window_factor**share))
 
     def _limit_window(self, upstream: socket.socket) -> None:
         if hasattr(socket, "TCP_WINDOW_CLAMP"):

@@ -39,6 +39,9 @@ MAX_BUFFER_SIZE = 64 * 1024**2
 UNSENT_DURATION = 0.005
 """An offer waits behind this much unsent data, and one frame."""
 EVALUATION_INTERVAL = 0.25
+MIN_PACED_RATE = 512_000
+MIN_LOW_CAP_SHARE = 1 / 64
+"""Pacing keeps the lower of these two. MySQL counts progress in megabytes, so less looks like a stall."""
 MIN_ORPHAN_TIMEOUT = 10.0
 """A member's relay starts after the source, and can need seconds for its first report."""
 
@@ -102,7 +105,9 @@ class SourceRelay:
                 await self._donor.close()
 
     def get_max_rate(self) -> float:
-        return self._limits.max_rate * min(self._share, self._member_share)
+        max_rate = self._limits.max_rate
+        min_rate = min(MIN_PACED_RATE, max_rate * MIN_LOW_CAP_SHARE)
+        return max(min_rate, max_rate * min(self._share, self._member_share))
 
     def append_frame(self, frame: bytes) -> None:
         if not self._end_cause:

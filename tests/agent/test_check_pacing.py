@@ -1,0 +1,52 @@
+"""The page check of a clone follows the feedback of the clusters on its host."""
+
+import asyncio
+import signal
+import subprocess
+import sys
+from unittest import mock
+
+import psutil
+import pytest
+
+from ackctl.agent.transfer import start_pacer, throttle
+from ackctl.agent.transfer.verification import find_clone_damage
+from tests.support.agent_harness import WAIT_TIMEOUT
+
+CHECK_SCRIPT = """
+import signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
+sys.exit(None if signal.sigtimedwait([signal.SIGCONT], 10) else "it was never suspended")
+"""
+
+
+@pytest.fixture
+def instance(tmp_path):
+    instance = mock.Mock(observation=None, **{"configuration.is_final": False})
+    instance.engine.context.runtime_directory, instance.host.settings.paces_clones = tmp_path, False
+    instance.engine.get_clone_check_command.return_value = [sys.executable, "-c", CHECK_SCRIPT]
+    return instance
+
+
+async def test_check_is_suspended_in_part_and_finishes(instance, monkeypatch):
+    monkeypatch.setattr(throttle.Throttle, "get_share", lambda self: 0.5)
+    assert await find_clone_damage(instance) is None
+
+
+@pytest.mark.parametrize("is_check", [True, False])
+async def test_next_agent_kills_a_suspended_check_and_no_other_process(instance, tmp_path, is_check):
+    command = ["sleep", "600"]
+    if is_check:
+        instance.engine.get_clone_check_command.return_value = command
+    with subprocess.Popen(command) as child:
+        async with asyncio.timeout(WAIT_TIMEOUT):
+            while psutil.Process(child.pid).cmdline() != command:
+                await asyncio.sleep(0.002)
+        child.send_signal(signal.SIGSTOP)
+        try:
+            (tmp_path / start_pacer.CHECK_MARKER_FILE).write_text(str(child.pid))
+            await start_pacer.pace_first_start(instance)
+        finally:
+            child.terminate()
+            child.send_signal(signal.SIGCONT)
+    assert child.returncode == -(signal.SIGKILL if is_check else signal.SIGTERM)
