@@ -13,4 +13,4 @@ An account statement waits for that lock before it takes the ACL lock.
 
 **Cost.** A rotation waits for running DDL, and each attempt delays new DDL by up to 2 s.
 
-**Tests.** `tests/conformance/test_mysql_account_lock.py`.
+**Tests.** `tests/conformance/test_mysql_account_lock.py`. The unplanned reconnection is an expected failure.

@@ -27,7 +27,8 @@ the session's first `COMMIT`. Semi-sync on the replica blocks its applier.
 Such a commit went unreported if the server restarted before the next poll, or if 20 other local transactions preceded it. The stored state now names
 its incarnation, and each poll continues where the last one ended.
 
-For the same reason, a switchover still ends all sessions once XA has been used, even if no branch is open. Keeping them would allow this loss.
+For the same reason, a switchover still ends all sessions once XA has been used, even if no branch is open. A build that kept them unless a branch was prepared
+gave an idle session its error 1290. In 3 of 3 runs, such a session then committed the successor's next branch without acks, so that change was dropped.
 
 **Cost.** An abandoned branch keeps a former primary from serving reads.
 

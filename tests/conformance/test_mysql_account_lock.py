@@ -90,6 +90,21 @@ async def test_acker_postpones_its_reconnection_during_ddl(mysql_cluster, monkey
         await wait_until(lambda: root.list_threads(IS_DUMP_THREAD), lambda ids: ids - dump_thread_ids)
 
 
+@pytest.mark.xfail(reason="the statement's ACL lock blocks the login", raises=TimeoutError)
+async def test_needed_acker_can_reconnect_while_an_account_statement_waits(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await replica.engine.set_source(None, acking=False)
+    async with primary.open_root_session() as monitor:
+        statement = primary.start_task(primary.execute_as_root("CREATE USER auditor"))
+        await wait_until(
+            lambda: monitor.execute("SHOW PROCESSLIST"), lambda rows: "Waiting for semi-sync ACK" in str(rows)
+        )
+        async with asyncio.timeout(5):
+            await replica.engine.set_source(primary.address, acking=True)
+            await statement
+
+
 async def test_paused_server_is_not_killed_after_a_kill_of_idle_sessions(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
     async with primary.open_root_session() as monitor:
