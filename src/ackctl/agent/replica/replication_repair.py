@@ -5,7 +5,7 @@ import time
 from msgspec.structs import replace
 
 from ackctl.agent.supervision.instance import Instance
-from ackctl.agent.supervision.roles import get_source_address
+from ackctl.agent.supervision.roles import get_source_address, set_source
 from ackctl.agent.timing import Backoff
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole, Role
 from ackctl.protocol.gtid import GtidSet
@@ -79,9 +79,8 @@ class ReplicationRepair:
                     )
                 if not status.is_applier_running and status.replication_error:
                     self._retried_set = status.applied_set
-                engine = self._instance.engine
-                if status.source_address is None or not await engine.try_start_applier():
-                    await engine.set_source(get_source_address(self._settings, role), acking=role.acking)
+                if status.source_address is None or not await self._instance.engine.try_start_applier():
+                    await set_source(self._instance, get_source_address(self._settings, role), acking=role.acking)
                 return True
         elif now > self.backoff.retry_at + MAX_REPAIR_DELAY:
             self.backoff.reset()

@@ -125,7 +125,9 @@ async def _run_action(
             await engine.set_read_only(is_read_only=True)
             return await engine.read_status()
         case RoleAction.SET_SOURCE, ReplicaRole(acking=acking):
-            await engine.set_source(source_address, acking=acking)
+            await set_source(instance, source_address, acking=acking)
+        case RoleAction.SWITCH_SOURCE, ReplicaRole(acking=acking) if instance.configuration.is_held:
+            await set_source(instance, source_address, acking=acking)
         case RoleAction.SWITCH_SOURCE, ReplicaRole(source=Peer() as source, acking=acking) if source_address:
             await _switch_source(instance, source, source_address, acking=acking)
         case RoleAction.RETAIN_LOGS, _:
@@ -135,6 +137,13 @@ async def _run_action(
         case _:
             raise AssertionError(f"action={action} does not apply to role={role}")
     return status
+
+
+async def set_source(instance: Instance, address: str | None, *, acking: bool) -> None:
+    """A held replica's applier stays stopped as long as its source is the same."""
+    engine, is_held = instance.engine, instance.configuration.is_held
+    if not (is_held and address and await engine.try_restart_receiver(address, acking=acking)):
+        await engine.set_source(address, acking=acking)
 
 
 async def close_gate(instance: Instance) -> EngineStatus:

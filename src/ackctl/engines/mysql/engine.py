@@ -517,6 +517,10 @@ class MysqlEngine(Engine):
             await self._connection.batch_runner.stop_batches(session)
             await replication.set_source(session, self.context, address, acking=acking)
 
+    async def try_restart_receiver(self, address: str, *, acking: bool) -> bool:
+        async with self._connection.control.acquire() as session:
+            return await replication.try_restart_receiver(session, self.context, address, acking=acking)
+
     async def try_start_applier(self) -> bool:
         async with self._connection.control.acquire() as session:
             return await replication.try_start_applier(session, self.context)

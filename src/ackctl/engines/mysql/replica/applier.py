@@ -51,6 +51,8 @@ class ApplierReader:
     def __init__(self) -> None:
         self._idle_backlog: tuple[int, float] | None = None
         """The applied count at which a backlog had no transaction in progress, and since when."""
+        self._caught_up_at = 0.0
+        """The wall time of the last read without a backlog. A backlog can be older than this reader."""
         self._skip_detector = SkipDetector()
 
     async def read_progress(
@@ -65,8 +67,14 @@ class ApplierReader:
         if not has_backlog or times["applying_since"]:
             self._idle_backlog = None
         elif self._idle_backlog is None or self._idle_backlog[0] != applied_count:
-            self._idle_backlog = (applied_count, time.monotonic())
-        else:
+            idle_duration = 0.0
+            if channel["Replica_SQL_Running"] != "Yes":
+                progress_at = max(times["dispatched_at"], self._caught_up_at)
+                idle_duration = max(0.0, now - progress_at) if progress_at else await _read_uptime(session)
+            self._idle_backlog = (applied_count, time.monotonic() - idle_duration)
+        if not has_backlog:
+            self._caught_up_at = now
+        if self._idle_backlog:
             lag += time.monotonic() - self._idle_backlog[1]
         sample = None
         if has_backlog and channel["Replica_SQL_Running"] != "Yes":
@@ -80,6 +88,11 @@ class ApplierReader:
         elif has_backlog:
             sample = ActivitySample(position=(applied_count,))
         return sample, lag if is_connected and any(times.values()) else None
+
+
+async def _read_uptime(session: Session) -> float:
+    (row,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Uptime'")
+    return float(row["Value"])
 
 
 def _compute_lag(times: dict[str, float], now: float, *, has_backlog: bool) -> float:

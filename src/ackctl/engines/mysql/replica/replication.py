@@ -40,6 +40,10 @@ _PARTIAL_TRANSACTION_QUERY = f"""
     ) AS readers USING (thread_id)
 """
 """With replica_parallel_workers = 0 there is no coordinator, and the applier appears as worker 0."""
+_HAS_RECEIVED_QUERY = (
+    "SELECT count_received_heartbeats > 0 OR last_queued_transaction != '' "
+    "FROM performance_schema.replication_connection_status"
+)
 _IS_DDL_RUNNING_QUERY = (
     "SELECT COUNT(*) FROM performance_schema.metadata_locks "
     "WHERE object_type = 'BACKUP LOCK' AND lock_type = 'INTENTION_EXCLUSIVE'"
@@ -109,18 +113,12 @@ async def configure_source(
     await cut_partial_transaction(session, context, channel)
     if channel and address is not None and await _permit_statement_events(session, context, channel):
         channel = await read_channel(session)
-    # The receiver reads this variable only when it starts.
-    await session.execute(
-        "SET GLOBAL rpl_semi_sync_replica_enabled = %s", int(acking and address is not None)
-    )
-    source = (*parse_address(address), get_authority_path(context)) if address else None
-    if source and (
-        not channel
-        or (channel["Source_Host"], channel["Source_Port"], channel["Source_SSL_CA_File"]) != source
-    ):
+    await _set_acking(session, acking=acking and address is not None)
+    if address and not (channel and _has_source(channel, context, address)):
         async with _keep_relay_log(session, context):
             await session.execute(
-                "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s", *source
+                "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s",
+                *_get_source_values(context, address),
             )
     elif channel is None or channel["Replica_SQL_Running"] == "No":
         await session.execute("START REPLICA SQL_THREAD")
@@ -131,6 +129,38 @@ async def configure_source(
     if is_applier_stable and await has_stored_password(session):
         async with _keep_relay_log(session, context):
             await session.execute("CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = ''")
+
+
+async def _set_acking(session: Session, *, acking: bool) -> None:
+    """The receiver reads this variable only when it starts."""
+    await session.execute("SET GLOBAL rpl_semi_sync_replica_enabled = %s", int(acking))
+
+
+def _get_source_values(context: InstanceContext, address: str) -> tuple[object, ...]:
+    return *parse_address(address), get_authority_path(context)
+
+
+def _has_source(channel: Row, context: InstanceContext, address: str) -> bool:
+    values = (channel["Source_Host"], channel["Source_Port"], channel["Source_SSL_CA_File"])
+    return values == _get_source_values(context, address)
+
+
+async def try_restart_receiver(
+    session: Session, context: InstanceContext, address: str, *, acking: bool
+) -> bool:
+    """A channel that has received nothing belongs to a new process, on which no backup has begun."""
+    channel = await read_channel(session)
+    if (
+        channel is None
+        or list_filters(channel)
+        or not _has_source(channel, context, address)
+        or not await session.read_value(_HAS_RECEIVED_QUERY)
+    ):
+        return False
+    await session.execute("STOP REPLICA IO_THREAD")
+    await _set_acking(session, acking=acking)
+    await start_receiver(session, context)
+    return True
 
 
 async def try_start_applier(session: Session, context: InstanceContext) -> bool:

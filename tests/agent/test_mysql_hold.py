@@ -1,0 +1,70 @@
+"""A held replica keeps its stopped applier, and reports its true lag."""
+
+import time
+
+import pytest
+
+from tests.support.agent_harness import REPLICA, SECOND_REPLICA
+from tests.support.engine_cluster import wait_until
+from tests.support.mysql_agent import open_root_session, run_mysql_agent
+
+pytestmark = pytest.mark.mysql
+MIN_LAG = 3.0
+
+
+@pytest.fixture
+async def agent(tmp_path, mysqld_path):
+    async with run_mysql_agent(tmp_path, mysqld_path) as agent:
+        await agent.create_cluster(REPLICA, SECOND_REPLICA)
+        await agent.confirm_configuration(REPLICA, is_held=True)
+        yield agent
+
+
+async def execute_on_replica(agent, statement):
+    async with open_root_session(agent, REPLICA) as session:
+        return await session.execute(statement)
+
+
+async def read_channel(agent):
+    return (await execute_on_replica(agent, "SHOW REPLICA STATUS"))[0]
+
+
+async def write_row(agent):
+    async with open_root_session(agent) as session:
+        await session.execute("REPLACE INTO app.items VALUES ('key', UUID())")
+
+
+async def test_restart_of_the_receiver_leaves_the_applier_stopped(agent):
+    async def is_thread_running(thread):
+        return (await read_channel(agent))[f"Replica_{thread}_Running"] == "Yes"
+
+    await agent.wait_until(REPLICA, lambda seen: seen.lag_seconds is not None)
+    await execute_on_replica(agent, "STOP REPLICA")
+    await write_row(agent)
+    await wait_until(lambda: is_thread_running("IO"))
+    assert not await is_thread_running("SQL")
+
+    for acking in (False, True):
+        await agent.change_role(REPLICA, acking=acking)
+        assert not await is_thread_running("SQL")
+    assert not await execute_on_replica(agent, "SELECT * FROM app.items")
+
+    await agent.confirm_configuration(REPLICA, is_held=False)
+    await wait_until(lambda: execute_on_replica(agent, "SELECT * FROM app.items"))
+
+
+async def test_lag_continues_after_a_restart_of_the_agent(agent):
+    await write_row(agent)
+    await wait_until(lambda: execute_on_replica(agent, "SELECT * FROM app.items"))
+    await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
+    await write_row(agent)
+    written_at = time.monotonic()
+    await agent.wait_until(REPLICA, lambda seen: (seen.lag_seconds or 0) >= MIN_LAG)
+
+    await agent.stop_agent()
+    row_age = time.monotonic() - written_at
+    agent.observations.clear()
+    await agent.start_agent()
+
+    observation = await agent.wait_until(REPLICA, lambda seen: seen.lag_seconds is not None)
+    assert observation.lag_seconds >= row_age
