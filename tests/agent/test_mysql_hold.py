@@ -44,8 +44,8 @@ async def test_restart_of_the_receiver_leaves_the_applier_stopped(agent):
     await wait_until(lambda: is_thread_running("IO"))
     assert not await is_thread_running("SQL")
 
-    for acking in (False, True):
-        await agent.change_role(REPLICA, acking=acking)
+    for acking, serving in [(False, True), (False, False), (True, True)]:
+        await agent.change_role(REPLICA, acking=acking, serving=serving, skips_fsync=not serving)
         assert not await is_thread_running("SQL")
     assert not await execute_on_replica(agent, "SELECT * FROM app.items")
 

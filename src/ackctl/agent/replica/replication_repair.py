@@ -80,7 +80,9 @@ class ReplicationRepair:
                 if not status.is_applier_running and status.replication_error:
                     self._retried_set = status.applied_set
                 if status.source_address is None or not await self._instance.engine.try_start_applier():
-                    await set_source(self._instance, get_source_address(self._settings, role), acking=role.acking)
+                    await set_source(
+                        self._instance, get_source_address(self._settings, role), acking=role.acking
+                    )
                 return True
         elif now > self.backoff.retry_at + MAX_REPAIR_DELAY:
             self.backoff.reset()

@@ -81,6 +81,9 @@ class CatchUpPacer:
             return role
         if self._route is None or self._route[0] != role.source:
             self.close_proxy()
+            if self._instance.configuration.is_held:
+                # A change of the source's address would start its applier.
+                return role
             self._route = (role.source, await self._start_proxy(role.source))
         return replace(role, source=self._route[1])
 

@@ -85,12 +85,19 @@ def plan_ackers(view: ClusterView) -> Decisions:
             yield ClearAckFailures(replica.name)
         # An acker that has yet to connect does not count, or two failed ones would displace each other.
         if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
-            yield _stop_failed_acker(view, replica)
+            if is_urgent or not _is_held_without_source(view, replica):
+                yield _stop_failed_acker(view, replica)
         elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
             yield StopAcking(replica.name, "it is in the primary's zone")
         elif has_eligible_quorum and not is_urgent and view.has_lost_applier(replica):
             # A removal can wait for this acker to apply a barrier, also the one that frees a host for it.
             yield StopAcking(replica.name, "its applier makes no progress")
+
+
+def _is_held_without_source(view: ClusterView, replica: InstanceRecord) -> bool:
+    """Detaching it would start its applier. A failover can still fence it, because its agent answers."""
+    evidence = view.get_evidence(replica)
+    return replica.configuration.is_held and evidence is not None and not evidence.is_source_connected
 
 
 def _is_late(view: ClusterView, replica: InstanceRecord) -> bool:
