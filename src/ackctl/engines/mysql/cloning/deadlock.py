@@ -10,6 +10,8 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
+from asyncmy.constants import ER
+
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
@@ -21,23 +23,40 @@ MAX_KEEPALIVE_BYTES = 16 * 1024
 MAX_POLLING_CPU_TICKS = 4
 """A blocked worker polls every 10 ms."""
 
+_IS_QUEUED = "processlist_state LIKE 'Waiting for preceding transaction%'"
+_IS_ENCRYPTING = "UPPER(processlist_info) LIKE '%TABLESPACE%ENCRYPTION%'"
 _PROGRESS_QUERIES = f"""
     SELECT COALESCE(SUM(variable_value), 0) AS sent_bytes, @@global.gtid_executed AS executed_set
         FROM performance_schema.status_by_thread JOIN performance_schema.threads USING (thread_id)
         WHERE variable_name = 'Bytes_sent' AND processlist_user = '{CLONE_USER}';
     SELECT thread_os_id AS os_id, processlist_id AS id,
-            processlist_state LIKE 'Waiting for preceding transaction%' AS is_queued,
-            UPPER(processlist_info) LIKE '%TABLESPACE%ENCRYPTION%' AS is_encrypting
+            {_IS_QUEUED} AS is_queued,
+            {_IS_ENCRYPTING} AS is_encrypting
         FROM performance_schema.threads
         WHERE name LIKE 'thread/innodb/ddl%' OR name LIKE 'thread/innodb/parallel_read%' OR thread_id IN (
             SELECT thread_id FROM {WORKER_TABLE}
             WHERE applying_transaction != '')
+"""
+_STOPPING_APPLIER_QUERY = """
+    SELECT 1 FROM performance_schema.threads
+    WHERE name = 'thread/sql/replica_sql' AND processlist_state = 'Waiting for workers to exit'
+"""
+_KILLED_WORKER_QUERY = f"SELECT 1 FROM {WORKER_TABLE} WHERE last_error_number = {ER.QUERY_INTERRUPTED}"
+_QUEUED_WORKERS_QUERY = f"""
+    SELECT processlist_id AS id FROM performance_schema.threads
+    WHERE name = 'thread/sql/replica_worker' AND {_IS_QUEUED} AND ({_IS_ENCRYPTING}) IS NOT TRUE
 """
 
 
 async def abort_clones(session: Session) -> None:
     """Otherwise a session awaits its recipient's return, and meanwhile archives redo and blocks DDL."""
     await session.kill_threads(await session.list_threads("user = %s", CLONE_USER))
+
+
+async def end_orphaned_workers(session: Session) -> None:
+    """A killed worker never passes on its turn to commit, so one that queues later hangs the applier."""
+    if await session.execute(_STOPPING_APPLIER_QUERY) and await session.execute(_KILLED_WORKER_QUERY):
+        await session.kill_threads([row["id"] for row in await session.execute(_QUEUED_WORKERS_QUERY)])
 
 
 class _Progress(NamedTuple):

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker, abort_clones
+from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker, abort_clones, end_orphaned_workers
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, CLONE_USER
@@ -116,6 +116,7 @@ class DonorMonitor:
                 async with self._session.acquire() as session:
                     if is_donor := bool(await session.list_threads("user = %s", CLONE_USER)):
                         await self._deadlock_breaker.check_progress(session)
+                    await end_orphaned_workers(session)
                     await self._apply_defaults(session)
                     await self._redo_capacity.reconcile_capacity(session, is_donor=is_donor)
                     await self._check_preconditions(session)
