@@ -159,7 +159,9 @@ async def test_throttle_starts_only_after_more_bytes_than_a_login(monkeypatch):
 
     monkeypatch.setattr(catch_up.CatchUpThrottle, "run", run_throttle)
     settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
-    pacer = catch_up.CatchUpPacer(SimpleNamespace(host=SimpleNamespace(settings=settings)))
+    pacer = catch_up.CatchUpPacer(
+        SimpleNamespace(host=SimpleNamespace(settings=settings), configuration=SimpleNamespace(is_held=False))
+    )
     async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
         source = Peer(PRIMARY, format_address(*server.sockets[0].getsockname()), "unused:1")
         role = await pacer.route_role(ReplicaRole(source))
@@ -246,7 +248,9 @@ async def test_catch_up_of_a_returning_replica_is_paced():
         assert progress.record != record
         record = progress.record
     settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
-    pacer = catch_up.CatchUpPacer(SimpleNamespace(host=SimpleNamespace(settings=settings)))
+    pacer = catch_up.CatchUpPacer(
+        SimpleNamespace(host=SimpleNamespace(settings=settings), configuration=SimpleNamespace(is_held=False))
+    )
     routed_role = await pacer.route_role(role)
     pacer.close_proxy()
     assert routed_role.source.address != role.source.address
