@@ -2,7 +2,9 @@
 
 import pytest
 
+from ackctl.agent.storage.log_tail import truncate_log
 from ackctl.engines.interface import EngineError
+from ackctl.protocol.log.tail import CutTail
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.known_issues import mark_known_issue
 
@@ -74,3 +76,48 @@ async def test_xa_commit_after_a_rotation_survives_a_reconnection(mysql_cluster)
         await replica.attach_to(primary)
         assert await get_result(commit)
     await wait_until(lambda: replica.read_row("a"), lambda value: value is not None)
+
+
+@pytest.mark.parametrize(("is_committed", "has_later_write"), [(False, False), (False, True), (True, False)])
+async def test_xa_commit_before_a_rotation_is_cut_from_the_log(mysql_cluster, is_committed, has_later_write):
+    primary, replica, reader = await mysql_cluster.start_members(2, ack_count=1)
+    async with primary.open_app_session() as session:
+        commit = await start_waiting_commit(primary, replica, session)
+        status = await primary.engine.read_status()
+        await primary.execute_as_root(f"{ROTATION}; {ROTATION}")
+        if has_later_write:
+            await primary.start_waiting_write("b")
+            await primary.execute_as_root("SHOW BINARY LOG STATUS")  # Waits for the write to the file.
+            status = await primary.engine.read_status()
+        if is_committed:
+            await primary.engine.set_ack_count(None)
+            assert await get_result(commit)
+        await primary.engine.stop()
+    order = CutTail.from_checkpoint(status.incarnation, status.applied_set)
+    tail = await primary.engine.find_log_tail(order)
+    assert tail and (tail.gtid_set, tail.cut_error) == (status.held_set - status.applied_set, None)
+    truncate_log(tail)
+    assert await primary.engine.find_log_tail(order) is None
+    await primary.start_process()
+    await primary.promote(None)
+    # A commit keeps its GTID, which makes the copy errant.
+    assert (tail.gtid_set <= (await primary.engine.read_status()).applied_set) == is_committed
+    assert (await primary.read_row("a") is not None) == is_committed
+    assert await primary.read_row("b") is None
+    if not is_committed:
+        await primary.execute_as_root("XA ROLLBACK 'x'")
+        await reader.attach_to(primary, acking=False)
+        assert not tail.gtid_set & (await reader.wait_until_applied(primary)).held_set
+
+
+@mark_known_issue("only an order to cut removes a commit that Previous_gtids omits")
+async def test_restart_without_a_cut_sends_only_the_commits_that_it_holds(mysql_cluster):
+    primary, replica, reader = await mysql_cluster.start_members(2, ack_count=1)
+    async with primary.open_app_session() as session:
+        await start_waiting_commit(primary, replica, session)
+        await primary.execute_as_root(ROTATION)
+        await primary.restart_process()
+    await primary.promote(None)
+    assert await primary.write_row("b")
+    await reader.attach_to(primary, acking=False)
+    assert (await reader.wait_until_held(primary)).held_set <= (await primary.engine.read_status()).held_set

@@ -143,6 +143,8 @@ class LogTail(LoggedTail, frozen=True, kw_only=True):
 
     path: str
     offset: int
+    earlier_cuts: tuple[tuple[str, int], ...] = ()
+    """The paths and offsets of its parts in earlier files, which are truncated afterward."""
     later_paths: tuple[str, ...] = ()
 
 

@@ -165,9 +165,10 @@ def truncate_log(tail: LogTail) -> None:
     for path in map(Path, reversed(tail.later_paths)):
         path.unlink()
         sync_directory(path.parent)
-    with Path(tail.path).open("r+b") as file:
-        file.truncate(tail.offset)
-        os.fsync(file.fileno())
+    for cut_path, offset in ((tail.path, tail.offset), *tail.earlier_cuts):
+        with Path(cut_path).open("r+b") as file:
+            file.truncate(offset)
+            os.fsync(file.fileno())
 
 
 def _report_refusal(instance: Instance, cause: str) -> None:

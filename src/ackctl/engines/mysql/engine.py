@@ -637,7 +637,10 @@ class MysqlEngine(Engine):
             raise EngineError(f"mysqld with pid={process.pid} still uses the log")
         log_base, keyring_path = self._get_log_base("log_bin"), self.context.keyring_path
         if log_path := await asyncio.to_thread(export.find_last_log_file, log_base, keyring_path):
-            return await asyncio.to_thread(log_tail.find_log_tail, log_path, keyring_path, order)
+            paths = await asyncio.to_thread(export.list_log_files, log_base)
+            return await asyncio.to_thread(
+                log_tail.find_log_tail, log_path, keyring_path, order, paths[: paths.index(log_path)]
+            )
         return None
 
     async def export_transactions(self, gtid_set: GtidSet, output_path: Path) -> GtidSet:

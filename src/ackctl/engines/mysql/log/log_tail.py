@@ -7,14 +7,16 @@ Transactions commit in log order, and a session logs its next transaction only a
 committed. A second transaction of one session therefore proves all commits up to its first.
 """
 
+import contextlib
 import os
 import struct
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
 import zstandard
+from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError, LogTail
 from ackctl.engines.mysql.encryption.log_files import get_header_size, open_log
@@ -34,6 +36,7 @@ _MAX_SEARCHED_EVENT_COUNT = 1000
 _NUMBER = struct.Struct("<Q")
 
 _QUERY_EVENT_TYPE = 2
+_ROTATE_EVENT_TYPE = 4
 _GTID_EVENT_TYPE = 33
 _PREVIOUS_GTIDS_EVENT_TYPE = 35
 _PAYLOAD_EVENT_TYPE = 40
@@ -42,6 +45,7 @@ _UNCOMPRESSED_SIZE_FIELD = 3
 _ROW_TRANSACTION_EVENT_TYPES = frozenset({16, 19, 29, 30, 31, 32, 39})
 """XID, table map, rows query, and the four kinds of row events."""
 _ROW_TRANSACTION_STATEMENTS = (b"BEGIN", b"SAVEPOINT ")
+_XA_END_STATEMENTS = (b"XA COMMIT ", b"XA ROLLBACK ")
 _DESCRIPTIONS_BY_STATEMENT = {b"XA ": "an XA transaction", b"COMMIT": "a non-transactional or empty change"}
 
 
@@ -53,9 +57,44 @@ def is_log_in_use(log_path: Path, keyring_path: Path) -> bool:
     return bool(header[_FILE_FLAGS_OFFSET] & _IN_USE_FLAG)
 
 
-def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail | None:
-    """The tail has a `cut_error` unless it consists of row changes in transactional tables."""
-    scan, is_in_use = _TailScan(order), is_log_in_use(log_path, keyring_path)
+def find_log_tail(
+    log_path: Path, keyring_path: Path, order: CutTail, earlier_paths: Sequence[Path] = ()
+) -> LogTail | None:
+    """The tail has a `cut_error` unless it consists of row changes in transactional tables.
+
+    A rotation does not wait for XA COMMIT or XA ROLLBACK, and later headers omit it. Recovery then ignores
+    it, but readers would receive it. Such a tail, at the end of one of `earlier_paths`, can be cut too.
+    """
+    tail = _scan_file(log_path, keyring_path, _TailScan(order))
+    if tail and (tail.committed_set or not tail.cut_error):
+        return tail
+    with contextlib.suppress(EngineError):
+        if omitted := _find_omitted_tail(log_path, keyring_path, order, earlier_paths):
+            later_order = CutTail(order.incarnation, order.retained_set | omitted.gtid_set)
+            if (later := _scan_file(log_path, keyring_path, _TailScan(later_order))) is None:
+                return omitted
+            return replace(
+                later,
+                gtid_set=omitted.gtid_set | later.gtid_set,
+                cut_error=omitted.cut_error or later.cut_error,
+                earlier_cuts=((omitted.path, omitted.offset),),
+            )
+    return tail
+
+
+def _find_omitted_tail(
+    log_path: Path, keyring_path: Path, order: CutTail, earlier_paths: Sequence[Path]
+) -> LogTail | None:
+    first_number = find_first_number(log_path, keyring_path, order.incarnation)
+    if first_number is None or first_number > order.last_retained_number + 1:
+        for path in reversed(earlier_paths):
+            if find_first_number(path, keyring_path, order.incarnation):
+                return _scan_file(path, keyring_path, _TailScan(order, is_omitted=True))
+    return None
+
+
+def _scan_file(log_path: Path, keyring_path: Path, scan: "_TailScan") -> LogTail | None:
+    is_in_use = is_log_in_use(log_path, keyring_path)
     with open_log(log_path, keyring_path) as log:
         for offset, event_type, size in iterate_events(log):
             try:
@@ -64,7 +103,7 @@ def find_log_tail(log_path: Path, keyring_path: Path, order: CutTail) -> LogTail
                 raise EngineError(f"{log_path} has a malformed event at {offset=}") from error
     if scan.last_number < scan.first_number:
         return None
-    if not is_in_use:
+    if not (is_in_use or scan.is_omitted):
         scan.cut_error = "was closed or recovered, so its transactions are committed"
     return LogTail(
         scan.create_prefix(scan.last_number),
@@ -90,7 +129,9 @@ def find_first_number(log_path: Path, keyring_path: Path, server_uuid: str) -> i
 
 
 class _TailScan:
-    def __init__(self, order: CutTail) -> None:
+    def __init__(self, order: CutTail, *, is_omitted: bool = False) -> None:
+        self.is_omitted = is_omitted
+        """The header of a later file lacks the whole tail."""
         self.first_number = order.last_retained_number + 1
         self.last_number = self.committed_number = order.last_retained_number
         self.offset = 0
@@ -126,7 +167,7 @@ class _TailScan:
 
     def _add_transaction_event(self, stream: BinaryIO, event_type: int, size: int) -> str | None:
         """Return a description of the event if a recovery may not roll it back."""
-        if event_type in _ROW_TRANSACTION_EVENT_TYPES:
+        if event_type in ({_ROTATE_EVENT_TYPE} if self.is_omitted else _ROW_TRANSACTION_EVENT_TYPES):
             return None
         if event_type == _TAGGED_GTID_EVENT_TYPE:
             self._is_own_transaction = False
@@ -139,7 +180,7 @@ class _TailScan:
         if self._is_own_transaction and statement.startswith(b"BEGIN"):
             self.committed_number = max(self.committed_number, self._numbers_by_session.get(session, 0))
             self._numbers_by_session[session] = self.last_number
-        if statement.startswith(_ROW_TRANSACTION_STATEMENTS):
+        if statement.startswith(_XA_END_STATEMENTS if self.is_omitted else _ROW_TRANSACTION_STATEMENTS):
             return None
         texts = (text for prefix, text in _DESCRIPTIONS_BY_STATEMENT.items() if statement.startswith(prefix))
         return next(texts, "DDL or another logged statement")
