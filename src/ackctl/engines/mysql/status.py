@@ -10,6 +10,7 @@ from pathlib import Path
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.mysql.batches.commit_fence import is_fence_count
 from ackctl.engines.mysql.clients import xa
 from ackctl.engines.mysql.cloning.write_volume import WriteVolume
 from ackctl.engines.mysql.configuration.files import read_earlier_uuids
@@ -182,6 +183,8 @@ class StatusReader:
         counters = {row["Variable_name"].removeprefix("Rpl_semi_sync_"): row["Value"] for row in counter_rows}
         channel = await add_worker_error(session, redact_channel(channels[0])) if channels else {}
         is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
+        if is_fence_count(variables["rpl_semi_sync_source_wait_for_replica_count"]):
+            counters |= {"source_status": "OFF", "source_wait_sessions": "0"}
         is_semi_sync = variables["rpl_semi_sync_source_enabled"] and counters["source_status"] == "ON"
         may_commit_read_only = bool(variables["read_only"] and is_semi_sync and await xa.has_used_xa(session))
         has_waiting_commits = int(counters["source_wait_sessions"]) > 0

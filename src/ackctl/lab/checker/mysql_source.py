@@ -12,6 +12,7 @@ from time import monotonic
 from typing import Any
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.batches.commit_fence import ACK_COUNT_OFFSET, is_fence_count
 from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.checker.evidence import ASYNC, AckCountChange, Checksums, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
@@ -20,16 +21,18 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 SAMPLE_INTERVAL = 0.05
 
-_SAMPLE_QUERY = """
+_SAMPLE_QUERY = f"""
 SELECT @@server_uuid, @@read_only, @@offline_mode, @@rpl_semi_sync_source_wait_for_replica_count,
     (SELECT VARIABLE_VALUE = 'ON' FROM performance_schema.global_status
-        WHERE VARIABLE_NAME = 'Rpl_semi_sync_source_status'),
+        WHERE VARIABLE_NAME = 'Rpl_semi_sync_source_status')
+        AND @@rpl_semi_sync_source_wait_for_replica_count <= {ACK_COUNT_OFFSET},
     (SELECT COUNT(DISTINCT PROCESSLIST_USER) FROM performance_schema.threads
         WHERE PROCESSLIST_COMMAND LIKE 'Binlog Dump%'),
     @@rpl_semi_sync_replica_enabled,
     CONCAT_WS(',', @@global.gtid_executed,
         (SELECT RECEIVED_TRANSACTION_SET FROM performance_schema.replication_connection_status LIMIT 1))
 """
+"""The count is read before and after the status, because a commit fence can begin or end in between."""
 
 
 async def read_applied_set(location: InstanceLocation) -> GtidSet:
@@ -121,7 +124,7 @@ class MysqlSampler:
                     is_primary=not is_read_only,
                     is_gate_open=not is_offline,
                     connected_replica_count=replica_count,
-                    ack_count=ack_count if is_semi_sync else ASYNC,
+                    ack_count=ack_count if is_semi_sync and not is_fence_count(ack_count) else ASYNC,
                     held_set=GtidSet.parse(held_set),
                 )
                 self.record_sample(uuid, state, started, monotonic(), is_acker=bool(is_acker))

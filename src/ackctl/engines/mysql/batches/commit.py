@@ -17,11 +17,13 @@ from typing import NamedTuple
 from asyncmy.constants import ER
 
 from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql.batches import commit_fence
 from ackctl.engines.mysql.batches.messages import DISABLE_QUERY_LOGS, LOCK_NAME
 from ackctl.engines.mysql.batches.partition import BRANCH_COUNT
 from ackctl.engines.mysql.batches.statements import format_binlog_statement
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Session, StatementError
+from ackctl.engines.mysql.replica.replication import read_channel
 from ackctl.engines.mysql.server.events import stop_scheduler
 
 LOCK_NAMES = (LOCK_NAME, *(f"{LOCK_NAME}_{index}" for index in range(BRANCH_COUNT)))
@@ -119,6 +121,8 @@ async def needs_branch_recovery(session: Session) -> bool:
 
     An empty table is dropped only while the server has no clients, because that disables super_read_only.
     """
+    if await commit_fence.has_fence(session):
+        return True
     return await _find_table_server(session) is not None and bool(
         await session.read_value(
             f"SELECT EXISTS (SELECT 1 FROM mysql.{BRANCH_TABLE}) OR @@read_only AND @@offline_mode"
@@ -144,8 +148,12 @@ async def complete_branches(session: Session, context: InstanceContext) -> None:
     await session.end_threads([thread_id for thread_id in holders.values() if thread_id])
     if (server_uuid := await _find_table_server(session)) is None:
         return
+    channel = await read_channel(session)
+    is_applying = channel is not None and channel["Replica_SQL_Running"] == "Yes"
+    if is_applying and not await session.execute(f"SELECT 1 FROM mysql.{BRANCH_TABLE} LIMIT 1"):
+        return
     await stop_scheduler(session)
-    await session.execute("SET GLOBAL super_read_only = OFF")
+    await commit_fence.permit_unlogged_writes(session)
     with contextlib.closing(Connector(context)) as connector:
         writer = await connector.open_session(ADMIN_USER)
         await writer.execute(DISABLE_QUERY_LOGS)

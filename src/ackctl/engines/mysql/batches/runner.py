@@ -16,7 +16,7 @@ import structlog
 from msgspec.structs import replace
 
 from ackctl.engines.interface import InstanceContext, get_wall_time
-from ackctl.engines.mysql.batches import gtid_table
+from ackctl.engines.mysql.batches import commit_fence, gtid_table
 from ackctl.engines.mysql.batches.commit import complete_branches
 from ackctl.engines.mysql.batches.messages import Order, Report
 from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS, get_authority_path
@@ -107,14 +107,16 @@ def compute_retry_delay(previous_delay: float, run_duration: float | None) -> fl
 
 async def finish_batches(session: Session, context: InstanceContext) -> None:
     """Undo what a run of batches has changed, also one of an earlier agent. Its worker must be gone."""
+    if await commit_fence.has_fenced_commits(session):
+        # They can hold locks that a branch needs.
+        await commit_fence.restore_super_read_only(session, context)
     await complete_branches(session, context)
+    await commit_fence.restore_super_read_only(session, context)
     await gtid_table.publish_gtids(session)
     # A dump thread compares its reader's set with gtid_purged only when it starts.
     is_log_reader = f"{IS_DUMP_THREAD} AND NOT @@global.rpl_semi_sync_source_enabled"
     await session.kill_threads(await session.list_threads(is_log_reader))
     await unsynced.restore_stop_timeout(session)
-    if await session.read_value("SELECT @@global.read_only AND NOT @@global.super_read_only"):
-        await session.execute("SET GLOBAL super_read_only = ON")
 
 
 class BatchRunner:
@@ -134,7 +136,11 @@ class BatchRunner:
         if worker is None and self._run is None:
             if time.monotonic() >= self._schedule.retry_at:
                 await self._start_worker(session)
-        elif worker is None or (worker.report and worker.report.end_cause):
+        elif (
+            worker is None
+            or (worker.report and worker.report.end_cause)
+            or await commit_fence.has_fenced_commits(session)
+        ):
             self._schedule_retry()
             cause = worker and worker.report and worker.report.end_cause
             structlog.get_logger().info("batches_ended", instance=self._context.instance, cause=cause)
@@ -194,7 +200,8 @@ class BatchRunner:
             commit_time=get_wall_time() - self._lag,
         )
         await stop_scheduler(session)
-        await session.execute("STOP REPLICA; RESET REPLICA ALL; SET GLOBAL super_read_only = OFF")
+        await session.execute("STOP REPLICA; RESET REPLICA ALL")
+        await commit_fence.permit_unlogged_writes(session)
         worker.send_line(b"")
 
     def kill_worker(self) -> None:
