@@ -8,8 +8,9 @@ from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.server.periodic import MAX_SCAN_INTERVAL, MAX_SCAN_SHARE
 
 _COLUMNS_QUERY = """
-    SELECT table_schema AS table_schema, table_name AS table_name, column_name AS column_name
-    FROM information_schema.columns WHERE LEFT(extra, 14) = 'auto_increment'
+    SELECT table_schema AS table_schema, table_name AS table_name,
+        MAX(IF(LEFT(extra, 14) = 'auto_increment', column_name, '')) AS column_name
+    FROM information_schema.columns GROUP BY table_schema, table_name
 """
 _COUNTERS_QUERY = "SHOW GLOBAL STATUS WHERE variable_name IN ('Com_create_table', 'Com_rename_table')"
 """After such a statement, a name can belong to another table."""
@@ -30,9 +31,10 @@ class ColumnSnapshot:
         else:
             self.columns.pop(table_name, None)
 
-    async def has_column(self, session: Session, table_name: tuple[str, str], column_name: str) -> bool:
-        is_listed = self.columns.get(table_name) == column_name.lower()
-        return is_listed and self.counters == await session.execute(_COUNTERS_QUERY)
+    async def find_column(self, session: Session, table_name: tuple[str, str]) -> str | None:
+        """Return the lowercase name, "" if the table had no such column, or None if that is unknown."""
+        is_valid = self.counters == await session.execute(_COUNTERS_QUERY)
+        return self.columns.get(table_name) if is_valid else None
 
 
 async def refresh_snapshot(session: Session, snapshot: ColumnSnapshot) -> ColumnSnapshot:

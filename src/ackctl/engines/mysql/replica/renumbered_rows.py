@@ -1,7 +1,8 @@
-"""Has the replicas rebuilt after an ALTER TABLE gives a table without a key an AUTO_INCREMENT column.
+"""Has the replicas rebuilt after an ALTER TABLE may have numbered their rows differently.
 
-Each server numbers such rows in the order in which it has inserted them, and later row events then overwrite
-other rows without an error. The primary gets a GTID that no replica can receive, so rule 19 applies.
+Without a key, each server numbers rows in its own order of insertion. A column that takes AUTO_INCREMENT over
+from another starts at the server's own counter. Later row events then overwrite other rows without an error.
+The primary gets a GTID that no replica can receive, so rule 19 applies.
 """
 
 import asyncio
@@ -55,6 +56,8 @@ _KEY_PATTERN = re.compile(
     r"`(?:[^`]|``)*+`|\b(?:ADD|DROP|RENAME|UNIQUE|FOREIGN|FULLTEXT|SPATIAL)\s+KEY\b|\b(KEY)\b", re.IGNORECASE
 )
 """The group matches for a primary key, which a column's definition can declare without PRIMARY."""
+_MODIFICATION_PATTERN = re.compile(r"`(?:[^`]|``)*+`|\b(MODIFY|CHANGE)\b", re.IGNORECASE)
+_COUNTER_PATTERN = re.compile(r"\bAUTO_INCREMENT\b\s*[=\d]", re.IGNORECASE)
 _RENAME_PATTERN = re.compile(r"\bRENAME\b", re.IGNORECASE)
 _DROPPED_KEY_PATTERN = re.compile(r"\bDROP\s+PRIMARY\s+KEY\b", re.IGNORECASE)
 _PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
@@ -89,6 +92,10 @@ class _Alteration(msgspec.Struct, frozen=True):
         """It adds an AUTO_INCREMENT column, and drops no primary key."""
         has_added_column = _ADDED_COLUMN_PATTERN.search(self.clauses) is not None
         return has_added_column and not _DROPPED_KEY_PATTERN.search(self.clauses)
+
+    @property
+    def has_auto_increment_column(self) -> bool:
+        return bool(self.modified_column or _ADDED_COLUMN_PATTERN.search(self.clauses))
 
     @property
     def modified_column(self) -> str | None:
@@ -167,24 +174,50 @@ def _had_primary_key(keys: list[Row], clauses: str) -> bool:
     return any(key["is_primary"] for key in keys) and not any(_KEY_PATTERN.findall(clauses))
 
 
+def _may_differ_in_order(
+    alteration: _Alteration, previous_column: str | None, keys: list[Row], clauses: str
+) -> bool:
+    if _had_clustered_key(keys, clauses):
+        return False
+    if alteration.is_renumbering:
+        return True
+    column_name = alteration.modified_column
+    return bool(
+        column_name and column_name.lower() != previous_column and not _had_primary_key(keys, clauses)
+    )
+
+
+def _may_inherit_counter(alteration: _Alteration, previous_column: str | None, keys: list[Row]) -> bool:
+    """Return whether it may take AUTO_INCREMENT from a column that stays. DROP resets the counter."""
+    clauses, modified_column = alteration.clauses, alteration.modified_column
+    has_other_modification = sum(map(bool, _MODIFICATION_PATTERN.findall(clauses))) > bool(modified_column)
+    if not has_other_modification or _COUNTER_PATTERN.search(clauses):
+        return False
+    if previous_column is not None:
+        return previous_column not in ("", (modified_column or "").lower())
+    # An existing primary key has no NULL to number.
+    return not (
+        modified_column and _had_primary_key([key for key in keys if key["has_auto_increment"]], clauses)
+    )
+
+
 def _forget_table(snapshot: ColumnSnapshot, alteration: _Alteration) -> None:
     snapshot.forget_table(None if _RENAME_PATTERN.search(alteration.clauses) else alteration.table_name)
 
 
-async def _has_several_rows(session: Session, table_name: tuple[str, str]) -> bool:
+async def _has_rows(session: Session, table_name: tuple[str, str], min_row_count: int) -> bool:
+    quoted_name = ".".join(map(quote_name, table_name))
     try:
-        return bool(
-            await session.execute(f"SELECT 1 FROM {'.'.join(map(quote_name, table_name))} LIMIT 1, 1")
-        )
+        return bool(await session.execute(f"SELECT 1 FROM {quoted_name} LIMIT {min_row_count - 1}, 1"))
     except StatementError as error:
         if error.code not in (ER.NO_SUCH_TABLE, ER.BAD_DB_ERROR):
             raise
         return False
 
 
-async def _add_mark(session: Session, gtid: str, table_name: tuple[str, str]) -> None:
+async def _add_mark(session: Session, gtid: str, table_name: tuple[str, str], min_row_count: int) -> None:
     is_marked = await session.read_value("SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid)
-    if not is_marked and await _has_several_rows(session, table_name):
+    if not is_marked and await _has_rows(session, table_name, min_row_count):
         await session.execute("SET GLOBAL gtid_purged = IF(@@global.read_only, '+', %s)", f"+{gtid}")
 
 
@@ -240,9 +273,7 @@ class RenumberingCheck:
     async def _mark_renumberings(
         self, alterations: dict[str, _Alteration], index_path: Path, start: _Position, server: Row
     ) -> None:
-        names = {
-            item.table_name for item in alterations.values() if item.is_renumbering or item.modified_column
-        }
+        names = {item.table_name for item in alterations.values() if item.has_auto_increment_column}
         if not names:
             return
         async with self._session.acquire() as session:
@@ -250,25 +281,18 @@ class RenumberingCheck:
         # Only a scan after the catalog's read has every statement that has added one of `keys`.
         logged = alterations | await asyncio.to_thread(self._find_alterations, index_path, start, server)
         for index, (gtid, alteration) in enumerate(alterations.items()):
-            if (name := alteration.table_name) in names and gtid not in self._examined_gtids:
+            name = alteration.table_name
+            if alteration.has_auto_increment_column and gtid not in self._examined_gtids:
                 later_alterations = list(logged.values())[index:]
                 clauses = ",".join(item.clauses for item in later_alterations if item.table_name == name)
                 async with self._session.acquire() as session:
-                    if await self._may_differ(session, alteration, keys[name], clauses):
-                        await _add_mark(session, gtid, name)
+                    previous_column = await self._snapshot.find_column(session, name)
+                    if _may_inherit_counter(alteration, previous_column, keys[name]):
+                        await _add_mark(session, gtid, name, min_row_count=1)
+                    elif _may_differ_in_order(alteration, previous_column, keys[name], clauses):
+                        await _add_mark(session, gtid, name, min_row_count=2)
                 self._examined_gtids.add(gtid)
             _forget_table(self._snapshot, alteration)
-
-    async def _may_differ(
-        self, session: Session, alteration: _Alteration, keys: list[Row], clauses: str
-    ) -> bool:
-        if _had_clustered_key(keys, clauses):
-            return False
-        if alteration.is_renumbering:
-            return True
-        if (column_name := alteration.modified_column) is None or _had_primary_key(keys, clauses):
-            return False
-        return not await self._snapshot.has_column(session, alteration.table_name, column_name)
 
     def _find_alterations(self, index_path: Path, start: _Position, server: Row) -> dict[str, _Alteration]:
         """The keys are GTIDs that identify the statements, so a repeated scan causes no second rebuild."""
