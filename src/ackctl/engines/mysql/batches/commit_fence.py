@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 
 import psutil
+import structlog
 from asyncmy.constants import ER
 
 from ackctl.engines.interface import InstanceContext
@@ -56,7 +57,8 @@ async def restore_super_read_only(session: Session, context: InstanceContext) ->
 async def _remove_fence(session: Session, connector: Connector, process: psutil.Process | None) -> None:
     """Disabling semi-sync reports success to each waiting commit whose session is still open."""
 
-    def kill_server() -> None:
+    def kill_server(cause: str) -> None:
+        structlog.get_logger().warning("server_killed", pid=process and process.pid, cause=cause)
         with contextlib.suppress(psutil.NoSuchProcess):
             if process:
                 process.kill()
@@ -68,7 +70,7 @@ async def _remove_fence(session: Session, connector: Connector, process: psutil.
                 async with asyncio.timeout(_LOGIN_TIMEOUT):
                     return await connector.open_session(ADMIN_USER)
             if await has_fenced_commits(session):
-                kill_server()
+                kill_server("an account statement blocks logins during batches")
 
     locking_session = await open_session()
     while not await has_fenced_commits(session):
