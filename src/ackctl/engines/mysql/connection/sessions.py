@@ -70,6 +70,8 @@ async def log_in(connection: asyncmy.Connection) -> None:
     try:
         with _preserve_cancellation():
             await connection.connect()
+            # asyncmy trusts the handshake's flag, which is set even if the server's default is OFF.
+            await connection.query("SET autocommit = ON")  # type: ignore[no-untyped-call]
     except RuntimeError as error:
         # asyncmy and uvloop raise this type if the server closes the connection during the handshake.
         raise ConnectionResetError(str(error)) from error
