@@ -19,22 +19,11 @@ local function get_time_ms()
   return now.sec * 1000 + now.usec // 1000
 end
 
--- A promotion keeps the sessions that a replica has got through CLUSTER-replicas.
-local function end_reader_sessions(backend, address)
-  local replicas = core.backends[(backend:gsub("%-primary$", "-replicas"))]
-  for _, server in pairs(replicas and replicas.servers or {}) do
-    if server:get_addr() == address then
-      server:shut_sess()
-    end
-  end
-end
-
 local function end_sessions(backend, deposed_names, excluded_server)
-  for server, instance in pairs(instances[backend]) do
+  for server, instance in pairs(instances[backend] or {}) do
     if server ~= excluded_server and deposed_names[instance] then
       core.backends[backend].servers[server]:check_force_down()
       core.backends[backend].servers[server]:shut_sess()
-      end_reader_sessions(backend, core.backends[backend].servers[server]:get_addr())
       instances[backend][server] = nil
     end
   end
@@ -58,15 +47,29 @@ local function parse_names(text)
   return names
 end
 
-core.register_service("end_deposed_sessions", "http", function(request)
-  local function get_header(name)
-    return request.headers[name] and request.headers[name][0] or ""
-  end
-  local backend, server = get_header("x-haproxy-server-state"):match("name=([^/]+)/([^;]+)")
-  local deposed_names, now, status = parse_names(get_header("x-ackctl-deposed")), get_time_ms(), 200
+local function get_header(request, name)
+  return request.headers[name] and request.headers[name][0] or ""
+end
+
+local function record_instance(request)
+  local backend, server = get_header(request, "x-haproxy-server-state"):match("name=([^/]+)/([^;]+)")
   instances[backend] = instances[backend] or {}
-  instances[backend][server] = get_header("x-ackctl-instance")
+  instances[backend][server] = get_header(request, "x-ackctl-instance")
+  return backend, server
+end
+
+core.register_service("record_replica", "http", function(request)
+  record_instance(request)
+  request:set_status(200)
+  request:start_response()
+end)
+
+core.register_service("end_deposed_sessions", "http", function(request)
+  local backend, server = record_instance(request)
+  local deposed_names, now, status = parse_names(get_header(request, "x-ackctl-deposed")), get_time_ms(), 200
   end_sessions(backend, deposed_names, server)
+  -- A promotion keeps the sessions that a replica has got through CLUSTER-replicas.
+  end_sessions(backend:gsub("%-primary$", "") .. "-replicas", deposed_names)
   for name in pairs(deposed_names) do
     deadlines[name] = deadlines[name] or (now - polled_at < POLLER_TIMEOUT_MS and now + PROPAGATION_DELAY_MS or 0)
     if now < deadlines[name] then

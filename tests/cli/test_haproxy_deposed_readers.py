@@ -2,9 +2,12 @@
 
 import contextlib
 import select
+import signal
 import socket
 import subprocess
 import tempfile
+
+import pytest
 
 from ackctl.cli import haproxy
 from ackctl.lab.waiting import wait_until
@@ -13,7 +16,8 @@ from tests.cli.test_haproxy_failover import TIMEOUT, start_host
 from tests.support.programs import find_utility
 
 
-def test_reader_sessions_end_only_on_the_deposed_primary(tmp_path):
+@pytest.mark.parametrize("reload_count", [0, 1, 2])
+def test_reader_sessions_end_only_on_the_deposed_primary(tmp_path, reload_count):
     with contextlib.ExitStack() as cleanup:
         hosts = [start_host(cleanup, f"db-{index}", status) for index, status in enumerate((200, 200, 503))]
         primary, replica, successor = hosts
@@ -23,7 +27,8 @@ def test_reader_sessions_end_only_on_the_deposed_primary(tmp_path):
         text = format_haproxy_configuration(socket_path, *descriptors).replace("bind 127.0.0.1:", "bind fd@")
         (tmp_path / "haproxy.cfg").write_text(text)
         command = [find_utility("haproxy"), "-f", tmp_path / "haproxy.cfg"]
-        cleanup.callback(cleanup.enter_context(subprocess.Popen(command, pass_fds=descriptors)).terminate)
+        master = cleanup.enter_context(subprocess.Popen(command, pass_fds=descriptors))
+        cleanup.callback(master.terminate)
 
         def has_statistics_row(prefix, status):
             with contextlib.suppress(OSError):
@@ -39,9 +44,19 @@ def test_reader_sessions_end_only_on_the_deposed_primary(tmp_path):
             cleanup.enter_context(host.database.accept()[0])
             return session
 
+        def reload_haproxy(assigned_slot):
+            master.send_signal(signal.SIGUSR2)
+            wait_until(lambda: has_statistics_row(assigned_slot, "MAINT"), "a new worker")
+
         deposed_reader = open_session(listeners[1], "payments-replicas", "ackctl3", primary)
         other_reader = open_session(listeners[1], "payments-replicas", "ackctl1", replica)
+        if reload_count:
+            # The readers' process does not see the promotion.
+            reload_haproxy("payments-replicas,ackctl1,")
         open_session(listeners[0], "payments-primary", "ackctl1", primary)
+        if reload_count == 2:
+            # Neither does the process that sees the failover.
+            reload_haproxy("payments-primary,ackctl1,")
         primary.status = 503
         successor.deposed_names, successor.status = primary.instance, 200
         open_session(listeners[0], "payments-primary", "ackctl2", successor)
