@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.client_sessions import end_idle_sessions, list_sessions
 from ackctl.engines.mysql.configuration.options import (
     IS_OWN_USER,
     MAX_CONNECTION_COUNT,
@@ -31,6 +32,10 @@ _USAGE_QUERY = f"""
         COUNT(*) AS client_count FROM information_schema.processlist
         WHERE NOT {IS_OWN_USER} AND user NOT IN ('system user', 'unauthenticated user', 'event_scheduler')
 """
+_ROLE_QUERY = """
+    SELECT @@global.super_read_only AND NOT @@global.rpl_semi_sync_source_enabled AS is_replica,
+        MAX(id) AS last_session_id FROM information_schema.processlist
+"""
 _RESTORATION_STATEMENT = "SET @ackctl_sleep = SLEEP(1e7), GLOBAL max_user_connections = %s"
 """SLEEP returns within 5 s of the end of its connection, and the server then completes the statement."""
 
@@ -47,6 +52,7 @@ class _State(Struct, frozen=True):
     user_limits: Limits
     own_limits: tuple[Limits, ...]
     """Those in effect. During a change, those before and after it."""
+    last_reader_id: int = 0
 
 
 def compute_limits(user_limits: Limits, client_count: int) -> Limits:
@@ -80,6 +86,8 @@ class ConnectionLimiter:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             state = msgspec.json.decode(self._path.read_bytes(), type=_State)
             self._state = state if state.incarnation == incarnation else None
+        self._last_reader_id = self._state.last_reader_id if self._state else 0
+        """The highest session ID when the server was last seen as a replica."""
 
     def get_user_variables(self) -> dict[str, str]:
         return (
@@ -107,12 +115,35 @@ class ConnectionLimiter:
         """Return the warnings. A value that the user has changed with SET GLOBAL becomes the new limit."""
         async with serial_session.acquire() as session:
             current, user_limits, client_count = await self._read_usage(session)
+            if await self._detect_promotion(session) and client_count >= user_limits.max_connections:
+                await self._end_kept_readers(session)
+                current, user_limits, client_count = await self._read_usage(session)
         if (expected := compute_limits(user_limits, client_count)) != current:
             async with serial_session.acquire() as session:
                 await self._set_limits(session, user_limits, current, expected)
         if client_count < user_limits.max_connections:
             return []
         return [f"clients use all of max_connections={user_limits.max_connections}; further ones are refused"]
+
+    async def _detect_promotion(self, session: Session) -> bool:
+        """Return whether the server is a primary that can have sessions from its time as a replica."""
+        (row,) = await session.execute(_ROLE_QUERY)
+        if row["is_replica"]:
+            self._last_reader_id = row["last_session_id"]
+            return False
+        if self._state and self._state.last_reader_id != self._last_reader_id:
+            await self._store_state(self._state.user_limits, *self._state.own_limits)
+        return self._last_reader_id > 0
+
+    async def _end_kept_readers(self, session: Session) -> None:
+        """Writers need their connections, and the readers can reconnect to a replica."""
+        reader_ids = [
+            client.session_id
+            for client in await list_sessions(session)
+            if client.session_id <= self._last_reader_id
+            and not (client.is_administrator or client.is_writing or client.holds_backup_lock)
+        ]
+        await end_idle_sessions(session, reader_ids, ends_transactions=True)
 
     async def _read_usage(self, session: Session) -> tuple[Limits, Limits, int]:
         (usage,) = await session.execute(_USAGE_QUERY)
@@ -160,7 +191,7 @@ class ConnectionLimiter:
         )
 
     async def _store_state(self, user_limits: Limits, *own_limits: Limits) -> None:
-        self._state = _State(self._incarnation, user_limits, own_limits)
+        self._state = _State(self._incarnation, user_limits, own_limits, self._last_reader_id)
         # A full disk must not keep clients locked out.
         with contextlib.suppress(OSError):
             await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(self._state))
