@@ -97,6 +97,8 @@ class ClientSession(Struct, frozen=True, kw_only=True):
     """It has no statement, transaction or lock. A log reader has received the whole log."""
     is_operator: bool = False
     """It belongs to an administrator, a backup or a log reader."""
+    is_administrator: bool = False
+    """An operator that reads the log, or whose account passes a closed gate."""
     is_writing: bool = False
     may_have_committed: bool = False
     """The engine cannot tell whether its running procedure has only read."""

@@ -193,7 +193,12 @@ class ClientMonitor:
     async def _close_writers(self, elapsed_seconds: float, timeout: float) -> None:
         """A client cannot tell whether a write on a closed connection has run, so its refusal comes first."""
         engine = self._instance.engine
-        sessions = [session for session in await engine.list_client_sessions() if not session.is_operator]
+        sessions = [
+            session
+            for session in await engine.list_client_sessions()
+            if not (session.is_operator and session.holds_backup_lock)
+            and not (session.is_administrator and elapsed_seconds >= timeout)
+        ]
         if elapsed_seconds > ROUTING_DELAY and self._writer_ids:
             sessions = [session for session in sessions if session.session_id in self._writer_ids]
         self._writer_ids = {session.session_id for session in sessions}
@@ -209,7 +214,7 @@ class ClientMonitor:
                 # An open write transaction cannot commit, and its locks block the applier.
                 if session.was_write_refused
                 or session.session_id in failed_ids
-                or session.may_commit_read_only
+                or (session.may_commit_read_only and not session.is_operator)
                 or ((session.is_idle or session.is_writing) and elapsed_seconds >= timeout)
             },
             ends_transactions=True,
@@ -239,9 +244,9 @@ class ClientMonitor:
             # `_writer_ids` is not complete yet, and the first statement of such a session is a write.
             return "clients to notice the switchover"
         sessions = await instance.engine.list_client_sessions()
-        idle_ids = {session.session_id for session in sessions if session.is_idle} - self._writer_ids
+        idle_ids = {session.session_id for session in sessions if session.is_idle}
         operator_ids = {session.session_id for session in sessions if session.is_operator}
-        await instance.engine.end_sessions(idle_ids - operator_ids)
+        await instance.engine.end_sessions(idle_ids - operator_ids - self._writer_ids)
         # A session that has begun a statement since the list was read is not ended, so the next list decides.
         return _describe_sessions(
             [session for session in sessions if session.session_id not in idle_ids & operator_ids]

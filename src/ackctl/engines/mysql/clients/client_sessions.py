@@ -11,7 +11,7 @@ from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.dump_threads import IDLE_DUMP_STATE
 from ackctl.engines.mysql.redaction import format_statement
-from ackctl.engines.mysql.replica.readers import OPERATOR_USERS_QUERY
+from ackctl.engines.mysql.replica.readers import IS_ADMINISTRATOR, IS_OPERATOR
 from ackctl.engines.mysql.server.events import IS_EVENT_WORKER
 
 _READ_ONLY_ERRORS = (1290, 1836)
@@ -20,7 +20,8 @@ _QUERIES = f"""
         COALESCE(processlist_user, IF({IS_EVENT_WORKER}, 'event_scheduler', NULL)) AS user,
         IF({IS_EVENT_WORKER}, 'Event', processlist_command) AS command,
         processlist_state AS state, processlist_time AS seconds,
-        LEFT(processlist_info, 1000) AS statement, processlist_user IN ({OPERATOR_USERS_QUERY}) AS is_operator
+        LEFT(processlist_info, 1000) AS statement,
+        {IS_OPERATOR} AS is_operator, {IS_ADMINISTRATOR} AS is_administrator
     FROM performance_schema.threads
     WHERE (connection_type IS NOT NULL OR {IS_EVENT_WORKER}) AND processlist_command != 'Killed'
     HAVING NOT {IS_OWN_USER};
@@ -98,6 +99,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
                 activity="reads the log",
                 is_idle=is_idle,
                 is_operator=True,
+                is_administrator=True,
             )
         holds_lock = row["id"] in lock_holder_ids or thread_id in backup_threads
         is_running = row["command"] != "Sleep"
@@ -116,6 +118,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             duration=max(transaction_seconds.get(thread_id, 0.0), _get_statement_duration(row) * is_running),
             is_idle=not (is_running or holds_lock or thread_id in transaction_seconds),
             is_operator=bool(row["is_operator"]),
+            is_administrator=bool(row["is_administrator"]),
             is_writing=thread_id in writing_threads,
             may_have_committed=thread_id in uncertain_threads,
             holds_backup_lock=holds_lock,

@@ -9,27 +9,38 @@ UNLOCKED_BACKUP_TIMEOUT = 10.0
 """mysqldump holds no lock between two databases."""
 
 _REFUSAL_PREFIX = "SET /* ackctl: draining */"
-_OPERATORS_QUERY = """
-    WITH RECURSIVE operators (user, host) AS (
-        SELECT user, host FROM mysql.user WHERE 'Y' IN (process_priv, reload_priv, super_priv)
-        UNION SELECT user, host FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN'
-        UNION SELECT to_user, to_host FROM mysql.role_edges
-            JOIN operators ON (from_user, from_host) = (operators.user, operators.host))
-    SELECT user, host FROM operators
-"""
-"""The accounts of administrators, backups and monitoring, by their own privileges or those of their roles."""
-OPERATOR_USERS_QUERY = f"SELECT user FROM ({_OPERATORS_QUERY}) AS accounts"
-_HAS_READER_ACCOUNT = f"""(
-    SELECT (user, host) NOT IN (SELECT user, host FROM ({_OPERATORS_QUERY}) AS accounts) FROM mysql.user
-    WHERE user = processlist_user AND (processlist_host LIKE host OR INSTR(host, '/'))
-    ORDER BY host = processlist_host DESC, LENGTH(host) DESC LIMIT 1)
-"""
-"""The server does not show a session's account, so the most specific host that can match decides."""
+
+
+def _format_accounts_query(privilege_columns: str) -> str:
+    """Select the accounts that have CONNECTION_ADMIN or one of `privilege_columns`, also through a role."""
+    return f"""
+        WITH RECURSIVE operators (user, host) AS (
+            SELECT user, host FROM mysql.user WHERE 'Y' IN ({privilege_columns})
+            UNION SELECT user, host FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN'
+            UNION SELECT to_user, to_host FROM mysql.role_edges
+                JOIN operators ON (from_user, from_host) = (operators.user, operators.host))
+        SELECT user, host FROM operators
+    """
+
+
+def _format_account_condition(accounts_query: str) -> str:
+    """The server does not show a session's account, so the most specific host that can match decides."""
+    return f"""(processlist_user IN (SELECT user FROM ({accounts_query}) AS accounts) AND (
+        SELECT (user, host) IN (SELECT user, host FROM ({accounts_query}) AS accounts) FROM mysql.user
+        WHERE user = processlist_user AND (processlist_host LIKE host OR INSTR(host, '/'))
+        ORDER BY host = processlist_host DESC, LENGTH(host) DESC LIMIT 1) IS NOT FALSE)
+    """
+
+
+_OPERATORS_QUERY = _format_accounts_query("process_priv, reload_priv, super_priv")
+"""The accounts of administrators, backups and monitoring."""
+IS_OPERATOR = _format_account_condition(_OPERATORS_QUERY)
+IS_ADMINISTRATOR = _format_account_condition(_format_accounts_query("super_priv"))
 _READERS_QUERY = f"""
     SELECT processlist_id AS id
     FROM performance_schema.threads
     WHERE connection_type IS NOT NULL
-        AND (processlist_user NOT IN ({OPERATOR_USERS_QUERY}) OR {_HAS_READER_ACCOUNT})
+        AND NOT {IS_OPERATOR}
         AND thread_id NOT IN (
             SELECT thread_id FROM performance_schema.events_transactions_current
             WHERE state = 'ACTIVE' AND timer_wait / 1e12 > %s
