@@ -46,7 +46,7 @@ The first row alone proves little. A denial of two ackers took 57 ms instead of 
 | A foreign acker | `offline_mode` is a `KILL CONNECTION`, so the driver ends the ackers that it knows first, waiting at most 0.1 s. |
 | An administrator's `KILL`, or anything missed above | A killed dump thread that waits while the reader reads, in 4 samples over 0.5 s, makes the agent stop the primary. |
 
-Not handled: by the source, a partition in the middle of one TLS record blocks the reader until its read timeout or the replica's denial. It was not seen.
+A partition in the middle of one TLS record [blocks the reader too](partial-ack-stops-writes.md).
 
 ## Two faults in the cut-off of foreign ackers
 

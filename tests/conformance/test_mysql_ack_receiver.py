@@ -1,5 +1,7 @@
 """The end of one acker's connection must not keep MySQL from reading the acks of the others."""
 
+import asyncio
+
 import pytest
 
 from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
@@ -52,6 +54,20 @@ async def test_denial_disconnects_an_acker_that_does_not_read(mysql_cluster):
         await get_result(primary.engine.set_allowed_replicas(frozenset({replica.name})))
         assert (await primary.engine.read_status()).connected_replicas == {replica.name}
     assert await get_result(primary.write_row("key"))
+
+
+async def test_partial_ack_does_not_block_the_acks_of_another(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    async with connect_acker(*await allow_acker(primary, replica), sends_acks=False, first_bytes=b"\x10"):
+        await wait_until(lambda: primary.execute_as_root(IS_READING_QUERY))
+        write = primary.start_task(primary.write_row("key"))
+        assert await is_blocked(write)
+
+        async with asyncio.timeout(10):
+            await primary.wait_for_status(lambda _: write.done())
+
+        assert write.result()
 
 
 async def test_acks_that_a_kill_has_blocked_are_reported(mysql_cluster):

@@ -28,7 +28,7 @@ async def _discard_events(connection):
 
 @contextlib.asynccontextmanager
 async def connect_acker(
-    address, user, password, *, reads_events=True, sends_acks=True, log_name=_STALE_LOG_NAME
+    address, user, password, *, reads_events=True, sends_acks=True, log_name=_STALE_LOG_NAME, first_bytes=b""
 ):
     """Yield the ID of the acker's dump thread."""
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -40,6 +40,9 @@ async def connect_acker(
             _COM_QUERY + b"SET @rpl_semi_sync_replica = 1, @source_binlog_checksum = @@global.binlog_checksum"
         )
         await connection.run_command(struct.pack("<BIHI", _COM_BINLOG_DUMP, 4, 0, SERVER_ID))
+        if first_bytes:
+            await connection.socket.read_block(1)
+            await connection.socket.write_bytes(first_bytes)
         if reads_events:
             tasks.append(asyncio.create_task(_discard_events(connection)))
         if sends_acks:

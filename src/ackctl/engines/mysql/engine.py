@@ -74,6 +74,7 @@ class _Connection:
     gate: SerialSession
     read_only: SerialSession
     account_lock_watchdog: account_lock.AccountLockWatchdog
+    partial_ack_breaker: ack_receiver.PartialAckBreaker
     status: SerialSession
     logs: SerialSession
     status_reader: StatusReader
@@ -223,6 +224,7 @@ class MysqlEngine(Engine):
                 gate=await open_serial_session(),
                 read_only=await open_serial_session(),
                 account_lock_watchdog=await account_lock.open_watchdog(connector, self._kill_server),
+                partial_ack_breaker=ack_receiver.PartialAckBreaker(),
                 status=await open_serial_session(),
                 logs=await open_serial_session(),
                 status_reader=StatusReader(self.context),
@@ -329,6 +331,7 @@ class MysqlEngine(Engine):
             settings = await connection.maintenance.read_settings(session)
             status = await connection.status_reader.read_status(session, keeps_readers=self._keeps_readers)
             status = await connection.batch_runner.amend_status(session, status)
+            await connection.partial_ack_breaker.interrupt_blocked_read(session, status, self._find_pid)
         commit_reader = connection.maintenance.commit_reader
         commit_reader.is_primary = not status.is_read_only
         connection.maintenance.backlog_tuner.add_status(status)

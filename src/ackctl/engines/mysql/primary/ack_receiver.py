@@ -8,14 +8,16 @@ Disabling semi-sync is no repair, because the dump thread then frees the connect
 import asyncio
 import contextlib
 import ctypes
+import math
 import re
 import signal
 import time
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from pathlib import Path
 
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_dump_threads
+from ackctl.protocol.node.engine_status import EngineStatus
 
 DUMP_EXIT_TIMEOUT = 0.5
 """A dump thread that outlasts this many seconds is blocked on a replica that neither reads nor acks."""
@@ -24,9 +26,12 @@ GATE_CLOSURE_DELAY = 0.1
 STUCK_READ_TIMEOUT = 0.5
 MIN_STUCK_SAMPLE_COUNT = 4
 """Two samples could enclose a pause of the whole server."""
+PARTIAL_ACK_TIMEOUT = 0.2
+MAX_INTERRUPT_DURATION = 0.2
 IS_KILLED_DUMP_THREAD = "command = 'Killed' AND state = 'Waiting to finalize termination'"
 
 _FROM_ACK_RECEIVER = "FROM performance_schema.threads WHERE name = 'thread/semisync/Ack_receiver'"
+_IS_READING_QUERY = f"SELECT LEFT(processlist_state, 7) = 'Reading' {_FROM_ACK_RECEIVER}"
 _LIBC = ctypes.CDLL(None)
 
 
@@ -83,6 +88,32 @@ async def disconnect_foreign_ackers(
     )
 
 
+class PartialAckBreaker:
+    """While the ack receiver waits for the rest of one replica's ack, it reads no other."""
+
+    def __init__(self) -> None:
+        self._progress: tuple[int, float] | None = None
+        """The applied count at which commits wait, and since when."""
+
+    async def interrupt_blocked_read(
+        self, session: Session, status: EngineStatus, find_pid: Callable[[], int | None]
+    ) -> None:
+        """The receiver then ignores that replica until any acker connects or leaves, so it needs a spare."""
+        now, applied_count = time.monotonic(), len(status.applied_set)
+        has_spare_acker = status.ack_count is not None and status.connected_acker_count > status.ack_count
+        if not (status.has_waiting_commits and has_spare_acker):
+            self._progress = None
+        elif self._progress is None or self._progress[0] != applied_count:
+            self._progress = (applied_count, now)
+        elif now - self._progress[1] >= PARTIAL_ACK_TIMEOUT and await session.read_value(_IS_READING_QUERY):
+            # One attempt for each wait, because no signal ends the reads that `StuckReadDetector` reports.
+            self._progress = (applied_count, math.inf)
+            deadline = now + MAX_INTERRUPT_DURATION
+            with interrupt_polls(find_pid(), await read_os_thread_id(session)):
+                while time.monotonic() < deadline and await session.read_value(_IS_READING_QUERY):
+                    await asyncio.sleep(POLL_INTERVAL)
+
+
 class StuckReadDetector:
     """A killed dump thread exits as soon as the ack receiver has finished one round of reads."""
 
@@ -92,8 +123,7 @@ class StuckReadDetector:
 
     async def is_stuck(self, session: Session, killed_thread_ids: Set[int]) -> bool:
         now, previous_samples, self._samples = time.monotonic(), self._samples, {}
-        query = f"SELECT LEFT(processlist_state, 7) = 'Reading' {_FROM_ACK_RECEIVER}"
-        if killed_thread_ids and await session.read_value(query):
+        if killed_thread_ids and await session.read_value(_IS_READING_QUERY):
             for thread_id in killed_thread_ids:
                 started_at, sample_count = previous_samples.get(thread_id, (now, 0))
                 self._samples[thread_id] = started_at, sample_count + 1
