@@ -110,7 +110,7 @@ async def abort_abandoned_clones(donor: Instance, configuration: Configuration) 
     """Act once for each value of `clones_abandoned_at`: a later clone starts only after the confirmation."""
     if configuration.clones_abandoned_at > donor.state_file.current.clones_aborted_at:
         await donor.engine.abort_donor_sessions()
-        # A source relay whose recipients have vanished would wait for them for 30 minutes or more.
+        # A source relay whose recipients have vanished would wait for them until its own timeout.
         for relay in list_relays(donor.engine.context.runtime_directory, SOURCE_DIRECTORY_PREFIX):
             relay.request_stop()
         await donor.state_file.save(clones_aborted_at=configuration.clones_abandoned_at)
