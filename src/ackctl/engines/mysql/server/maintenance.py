@@ -34,6 +34,7 @@ from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
 from ackctl.engines.mysql.server.periodic import PeriodicTask
 from ackctl.engines.mysql.server.process import ServerProcess
+from ackctl.engines.mysql.server.redo_log import ensure_redo_log
 from ackctl.engines.mysql.server.tablespaces import TablespaceCheck
 from ackctl.engines.mysql.server.upgrade import read_program_version
 from ackctl.protocol.node.engine_status import EngineWarning
@@ -102,6 +103,7 @@ class Maintenance:
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
                 ("renumbered_rows", RenumberingCheck(self._context, dictionary).examine_log),
                 ("unmanaged_copy", self._find_copies),
+                ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
                 ("shutdown_guard", self._check_shutdown_guard),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),
                 ("encryption", self.keyring_monitor.find_clear_tablespaces),
