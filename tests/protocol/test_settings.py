@@ -48,3 +48,13 @@ def test_switchover_changes_only_declared_settings(primary_report, expected_prim
     cluster.record = commands.request_switchover(cluster.record, "db-2", cluster.now)
     cluster.run_for(TARGET_TIMEOUT + 1)
     assert (cluster.record.primary.instance, cluster.outcome.reason) == (expected_primary, Converged())
+
+
+@pytest.mark.parametrize("field_name", ["pending_names", "overridden_names"])
+def test_pending_option_exempts_no_replica_that_lacks_the_declared_value(field_name):
+    cluster = ClusterWithSettings({})
+    replica_report = replace(OTHER_TIME_ZONE, **{field_name: frozenset({"time_zone"})})
+    cluster.reports = {"db-1": PENDING_TIME_ZONE, "db-2": replica_report}
+    cluster.record = commands.request_switchover(cluster.record, "db-2", cluster.now)
+    cluster.run_for(TARGET_TIMEOUT + 1)
+    assert (cluster.record.primary.instance, cluster.outcome.reason) == ("db-1", Converged())

@@ -96,6 +96,8 @@ class SettingsReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The declared options, added, changed or removed, that take effect at the next start."""
     pending_names: frozenset[str] = frozenset()
     """The names in `values` that those options change."""
+    overridden_names: frozenset[str] = frozenset()
+    """The names in `values` to which SET GLOBAL has given a value that is not declared."""
     program_version: str = ""
     """The version that an imported server, which has its own program, gets at its next start."""
     uses_installed_keyring: bool = False

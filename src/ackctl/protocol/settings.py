@@ -6,11 +6,12 @@ from ackctl.protocol.observation import Observation
 
 
 def describe_differences(replica: Observation | None, primary: Observation | None) -> tuple[str, ...]:
-    """A setting is exempt while a declared change of it is pending on the primary, which restarts last."""
+    """A replica may already have a declared value that is pending on the primary, which restarts last."""
     if not (replica and replica.settings and primary and primary.settings):
         return ()
+    undeclared_names = replica.settings.pending_names | replica.settings.overridden_names
     return describe_value_differences(
-        replica.settings.values, primary.settings.values, primary.settings.pending_names
+        replica.settings.values, primary.settings.values, primary.settings.pending_names - undeclared_names
     )
 
 

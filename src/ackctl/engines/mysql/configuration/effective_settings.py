@@ -4,6 +4,8 @@ import re
 import time
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.sessions import Session
@@ -94,16 +96,18 @@ def select_visible_values(variables: Mapping[str, str]) -> dict[str, str]:
     }
 
 
+def _is_in_effect(option: str, declared_value: str | None, variables: Mapping[str, str]) -> bool:
+    value = variables.get(_list_variables(option)[0])
+    if declared_value is None or value is None:
+        return False
+    return _normalize_value(value) == _normalize_value(declared_value)
+
+
 def create_report(changed_options: Mapping[str, str | None], variables: Mapping[str, str]) -> SettingsReport:
     """`changed_options` has the declared values that the start did not use. SET GLOBAL can apply them too."""
-
-    def is_in_effect(option: str, declared_value: str | None) -> bool:
-        value = variables.get(_list_variables(option)[0])
-        if declared_value is None or value is None:
-            return False
-        return _normalize_value(value) == _normalize_value(declared_value)
-
-    pending_options = sorted(name for name, value in changed_options.items() if not is_in_effect(name, value))
+    pending_options = sorted(
+        name for name, value in changed_options.items() if not _is_in_effect(name, value, variables)
+    )
     return SettingsReport(
         values=select_visible_values(variables),
         pending_options=tuple(pending_options),
@@ -118,11 +122,13 @@ class SettingsReader:
 
     def __init__(self, context: InstanceContext) -> None:
         self.settings = context.settings
+        self._declared_options = files.get_user_options(context)
         self._changed_options = files.find_changed_options(context)
         self._uses_default_foreign_keys = not any(
-            name.endswith(files.NATIVE_FOREIGN_KEYS) for name in files.get_user_options(context)
+            name.endswith(files.NATIVE_FOREIGN_KEYS) for name in self._declared_options
         )
         self._report = SettingsReport()
+        self._first_variables: Mapping[str, str] = {}
         self._expiry = 0.0
 
     async def read_report(self, session: Session, user_variables: Mapping[str, str]) -> SettingsReport:
@@ -135,10 +141,25 @@ class SettingsReader:
             )
             variables = {row["name"]: row["value"] or "" for rows in results for row in rows}
             variables["init_connect"] = remove_refusal(variables["init_connect"])
+            self._first_variables = self._first_variables or variables
             changed_options = dict(self._changed_options)
             if self._uses_default_foreign_keys and files.NATIVE_FOREIGN_KEYS in variables:
                 # A server that its former service started lacks this default.
                 changed_options[files.NATIVE_FOREIGN_KEYS] = "ON"
-            self._report = create_report(changed_options, {**variables, **user_variables})
+            self._report = replace(
+                create_report(changed_options, {**variables, **user_variables}),
+                overridden_names=self._find_overridden_names(variables),
+            )
             self._expiry = time.monotonic() + REFRESH_INTERVAL
         return self._report
+
+    def _find_overridden_names(self, variables: Mapping[str, str]) -> frozenset[str]:
+        changed_names = frozenset(
+            name for name in BASELINE_VALUES if variables.get(name) != self._first_variables.get(name)
+        )
+        return changed_names - {
+            name
+            for option, value in self._declared_options.items()
+            if _is_in_effect(option, value, variables)
+            for name in _list_variables(option)
+        }
