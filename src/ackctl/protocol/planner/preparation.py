@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, Preparation, PreparationKind
+from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import AwaitingClients, AwaitingConfirmation, InstanceHeld, Wait, WarmingUp
 from ackctl.protocol.record import InstanceRecord
@@ -44,7 +45,10 @@ def plan_reader_drain(view: ClusterView, replica: InstanceRecord) -> SetPreparat
     """Return None once a stop of `replica` ends no client's work."""
     if wait := explain_hold(view, replica):
         return wait
-    if not replica.is_caught_up or not view.is_healthy(replica):
+    # A switchover leaves every replica disconnected for a moment, and the former primary keeps its writers.
+    is_disconnected = view.get_health(replica).state in (HealthState.CONNECTING, HealthState.DISCONNECTED)
+    is_reconnecting = is_disconnected and not view.is_past_grace_period(replica)
+    if not replica.is_caught_up or not (view.is_healthy(replica) or is_reconnecting):
         return None
     return plan_preparation(view, replica, PreparationKind.STOP)
 
