@@ -1,7 +1,6 @@
 """The encoder and the decoders of a clone stream, joined in one process. The bases are real files."""
 
 import asyncio
-import operator
 import os
 import random
 import shutil
@@ -9,6 +8,8 @@ import socket
 import struct
 import time
 from functools import partial
+from itertools import pairwise
+from unittest import mock
 
 import pytest
 
@@ -164,8 +165,16 @@ async def test_stream_is_restored_whatever_happens_to_the_bases(tmp_path, protoc
 
 
 @pytest.mark.parametrize("seed", range(10))
-async def test_basis_of_another_cluster_supplies_exactly_its_equal_pages(tmp_path, protocol, seed):
-    """It has the same file names. Its pages are equal, differ in one bit, or are at another offset."""
+@pytest.mark.parametrize("block_size", [encoder.MAX_BLOCK_SIZE, 32741])
+async def test_basis_of_another_cluster_supplies_exactly_its_equal_pages(
+    tmp_path, monkeypatch, protocol, seed, block_size
+):
+    """It has the same file names. Its pages are equal, differ in one bit, or are at another offset.
+
+    A read can end within a page, and the codec then compares each part by itself.
+    """
+    monkeypatch.setattr(encoder, "MAX_BLOCK_SIZE", block_size)
+    monkeypatch.setattr(codec, "create_offer", create_offer := mock.Mock(wraps=codec.create_offer))
     generator, (endpoint, encode_files) = random.Random(seed), protocol
     pages, foreign_pages = [generator.randbytes(PAGE_SIZE) for _ in range(60)], []
     for page in pages:
@@ -177,7 +186,11 @@ async def test_basis_of_another_cluster_supplies_exactly_its_equal_pages(tmp_pat
 
     await link.assert_restores(encode_files({"data": b"".join(pages)}))
 
-    assert link.size // PAGE_SIZE == sum(map(operator.ne, pages, foreign_pages))
+    content, basis = b"".join(pages), b"".join(foreign_pages)
+    offsets = {extent.offset for call in create_offer.call_args_list for extent in call.args[2]}
+    spans = pairwise(sorted({*offsets, *range(0, len(content) + 1, PAGE_SIZE)}))
+    differing_size = sum(end - start for start, end in spans if content[start:end] != basis[start:end])
+    assert 0 <= link.size - differing_size < PAGE_SIZE
 
 
 @pytest.mark.parametrize("seed", range(10))
