@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.configuration.script_variables import select_script_options
 from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.connection.variables import read_whole_values
 from ackctl.engines.mysql.replica.readers import remove_refusal
 from ackctl.protocol.observation import SettingsReport
 
@@ -124,6 +126,8 @@ class SettingsReader:
         self.settings = context.settings
         self._declared_options = files.get_user_options(context)
         self._changed_options = files.find_changed_options(context)
+        # An option line does not show that the start has applied these, so their values are compared.
+        self._changed_options |= select_script_options(files.get_user_options(context))
         self._uses_default_foreign_keys = not any(
             name.endswith(files.NATIVE_FOREIGN_KEYS) for name in self._declared_options
         )
@@ -139,7 +143,7 @@ class SettingsReader:
                 _VARIABLE_QUERY,
                 ("system_time_zone", files.NATIVE_FOREIGN_KEYS, *BASELINE_VALUES, *changed_names),
             )
-            variables = {row["name"]: row["value"] or "" for rows in results for row in rows}
+            variables = await read_whole_values(session, (row for rows in results for row in rows))
             variables["init_connect"] = remove_refusal(variables["init_connect"])
             self._first_variables = self._first_variables or variables
             changed_options = dict(self._changed_options)

@@ -25,6 +25,7 @@ from ackctl.engines.mysql.configuration.options import (
     remove_refused_values,
     validate_stored_options,
 )
+from ackctl.engines.mysql.configuration.script_variables import format_assignments
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     CLONE_USER,
@@ -221,13 +222,15 @@ def write_credential_files(context: InstanceContext) -> None:
 def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
     directory = context.runtime_directory.absolute()
     write_credential_files(context)
-    write_private_file(directory / INIT_FILE_NAME, script)
     tuning_options = get_default_options(context) | get_user_options(context)
     if "plugin_load" not in fixed_options:
         # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
         tuning_options = {
             f"loose_{name.removeprefix('loose_')}": value for name, value in tuning_options.items()
         }
+    else:
+        script += format_assignments(tuning_options)
+    write_private_file(directory / INIT_FILE_NAME, script)
     options = {
         # plugin_load discards each plugin_load_add that precedes it.
         **{name: value for name, value in fixed_options.items() if name == "plugin_load"},

@@ -29,7 +29,8 @@ _MAX_WAIT_TIMEOUT = 365 * 86400
 _SESSION_SETTINGS = (
     f"SET SESSION wait_timeout = {_MAX_WAIT_TIMEOUT}, sql_mode = 'STRICT_ALL_TABLES', sql_notes = OFF, "
     "max_execution_time = 0, transaction_isolation = 'READ-COMMITTED', transaction_read_only = OFF, "
-    f"completion_type = NO_CHAIN, sql_select_limit = {2**64 - 1}, sql_big_selects = ON"
+    f"completion_type = NO_CHAIN, sql_select_limit = {2**64 - 1}, sql_big_selects = ON, "
+    "sql_safe_updates = OFF, sql_auto_is_null = OFF, sql_buffer_result = OFF, sql_quote_show_create = ON"
 )
 """The server's global defaults, which belong to the user, must not change what a statement does."""
 

@@ -17,6 +17,7 @@ from ackctl.engines.mysql.configuration.files import PLUGIN_LIBRARIES
 from ackctl.engines.mysql.configuration.option_check import find_option_error, read_extension_variables
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER, normalize_option_name
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.connection.variables import read_whole_values
 from ackctl.engines.mysql.primary.dump_threads import read_dump_threads
 from ackctl.engines.mysql.replica.replication import get_unapplied_set
 from ackctl.engines.mysql.server.imported import find_server_process
@@ -72,11 +73,9 @@ _PRIVILEGE_QUERIES = f"""
 
 async def read_variables(session: Session) -> dict[str, str]:
     rows = await session.execute("SHOW GLOBAL VARIABLES")
-    return {
-        row["Variable_name"]: row["Value"] or ""
-        for row in rows
-        if not _SECRET_PATTERN.fullmatch(row["Variable_name"])
-    }
+    return await read_whole_values(
+        session, (row for row in rows if not _SECRET_PATTERN.fullmatch(row["Variable_name"]))
+    )
 
 
 def find_process(variables: Mapping[str, str]) -> psutil.Process:

@@ -10,6 +10,7 @@ from ackctl.engines.mysql.configuration.options import (
     TLS_OPTION_NAMES,
     is_option_permitted,
 )
+from ackctl.engines.mysql.configuration.script_variables import SCRIPT_VARIABLE_DEFAULTS
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 
 GENERATED_CERTIFICATE_NAME = "server-cert.pem"
@@ -28,9 +29,7 @@ _PRESERVED_NAMES = (
     "disabled_storage_engines",
 )
 """ackctl's defaults for these would change what applications see, or prevent a clone."""
-_IGNORED_NAMES = frozenset(
-    {"gtid_purged", "foreign_key_checks", "report_password", "plugin_load_add", *TLS_OPTION_NAMES}
-)
+_IGNORED_NAMES = frozenset({"gtid_purged", "report_password", "plugin_load_add", *TLS_OPTION_NAMES})
 """ackctl loads its own plugins, and any other that only an option loads is a blocker."""
 _LOCAL_NAMES = (
     "datadir",
@@ -59,7 +58,6 @@ _OWN_SCRIPT_PATTERN = re.compile(r"/.*/run/init\.sql")
 _CUMULATIVE_NAMES = ("performance_schema_instrument", "performance_schema_meter")
 """Each line of these adds to the previous ones, but a spec holds one value for a name."""
 _PREFIX_PATTERN = re.compile(r"^(loose_)?((skip|disable|enable)_)?")
-_MAX_VALUE_LENGTH = 1024
 _FIXED_VALUES = DURABILITY_OPTIONS | REPLICATION_OPTIONS | FENCING_OPTIONS
 _BOOLEAN_VALUES = {"1": "ON", "TRUE": "ON", "0": "OFF", "FALSE": "OFF"}
 
@@ -80,14 +78,16 @@ def _resolve_name(name: str, facts: ServerFacts) -> str:
 
 
 def _get_configured_options(facts: ServerFacts) -> dict[str, str]:
-    """The effective value wins over the written one, unless SHOW VARIABLES has truncated it."""
+    """The effective value wins over the written one."""
     options = {_resolve_name(name, facts): value for name, value in facts.option_lines}
     names = {*options, *_PRESERVED_NAMES, *(_resolve_name(name, facts) for name in facts.configured_names)}
     # variables_info misses these if an option line that has since been removed set them.
     names |= {name for name, default in _UNTRACKED_DEFAULTS.items() if facts.variables.get(name) != default}
-    for name in names & facts.variables.keys():
-        if name not in options or len(facts.variables[name]) < _MAX_VALUE_LENGTH:
-            options[name] = facts.variables[name]
+    # variables_info also lists a variable that only a session has set.
+    names -= {
+        name for name, default in SCRIPT_VARIABLE_DEFAULTS.items() if facts.variables.get(name) == default
+    }
+    options |= {name: facts.variables[name] for name in names & facts.variables.keys()}
     if "time_zone" in options:
         options["default_time_zone"] = options.pop("time_zone")
     return {name: options[name] for name in sorted(options.keys() - _IGNORED_NAMES)}
@@ -146,8 +146,9 @@ def _is_local(name: str, value: str) -> bool:
 
 
 def get_cluster_options(facts: ServerFacts) -> dict[str, str]:
+    loose_names = facts.runtime_names.union(SCRIPT_VARIABLE_DEFAULTS).difference(_PRESERVED_NAMES)
     options = {
-        f"loose_{name}" if name in facts.runtime_names and name not in _PRESERVED_NAMES else name: value
+        f"loose_{name}" if name in loose_names else name: value
         for name, value in _get_configured_options(facts).items()
         if is_option_permitted(name) and not _is_local(name, value)
     }
