@@ -2,9 +2,11 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 
+from ackctl.agent.takeover.retained_directory import LISTING_NAME
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY
@@ -46,3 +48,22 @@ async def test_tombstone_deletes_no_directory_that_was_missing_at_its_deletion(a
 async def test_unchanged_directory_is_reused(agent, volume):
     await agent.send_configuration(PRIMARY, lifecycle=Lifecycle.RUNNING)
     assert (await agent.wait_for_state(PRIMARY, InstanceState.RUNNING)).incarnation
+
+
+async def test_directory_that_was_absent_at_the_stop_is_reused(agent, tmp_path):
+    await agent.bootstrap_primary()
+    await agent.stop_agent()
+    agent.signal_process(PRIMARY, signal.SIGKILL)
+    volume = (link := agent.get_directory(PRIMARY) / "data").rename(tmp_path / "volume")
+    (mount_point := tmp_path / "mount").mkdir()
+    link.symlink_to(mount_point)
+    await agent.start_agent()
+    await agent.send_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED)
+    await agent.wait_until(PRIMARY, lambda _: link.with_name(LISTING_NAME).exists())
+
+    volume.rename(mount_point)
+    await agent.send_configuration(PRIMARY, lifecycle=Lifecycle.RUNNING)
+
+    final_states = (InstanceState.RUNNING, InstanceState.WIPED)
+    observation = await agent.wait_until(PRIMARY, lambda seen: seen.state in final_states)
+    assert observation.state is InstanceState.RUNNING

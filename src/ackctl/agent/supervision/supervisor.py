@@ -307,7 +307,7 @@ class Supervisor:
             await asyncio.sleep(SHUTDOWN_POLL_INTERVAL)
 
     async def _find_fingerprint_mismatch(self) -> str | None:
-        if await asyncio.to_thread(self._instance.retained_directory.has_foreign_database):
+        if await asyncio.to_thread(self._instance.retained_directory.has_changed_database):
             return "another server has used the data directory since the instance was stopped"
         fingerprint, directory = (
             self._instance.state_file.current.fingerprint,

@@ -47,6 +47,9 @@ class RetainedDirectory:
                 raise
             structlog.get_logger().warning("retained_files_not_recorded", error=str(error))
 
+    def _read_listing(self) -> _Listing:
+        return msgspec.json.decode(self._listing_path.read_bytes(), type=_Listing)
+
     def delete_listing(self) -> None:
         if self.is_recorded:
             self._listing_path.unlink(missing_ok=True)
@@ -60,7 +63,7 @@ class RetainedDirectory:
         """Return the resolved paths written since the stop. An interrupted deletion only shrinks a file."""
         if not (self.is_recorded and self._link.is_symlink()):
             return set()
-        listing = msgspec.json.decode(self._listing_path.read_bytes(), type=_Listing)
+        listing = self._read_listing()
 
         def is_retained(path: bytes, identity: tuple[int, int, int]) -> bool:
             inode, size, _ = recorded = listing.get(path, (0, 0, 0))
@@ -74,3 +77,7 @@ class RetainedDirectory:
             return False
         page_paths = self._engine.list_page_files(is_receiving=False).values()
         return any(path.resolve() in foreign_paths for path in page_paths)
+
+    def has_changed_database(self) -> bool:
+        """The empty listing of an absent volume prevents a deletion, but is no evidence of a change."""
+        return self.has_foreign_database() and bool(self._read_listing())
