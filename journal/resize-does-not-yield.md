@@ -28,7 +28,7 @@ Each run lasts 30 minutes. Slow commits take twice the baseline, and are counted
 | That, but never after a single slow window | 0.23 to 0.73 | 85 to 99 |
 
 **Cost.** On a shared disk the transfer uses 71 to 95% of the capacity. Without congestion it loses 1% to pauses. Latency that varies by a factor of e from poll to poll
-left it 12 and 64% of its cap in two runs.
+left it 12 and 64% of its cap in two runs. [On a real machine](../docs/performance.md#the-copy-alone), two growths took about a third longer, and one with steal ten times as long, with no better p99.
 
 **What remains.** The law finds a capacity by exceeding it, so the first minute misses the bound. Over the whole 30 minutes, 0.17 to 1.13% of the commits were slow.
 A catch-up must outrun the commits, whatever that does to them, and nothing paces its applier. A busy host and a TCP proxy were not examined.
