@@ -48,7 +48,6 @@ class FeatureRun:
         self.has_random_faults = False
         self.counts: Counter[str] = Counter()
         self.open_exemptions: list[Interval] = []
-        self.power_loss_targets: set[str] = set()
 
     def log(self, message: str) -> None:
         print(f"{time.time():.3f} {message}", flush=True)
@@ -130,8 +129,6 @@ class FeatureRun:
         except NoTargetError:
             return  # The instance has no process yet.
         self.counts["faults"] += 1
-        if fault == "power_loss":
-            self.power_loss_targets.add(name)
         if fault in ("kill", "power_loss", "wipe"):
             self.history.crashes.append((time.time(), name))
 

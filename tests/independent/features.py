@@ -313,23 +313,6 @@ def recover_from_lost_store(run: FeatureRun) -> None:
     run.recover()
 
 
-def continue_halted_restart(run: FeatureRun) -> None:
-    """A restart may halt only at a copy that has lost power during its catch-up without fsyncs."""
-    run.heal()
-    status = run.experiment.wait_for_status(
-        lambda status: status["state"] == "ready" or status["reason_code"] == "restart_halted",
-        "the restart ends or halts",
-        run.recovery_timeout,
-    )
-    if status["state"] != "ready":
-        message = run.list_events("schedule_replacement", 0)[-1]["message"]
-        name = message.removeprefix("replace ").partition(":")[0]
-        assert name in run.power_loss_targets and "may have lost power" in message, status["reason"]
-        assert f"halted at {name}:" in status["reason"], status["reason"]
-        run.count("restart halted")
-        run.fleet.run_command("restart", CLUSTER)
-
-
 def restart_cluster(run: FeatureRun) -> None:
     start = time.time()
     old_processes = run.fleet.find_processes(*run.list_instances())
@@ -338,7 +321,6 @@ def restart_cluster(run: FeatureRun) -> None:
         if run.has_random_faults:
             time.sleep(run.random.uniform(0, 8))
         run.inject_random_faults(*run.list_instances())
-        continue_halted_restart(run)
         run.recover()
     run.count("restart")
     processes = run.fleet.list_processes()
