@@ -17,6 +17,8 @@ snapshot voids it, as does the agent's restart. It is renewed after DDL, in at m
 
 **Cost.** Every replica is cloned again, also if the orders were equal, a modified column had no `NULL` or 0, or the table got its rows between the statement and the check. Meanwhile a failover needs the primary's log, and an old replica cannot reconnect.
 
-**What remains.** A promotion before the agent's next check, which runs every 0.5 s. A table that is renamed before that check.
+**Missed statements.** An independent test of the copies (a model) lost a row after an `ALTER TABLE` with `RENAME TO` or `AFTER serial`. The check read the table by its old name, and took the column `serial` for the type. It now uses the new name, and matches `SERIAL` only as a type or in `SERIAL DEFAULT VALUE`. Test: `test_numbering_from_local_counter_is_marked`.
+
+**What remains.** A promotion before the agent's next check, which runs every 0.5 s. A table that a later statement renames before that check. `MODIFY ... NOT NULL` of an AUTO_INCREMENT column that holds NULLs (an expected failure; no fix was tried).
 
 **Test.** `test_mysql_diverging_statements.py`.

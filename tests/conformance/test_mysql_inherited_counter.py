@@ -48,3 +48,37 @@ async def test_replicas_are_rebuilt_if_and_only_if_their_numbers_differ(series_c
             are_different[change] = await session.execute(query) != await replica_session.execute(query)
     assert any(are_different.values())
     assert are_marked == are_different
+
+
+@pytest.mark.mysql
+@pytest.mark.parametrize(
+    "change",
+    [
+        f"MODIFY id INT, {ADD_COLUMN}, RENAME TO t_new",
+        f"MODIFY id INT AFTER serial, {ADD_COLUMN}",
+        pytest.param(
+            "MODIFY id BIGINT NOT NULL AUTO_INCREMENT",
+            marks=pytest.mark.xfail(
+                reason="Numbered NULLs of an AUTO_INCREMENT column are missed",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+async def test_numbering_from_local_counter_is_marked(series_cluster, change):
+    primary, _ = await series_cluster.start_members(1, ack_count=None)
+    primary.engine._connection.maintenance.cancel_tasks()
+    context = replace(primary.context, runtime_directory=primary.context.runtime_directory.parent)
+    check = RenumberingCheck(context, primary.engine._connection.control)
+    async with primary.open_root_session() as session:
+        await session.execute(
+            "USE app; DROP TABLE IF EXISTS t; "
+            "CREATE TABLE t (id INT AUTO_INCREMENT NULL UNIQUE, serial INT PRIMARY KEY); "
+            "INSERT INTO t VALUES (1, 1); BEGIN; INSERT INTO t VALUES (2, 2); ROLLBACK; "
+            "UPDATE t SET id = NULL"
+        )
+        await check.examine_log()
+        await session.execute(f"ALTER TABLE t {change}")
+        await check.examine_log()
+    assert GTID_TAG in str((await primary.engine.read_status()).purged_set)

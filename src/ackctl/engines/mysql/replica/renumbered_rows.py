@@ -49,7 +49,7 @@ _ADDED_COLUMN_PATTERN = re.compile(
 )
 _MODIFIED_COLUMN_PATTERN = re.compile(
     rf"\b(?:MODIFY|(CHANGE))\b\s*+(?:COLUMN\b)?+\s*({_NAME})\s*(?(1){_NAME}\s*)"
-    r"[^,`]*\b(?:SERIAL|AUTO_INCREMENT)\b(?!\s*[=\d])",
+    r"(?:SERIAL\b|[^,`]*\b(?:SERIAL\s+DEFAULT|AUTO_INCREMENT)\b(?!\s*[=\d]))",
     re.IGNORECASE,
 )
 _KEY_PATTERN = re.compile(
@@ -59,6 +59,11 @@ _KEY_PATTERN = re.compile(
 _MODIFICATION_PATTERN = re.compile(r"`(?:[^`]|``)*+`|\b(MODIFY|CHANGE)\b", re.IGNORECASE)
 _COUNTER_PATTERN = re.compile(r"\bAUTO_INCREMENT\b\s*[=\d]", re.IGNORECASE)
 _RENAME_PATTERN = re.compile(r"\bRENAME\b", re.IGNORECASE)
+_NEW_NAME_PATTERN = re.compile(
+    r"\bRENAME\b\s*+(?!(?:COLUMN|INDEX|KEY)\b)(?:TO\b|AS\b|=)?+"
+    rf"\s*(?:({_NAME})\s*\.\s*)?({_NAME})|{_NAME}",
+    re.IGNORECASE,
+)
 _DROPPED_KEY_PATTERN = re.compile(r"\bDROP\s+PRIMARY\s+KEY\b", re.IGNORECASE)
 _PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
 _UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b(?!`)", re.IGNORECASE)
@@ -86,6 +91,7 @@ class _Alteration(msgspec.Struct, frozen=True):
     table_name: tuple[str, str]
     clauses: str
     """Without comments and strings."""
+    new_table_name: tuple[str, str]
 
     @property
     def is_renumbering(self) -> bool:
@@ -121,7 +127,13 @@ def parse_alteration(statement: str, default_database: str) -> _Alteration | Non
     if not (match := _TABLE_PATTERN.match(text)):
         return None
     database = _unquote_name(match[1]) if match[1] else default_database
-    return _Alteration((database, _unquote_name(match[2])), text[match.end() :])
+    name = new_name = (database, _unquote_name(match[2]))
+    clauses = text[match.end() :]
+    for new_database, new_table in _NEW_NAME_PATTERN.findall(clauses):
+        if new_table:
+            database = _unquote_name(new_database) if new_database else default_database
+            new_name = (database, _unquote_name(new_table))
+    return _Alteration(name, clauses, new_name)
 
 
 def _unquote_name(name: str) -> str:
@@ -273,7 +285,7 @@ class RenumberingCheck:
     async def _mark_renumberings(
         self, alterations: dict[str, _Alteration], index_path: Path, start: _Position, server: Row
     ) -> None:
-        names = {item.table_name for item in alterations.values() if item.has_auto_increment_column}
+        names = {item.new_table_name for item in alterations.values() if item.has_auto_increment_column}
         if not names:
             return
         async with self._session.acquire() as session:
@@ -281,12 +293,16 @@ class RenumberingCheck:
         # Only a scan after the catalog's read has every statement that has added one of `keys`.
         logged = alterations | await asyncio.to_thread(self._find_alterations, index_path, start, server)
         for index, (gtid, alteration) in enumerate(alterations.items()):
-            name = alteration.table_name
+            name = alteration.new_table_name
             if alteration.has_auto_increment_column and gtid not in self._examined_gtids:
                 later_alterations = list(logged.values())[index:]
-                clauses = ",".join(item.clauses for item in later_alterations if item.table_name == name)
+                clauses = ",".join(
+                    item.clauses
+                    for item in later_alterations
+                    if name in (item.table_name, item.new_table_name)
+                )
                 async with self._session.acquire() as session:
-                    previous_column = await self._snapshot.find_column(session, name)
+                    previous_column = await self._snapshot.find_column(session, alteration.table_name)
                     if _may_inherit_counter(alteration, previous_column, keys[name]):
                         await _add_mark(session, gtid, name, min_row_count=1)
                     elif _may_differ_in_order(alteration, previous_column, keys[name], clauses):
