@@ -5,14 +5,20 @@ import uuid
 import pytest
 
 from ackctl.lab import faults
+from ackctl.lab.waiting import wait_until
 from tests.support.scenario import CLUSTER
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 SETTINGS = {"replicas": 2, "ack_floor": 1, "host_count": 4, "removal_retention": "0s"}
 
 
-@pytest.mark.parametrize(("last_event", "replace_after"), [("promote", "10m"), ("stop_instance", "5s")])
-def test_returning_primary_is_kept_and_its_import_reported(start_scenario, last_event, replace_after):
+@pytest.mark.parametrize(
+    ("last_event", "replace_after", "is_start_interrupted"),
+    [("promote", "10m", False), ("stop_instance", "5s", False), ("stop_instance", "5s", True)],
+)
+def test_returning_primary_is_kept_and_its_import_reported(
+    start_scenario, last_event, replace_after, is_start_interrupted
+):
     imported_gtids = f"{uuid.uuid4()}:1-500"
     with start_scenario(**SETTINGS, replace_after=replace_after) as scenario:
         primary = scenario.primary
@@ -25,6 +31,10 @@ def test_returning_primary_is_kept_and_its_import_reported(start_scenario, last_
             outage = scenario.inject(faults.PowerLoss(f"host:{primary}"))
         with outage:
             scenario.wait_for_events(last_event)
+        if is_start_interrupted:
+            wait_until(lambda: scenario.fleet.find_process(primary), "the start of the removed copy", 60)
+            with scenario.inject(faults.PowerLoss(f"host:{primary}")):
+                pass
         status = scenario.wait_for_status(
             lambda item: item.state == "blocked" or scenario.get_events("delete_instance")
         )

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.storage.fingerprint import DirectoryFingerprint
@@ -29,6 +29,14 @@ RESERVE_FILE_NAME = "state.reserve"
 
 class DamagedStateError(SettingsError):
     pass
+
+
+class FinalRead(Struct, frozen=True):
+    """The read of a removed copy that was deposed as the primary `incarnation`."""
+
+    incarnation: str
+    held_set: GtidSet | None = None
+    """None while the read is pending."""
 
 
 class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -59,6 +67,7 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """A released server has its standalone settings. From then on its files belong to the operator."""
     exported_set: GtidSet = EMPTY_GTID_SET
     lost_set: GtidSet = EMPTY_GTID_SET
+    final_read: FinalRead | UnsetType = UNSET
     exposure: Exposure | None = None
     notices: tuple[Notice, ...] = ()
 
