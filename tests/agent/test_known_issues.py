@@ -6,7 +6,8 @@ from unittest import mock
 from msgspec.structs import replace
 
 from ackctl.agent.replica.batch_permission import LAG_WINDOW, BatchPermission
-from ackctl.protocol.configuration import Peer
+from ackctl.agent.transfer.catch_up import CatchUpPacer
+from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.gtid import GtidSet
 from tests.agent.test_gate_policy import Primary
 from tests.agent.test_tail_pacing import get_slow_fraction, simulate_shared_disk
@@ -41,3 +42,18 @@ def test_loss_of_one_of_two_required_ackers_disconnects_no_client():
 def test_p99_stays_under_twice_its_baseline_in_the_first_minute_on_a_shared_disk():
     _, latencies = simulate_shared_disk(0.3, duration=60)
     assert get_slow_fraction(latencies) < 0.01
+
+
+@mark_known_issue("a replica whose outage no controller saw keeps its role, and one that serves is not paced")
+async def test_catch_up_of_a_serving_replica_is_paced():
+    settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
+    instance = SimpleNamespace(
+        cluster="db",
+        host=SimpleNamespace(settings=settings),
+        last_held_set=(),
+        configuration=SimpleNamespace(is_held=False),
+    )
+    pacer = CatchUpPacer(instance)
+    role = await pacer.route_role(ReplicaRole(SOURCE, serving=True))
+    pacer.close_proxy()
+    assert role.source.address != SOURCE.address
