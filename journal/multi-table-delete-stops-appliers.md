@@ -17,3 +17,5 @@
 **Not automated.** That mode gave equal rows here. But error 1032 is also the only sign of a copy that really lacks a row, and the mode would hide it and let that copy be promoted.
 
 **Tests.** `test_mysql_multi_table_delete.py`: one is expected to fail, and one checks the manual repair.
+
+**Open.** In one run of the whole suite, the applier still had error 1032 after the repair, on 8.4. The cause is not known, so that test is an `xfail` that is not strict.
