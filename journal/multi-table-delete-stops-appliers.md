@@ -18,4 +18,4 @@
 
 **Tests.** `test_mysql_multi_table_delete.py`: one is expected to fail, and one checks the manual repair.
 
-**Open.** In one run of the whole suite, the applier still had error 1032 after the repair, on 8.4. The cause is not known, so that test is an `xfail` that is not strict.
+The test of the repair failed once, probably because its `START REPLICA` preceded the end of the failed applier. It now waits for that end. The failure was not reproduced.

@@ -33,10 +33,11 @@ async def test_applier_survives_a_multi_table_delete_with_cascades(mysql_cluster
     assert status.replication_error is None
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the applier has once kept error 1032 after the repair")
 async def test_documented_repair_gives_the_replica_the_rows_of_the_primary(series_cluster):
     primary, replica, status = await delete_parent_and_child(series_cluster)
     assert "error 1032" in status.replication_error
+    # A failed applier runs until its last worker has exited, and START REPLICA does nothing until then.
+    await replica.wait_for_status(lambda item: not item.is_applier_running)
     await replica.execute_as_root("SET GLOBAL replica_exec_mode = IDEMPOTENT; START REPLICA SQL_THREAD")
     await replica.wait_until_applied(primary)
     for member in (primary, replica):
