@@ -8,6 +8,7 @@ from asyncmy.errors import MySQLError
 
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.lab.waiting import wait_until
+from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import parse_address
 from tests.support.scenario import CLUSTER, TIMEOUT
 
@@ -85,3 +86,25 @@ def test_commit_on_a_replica_blocks_the_cluster_and_keeps_the_copy(start_scenari
         assert replica in status.reason and scenario.get_events("delete_instance") == []
         execute_as_application(scenario, scenario.primary, "XA COMMIT 'a'")
         scenario.fleet.run_command("replace", CLUSTER, replica)
+
+
+def test_switchover_does_not_wait_for_the_session_of_a_prepared_branch(start_scenario):
+    with start_scenario(replicas=2, ack_floor=1, host_count=3, drain_timeout="20s") as scenario:
+
+        def switch_over_an_old_branch():
+            query = (
+                "SELECT 1 FROM performance_schema.events_transactions_current "
+                f"WHERE xa_state = 'PREPARED' AND timer_wait / 1e12 > {TIMEOUTS.long_write}"
+            )
+            wait_until(lambda: scenario.run_as_root(scenario.primary, query), "an old branch", TIMEOUT)
+            switch_over(scenario)
+
+        async def keep_session():
+            with contextlib.closing(await open_session(scenario, scenario.primary)) as session:
+                await session.execute(PREPARE_BRANCH)
+                await asyncio.to_thread(switch_over_an_old_branch)
+
+        asyncio.run(keep_session())
+        successor = scenario.get_status().primary
+        execute_as_application(scenario, successor, "XA COMMIT 'a'")
+        assert scenario.run_as_root(successor, "SELECT 1 FROM app.single_write WHERE id = 'xa'")

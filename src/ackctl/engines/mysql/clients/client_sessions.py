@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from ackctl.engines.interface import ClientSession
-from ackctl.engines.mysql.clients.locks import list_explicit_lock_holders
+from ackctl.engines.mysql.clients.locks import IS_OPEN_TRANSACTION, list_explicit_lock_holders
 from ackctl.engines.mysql.clients.procedure_calls import list_running_calls
 from ackctl.engines.mysql.clients.xa import has_used_xa
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
@@ -26,7 +26,7 @@ _QUERIES = f"""
     WHERE (connection_type IS NOT NULL OR {IS_EVENT_WORKER}) AND processlist_command != 'Killed'
     HAVING NOT {IS_OWN_USER};
     SELECT thread_id AS thread_id, timer_wait / 1e12 AS seconds
-    FROM performance_schema.events_transactions_current WHERE state = 'ACTIVE';
+    FROM performance_schema.events_transactions_current WHERE {IS_OPEN_TRANSACTION};
     SELECT DISTINCT owner_thread_id AS thread_id, object_type = 'BACKUP LOCK' AS is_backup
     FROM performance_schema.metadata_locks
     WHERE lock_type LIKE 'SHARED_WRITE%'
@@ -39,8 +39,9 @@ _SCHEMA_CHANGE_QUERY = """
     SELECT definer AS definer, CONCAT(event_object_schema, '.', event_object_table) AS table_name
     FROM information_schema.triggers WHERE NOT @@global.read_only AND LEFT(trigger_name, 7) = 'pt_osc_'
 """
-_IS_IDLE_QUERY = """
-    SELECT processlist_command = 'Sleep' AND (%s OR NOT state <=> 'ACTIVE') FROM performance_schema.threads
+_IS_IDLE_QUERY = f"""
+    SELECT processlist_command = 'Sleep' AND (%s OR NOT {IS_OPEN_TRANSACTION})
+    FROM performance_schema.threads
     LEFT JOIN performance_schema.events_transactions_current USING (thread_id) WHERE processlist_id = %s
 """
 _WRITE_STATEMENTS = tuple(
@@ -103,6 +104,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             )
         holds_lock = row["id"] in lock_holder_ids or thread_id in backup_threads
         is_running = row["command"] != "Sleep"
+        is_idle = not (is_running or holds_lock or thread_id in transaction_seconds)
         if altered_table := altered_tables_by_user.get(row["user"]):
             activity = f"pt-online-schema-change has triggers on {altered_table}"
         elif is_running:
@@ -116,10 +118,11 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             user=row["user"],
             activity=activity,
             duration=max(transaction_seconds.get(thread_id, 0.0), _get_statement_duration(row) * is_running),
-            is_idle=not (is_running or holds_lock or thread_id in transaction_seconds),
+            is_idle=is_idle,
             is_operator=bool(row["is_operator"]),
             is_administrator=bool(row["is_administrator"]),
-            is_writing=thread_id in writing_threads,
+            # The locks of a prepared XA transaction still name the session that has prepared it.
+            is_writing=thread_id in writing_threads and not is_idle,
             may_have_committed=thread_id in uncertain_threads,
             holds_backup_lock=holds_lock,
             may_run_schema_change=altered_table is not None,

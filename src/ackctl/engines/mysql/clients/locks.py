@@ -8,6 +8,8 @@ from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 
 BLOCKED_WRITE_STATE = "Waiting for global read lock"
+IS_OPEN_TRANSACTION = "(state <=> 'ACTIVE' AND NOT xa_state <=> 'PREPARED')"
+"""In events_transactions_current, a detached XA transaction stays ACTIVE even after its commit."""
 _WORKER_IDS = f"SELECT thread_id FROM {WORKER_TABLE}"
 _CLIENT_THREADS = f"""(
     SELECT DISTINCT thread_id, processlist_id, processlist_user FROM performance_schema.threads
@@ -19,7 +21,7 @@ _EXPLICIT_LOCK_QUERIES = f"""
     SELECT thread_id AS thread_id, MIN(COALESCE(end_event_id + 1, event_id)) AS next_event_id
     FROM performance_schema.events_statements_current WHERE nesting_event_level = 0 GROUP BY thread_id;
     SELECT thread_id AS thread_id FROM performance_schema.events_transactions_current
-    WHERE state = 'ACTIVE' AND autocommit = 'NO';
+    WHERE {IS_OPEN_TRANSACTION} AND autocommit = 'NO';
     SELECT thread_id AS thread_id, processlist_id AS id, MIN(owner_event_id) AS event_id,
         MAX(lock_type != 'SHARED_READ') AS is_explicit
     FROM performance_schema.metadata_locks JOIN {_CLIENT_THREADS} ON thread_id = owner_thread_id

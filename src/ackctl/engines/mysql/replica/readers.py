@@ -2,7 +2,7 @@
 
 import time
 
-from ackctl.engines.mysql.clients.locks import list_explicit_lock_holders
+from ackctl.engines.mysql.clients.locks import IS_OPEN_TRANSACTION, list_explicit_lock_holders
 from ackctl.engines.mysql.connection.sessions import Session
 
 UNLOCKED_BACKUP_TIMEOUT = 10.0
@@ -43,7 +43,7 @@ _READERS_QUERY = f"""
         AND NOT {IS_OPERATOR}
         AND thread_id NOT IN (
             SELECT thread_id FROM performance_schema.events_transactions_current
-            WHERE state = 'ACTIVE' AND timer_wait / 1e12 > %s
+            WHERE {IS_OPEN_TRANSACTION} AND timer_wait / 1e12 > %s
                 AND (autocommit = 'YES' OR isolation_level IN ('REPEATABLE READ', 'SERIALIZABLE')))
         AND thread_id NOT IN (
             SELECT thread_id FROM performance_schema.events_statements_current
