@@ -10,8 +10,8 @@
 no other primary key, it adds a GTID with the tag `renumbered_rows` to `gtid_purged`. The cluster is then exposed and its replicas are rebuilt, as after an imported dump.
 
 `MODIFY` and `CHANGE` number each `NULL` and 0 too, but have the text of a common, harmless change. The dictionary decides: the statement is harmless if the table has a
-primary key that it did not add, or if an earlier snapshot has that column as `AUTO_INCREMENT`. A `CREATE TABLE`, a rename or another `ALTER TABLE` of that table since the
-snapshot voids it, as does the agent's restart. It is renewed after DDL, in at most 0.2% of the time or once a minute.
+primary key that it did not add, or if an earlier snapshot has that column as `AUTO_INCREMENT`. [Some statements](harmless-alter-rebuilds-replicas.md) on that table
+void its entry, as does the agent's restart. It is renewed after DDL, in at most 0.2% of the time or once a minute.
 
 `sql_require_primary_key` was not tried: it would break applications, and leave existing tables as they are. A scan of the catalog would miss a table that is created and altered between two scans.
 
@@ -19,6 +19,10 @@ snapshot voids it, as does the agent's restart. It is renewed after DDL, in at m
 
 **Missed statements.** An independent test of the copies (a model) lost a row after an `ALTER TABLE` with `RENAME TO` or `AFTER serial`. The check read the table by its old name, and took the column `serial` for the type. It now uses the new name, and matches `SERIAL` only as a type or in `SERIAL DEFAULT VALUE`. Test: `test_numbering_from_local_counter_is_marked`.
 
-**What remains.** A promotion before the agent's next check, which runs every 0.5 s. A table that a later statement renames before that check. `MODIFY ... NOT NULL` of an AUTO_INCREMENT column that holds NULLs (an expected failure; no fix was tried).
+**Renamed tables and NULLs.** A later rename hid the table from the check, which now follows it through the log and reads it again if it was renamed meanwhile.
+A nullable `AUTO_INCREMENT` column numbers its NULLs from the local counter when it becomes `NOT NULL`, also through `ADD PRIMARY KEY` with `ALGORITHM = COPY`. The snapshot
+now has the nullability, and that change rebuilds the replicas even if there was no NULL. Test: `test_mysql_harmless_alter.py`.
+
+**What remains.** A promotion before the agent's next check, which runs every 0.5 s. Such NULLs in a table with a primary key and no entry in the snapshot: doubt would rebuild after ordinary migrations.
 
 **Test.** `test_mysql_diverging_statements.py`.

@@ -4,12 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import (
-    FILE_NAME,
-    GTID_TAG,
-    RenumberingCheck,
-    parse_alteration,
-)
+from ackctl.engines.mysql.replica.alterations import parse_alteration
+from ackctl.engines.mysql.replica.renumbered_rows import FILE_NAME, GTID_TAG, RenumberingCheck
 from ackctl.engines.mysql.replica.time_zone_columns import list_time_zone_warnings
 from tests.support.known_issues import mark_known_issue
 

@@ -1,29 +1,94 @@
-"""An ALTER TABLE that numbers no row rebuilds no replica."""
+"""Other statements around an ALTER TABLE neither cause a needless rebuild nor hide a renumbering."""
 
 from dataclasses import replace
 
 import pytest
 
+from ackctl.engines.mysql.replica import renumbered_rows
 from ackctl.engines.mysql.replica.renumbered_rows import GTID_TAG, RenumberingCheck
-from tests.support.known_issues import mark_known_issue
 
-VOID_SNAPSHOT = mark_known_issue("any CREATE TABLE voids the snapshot of the AUTO_INCREMENT columns")
+pytestmark = pytest.mark.mysql
 
-
-@pytest.mark.mysql
-@pytest.mark.parametrize(
-    "statement", ["DO 1", pytest.param("CREATE TEMPORARY TABLE other (id INT)", marks=VOID_SNAPSHOT)]
+SCHEMA = """
+    DROP DATABASE IF EXISTS test; CREATE DATABASE test; USE test;
+    CREATE TABLE t (id INT AUTO_INCREMENT UNIQUE); INSERT INTO t VALUES (), ();
+    CREATE TABLE keyed (id INT AUTO_INCREMENT PRIMARY KEY, day INT); INSERT INTO keyed VALUES (1, 1), (2, 2);
+    CREATE TABLE keyless (id INT UNIQUE); INSERT INTO keyless VALUES (), ();
+    CREATE TABLE nullable (id INT AUTO_INCREMENT NULL UNIQUE, day INT); INSERT INTO nullable VALUES ();
+    UPDATE nullable SET id = NULL
+"""
+WIDEN = "ALTER TABLE t MODIFY id BIGINT AUTO_INCREMENT"
+EXTEND_KEY = (
+    "MODIFY id BIGINT AUTO_INCREMENT, MODIFY day INT NOT NULL, DROP PRIMARY KEY, ADD PRIMARY KEY (id, day)"
 )
-async def test_wider_auto_increment_column_marks_no_replica(mysql_cluster, statement):
-    primary, _ = await mysql_cluster.start_members(1, ack_count=None)
+ADD_KEY = "ADD number INT AUTO_INCREMENT PRIMARY KEY"
+COPY = "INSERT INTO copy (id) VALUES (1), (2)"
+HARMLESS_MIGRATIONS = [
+    WIDEN,
+    f"CREATE TEMPORARY TABLE other (id INT); {WIDEN}",
+    f"CREATE TABLE other (id INT); RENAME TABLE other TO second; DROP TABLE second; {WIDEN}",
+    f"CREATE TABLE IF NOT EXISTS t (id INT); {WIDEN}",
+    f"ALTER TABLE keyless RENAME TO other; {WIDEN}",
+    f"ALTER TABLE t ADD order_id INT; {WIDEN}",
+    f"{WIDEN}; RENAME TABLE t TO other, keyless TO t",
+    f"CREATE TABLE other (id INT); ALTER TABLE keyed {EXTEND_KEY}",
+    f"CREATE TABLE copy LIKE keyed; ALTER TABLE copy {EXTEND_KEY}; INSERT INTO copy SELECT * FROM keyed",
+    f"CREATE TABLE copy LIKE keyless; INSERT INTO t VALUES (); ALTER TABLE copy {ADD_KEY}; {COPY}",
+    f"ALTER TABLE keyless {ADD_KEY}; DROP TABLE keyless; RENAME TABLE t TO keyless",
+    "ALTER TABLE nullable MODIFY id BIGINT AUTO_INCREMENT NULL",
+    "ALTER TABLE nullable MODIFY day BIGINT",
+]
+RENUMBERING_MIGRATIONS = [
+    f"ALTER TABLE keyless {ADD_KEY}; RENAME TABLE keyless TO other",
+    f"ALTER TABLE keyless {ADD_KEY}; ALTER TABLE keyless RENAME TO other",
+    f"ALTER TABLE keyless {ADD_KEY}; rename tables`keyless`to test . `a ``b`, keyed TO keyless",
+    f"RENAME TABLE t TO other, keyless TO t; {WIDEN}",
+    f"DROP TABLE t; CREATE TABLE t (id INT UNIQUE) SELECT * FROM keyless; {WIDEN}",
+    f"DROP SCHEMA test; CREATE SCHEMA test; USE test; CREATE TABLE t (id INT UNIQUE) SELECT NULL AS id "
+    f"UNION ALL SELECT NULL; {WIDEN}",
+    f"CREATE TABLE IF NOT EXISTS keyless (id INT); ALTER TABLE keyless {ADD_KEY}",
+    f"CREATE TABLE copy (id INT); DROP TABLE copy; RENAME TABLE keyless TO copy; ALTER TABLE copy {ADD_KEY}",
+    f"CREATE TABLE copy (id INT); SET binlog_format = STATEMENT; {COPY}; ALTER TABLE copy {ADD_KEY}",
+    "CREATE TABLE copy (id INT); SET binlog_transaction_compression = ON; "
+    f"INSERT INTO copy VALUES {','.join(['(1)'] * 999)}; ALTER TABLE copy {ADD_KEY}",
+    "ALTER TABLE nullable ADD PRIMARY KEY (id), ALGORITHM = COPY",
+    "ALTER TABLE nullable ADD note INT; ALTER TABLE nullable CHANGE ID number BIGINT AUTO_INCREMENT",
+]
+
+
+@pytest.fixture
+async def has_new_mark(series_cluster, monkeypatch):
+    """The function runs statements between two checks of a new `SCHEMA`."""
+    monkeypatch.setattr("ackctl.engines.mysql.replica.auto_increment_columns.MAX_SCAN_INTERVAL", 0)
+    (primary,) = await series_cluster.start_members(0, ack_count=None)
     primary.engine._connection.maintenance.cancel_tasks()
     context = replace(primary.context, runtime_directory=primary.context.runtime_directory.parent)
     check = RenumberingCheck(context, primary.engine._connection.control)
-    async with primary.open_root_session() as session:
-        await session.execute(
-            "USE app; CREATE TABLE t (id INT AUTO_INCREMENT UNIQUE); INSERT INTO t VALUES (), ()"
-        )
+
+    async def run_migration(statements):
+        await primary.execute_as_root(SCHEMA)
         await check.examine_log()
-        await session.execute(f"{statement}; ALTER TABLE t MODIFY id BIGINT AUTO_INCREMENT")
+        previous_marks = await primary.execute_as_root("SELECT @@global.gtid_purged")
+        await primary.execute_as_root(f"USE test; {statements}")
         await check.examine_log()
-    assert GTID_TAG not in str((await primary.engine.read_status()).purged_set)
+        marks = await primary.execute_as_root("SELECT @@global.gtid_purged")
+        return marks.count(GTID_TAG) > previous_marks.count(GTID_TAG)
+
+    return run_migration
+
+
+async def test_only_a_migration_that_numbers_rows_marks_the_replicas(has_new_mark):
+    assert [text for text in HARMLESS_MIGRATIONS if await has_new_mark(text)] == []
+    assert [text for text in RENUMBERING_MIGRATIONS if not await has_new_mark(text)] == []
+
+
+async def test_table_that_is_renamed_during_the_check_is_read_again(has_new_mark, monkeypatch):
+    read_table = renumbered_rows._read_table
+
+    async def rename_and_read(session, table_name):
+        if table_name == ("test", "keyless"):
+            await session.execute("SET sql_log_bin = ON; RENAME TABLE test.keyless TO test.other")
+        return await read_table(session, table_name)
+
+    monkeypatch.setattr(renumbered_rows, "_read_table", rename_and_read)
+    assert await has_new_mark(f"ALTER TABLE keyless {ADD_KEY}")

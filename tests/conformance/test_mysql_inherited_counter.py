@@ -56,14 +56,7 @@ async def test_replicas_are_rebuilt_if_and_only_if_their_numbers_differ(series_c
     [
         f"MODIFY id INT, {ADD_COLUMN}, RENAME TO t_new",
         f"MODIFY id INT AFTER serial, {ADD_COLUMN}",
-        pytest.param(
-            "MODIFY id BIGINT NOT NULL AUTO_INCREMENT",
-            marks=pytest.mark.xfail(
-                reason="Numbered NULLs of an AUTO_INCREMENT column are missed",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
+        "MODIFY id BIGINT NOT NULL AUTO_INCREMENT",
     ],
 )
 async def test_numbering_from_local_counter_is_marked(series_cluster, change):

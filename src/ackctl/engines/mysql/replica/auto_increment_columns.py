@@ -2,50 +2,72 @@
 
 import math
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.server.periodic import MAX_SCAN_INTERVAL, MAX_SCAN_SHARE
 
 _COLUMNS_QUERY = """
     SELECT table_schema AS table_schema, table_name AS table_name,
-        MAX(IF(LEFT(extra, 14) = 'auto_increment', column_name, '')) AS column_name
-    FROM information_schema.columns GROUP BY table_schema, table_name
+        MAX(IF(LEFT(extra, 14) = 'auto_increment', column_name, '')) AS column_name,
+        MAX(LEFT(extra, 14) = 'auto_increment' AND is_nullable = 'YES') AS is_nullable
+    FROM information_schema.columns {} GROUP BY table_schema, table_name
 """
-_COUNTERS_QUERY = "SHOW GLOBAL STATUS WHERE variable_name IN ('Com_create_table', 'Com_rename_table')"
-"""After such a statement, a name can belong to another table."""
+_COUNTERS_QUERY = """
+    SHOW GLOBAL STATUS
+    WHERE variable_name IN ('Com_create_table', 'Com_drop_db', 'Com_drop_table', 'Com_rename_table')
+"""
+"""These count a statement at its start, also one for a temporary table."""
+_IS_COUNTED_THREAD = (
+    "id != CONNECTION_ID() AND CONVERT(info USING utf8mb4) "
+    "REGEXP '(?i)(CREATE|DROP|RENAME)[[:space:]]+(TABLE|DATABASE|SCHEMA|/)'"
+)
+
+TableName = tuple[str, str]
+
+
+class LogOffset(NamedTuple):
+    """Sorts in the order of the log."""
+
+    log_number: int
+    offset: int
+
+
+class Column(NamedTuple):
+    name: str
+    """In lowercase, or "" if the table has no AUTO_INCREMENT column."""
+    is_nullable: bool = False
 
 
 @dataclass
 class ColumnSnapshot:
-    columns: dict[tuple[str, str], str] = field(default_factory=dict)
+    start: LogOffset
+    """`columns` reflects each DROP and RENAME TABLE that is logged before this."""
+    columns: dict[TableName, Column] = field(default_factory=dict)
     counters: list[Row] = field(default_factory=list)
     next_scan_at: float = -math.inf
     is_complete: bool = False
 
-    def forget_table(self, table_name: tuple[str, str] | None) -> None:
-        """None stands for every table."""
-        self.is_complete = False
-        if table_name is None:
-            self.columns.clear()
-        else:
-            self.columns.pop(table_name, None)
 
-    async def find_column(self, session: Session, table_name: tuple[str, str]) -> str | None:
-        """Return the lowercase name, "" if the table had no such column, or None if that is unknown."""
-        is_valid = self.counters == await session.execute(_COUNTERS_QUERY)
-        return self.columns.get(table_name) if is_valid else None
+async def read_columns(session: Session, table_name: TableName | None = None) -> dict[TableName, Column]:
+    """None stands for every table."""
+    condition = "WHERE table_schema = %s AND table_name = %s" if table_name else ""
+    return {
+        (row["table_schema"], row["table_name"]): Column(row["column_name"].lower(), bool(row["is_nullable"]))
+        for row in await session.execute(_COLUMNS_QUERY.format(condition), *table_name or ())
+    }
 
 
-async def refresh_snapshot(session: Session, snapshot: ColumnSnapshot) -> ColumnSnapshot:
+async def refresh_snapshot(session: Session, snapshot: ColumnSnapshot, log_end: LogOffset) -> ColumnSnapshot:
     if (started_at := time.monotonic()) < snapshot.next_scan_at:
         return snapshot
     counters = await session.execute(_COUNTERS_QUERY)
     if snapshot.is_complete and counters == snapshot.counters:
-        return snapshot
-    columns = {
-        (row["table_schema"], row["table_name"]): row["column_name"].lower()
-        for row in await session.execute(_COLUMNS_QUERY)
-    }
+        return replace(snapshot, start=log_end)
+    # A statement is logged before the dictionary shows it.
+    is_changing = bool(await session.list_threads(_IS_COUNTED_THREAD))
+    columns = await read_columns(session)
     interval = min((time.monotonic() - started_at) / MAX_SCAN_SHARE, MAX_SCAN_INTERVAL)
-    return ColumnSnapshot(columns, counters, time.monotonic() + interval, is_complete=True)
+    start = snapshot.start if is_changing else log_end
+    return ColumnSnapshot(start, columns, counters, time.monotonic() + interval, is_complete=not is_changing)

@@ -7,64 +7,46 @@ The primary gets a GTID that no replica can receive, so rule 19 applies.
 
 import asyncio
 import contextlib
-import os
 import re
 import uuid
-from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import NamedTuple
 
 import msgspec
 from asyncmy.constants import ER
 from msgspec.structs import replace
 
 from ackctl.engines.interface import InstanceContext
-from ackctl.engines.mysql.batches import events
 from ackctl.engines.mysql.batches.keys import quote_name
 from ackctl.engines.mysql.connection.sessions import Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.encryption.log_files import get_header_size, open_log
-from ackctl.engines.mysql.log.log_tail import iterate_events
-from ackctl.engines.mysql.replica.auto_increment_columns import ColumnSnapshot, refresh_snapshot
+from ackctl.engines.mysql.replica.alterations import (
+    ALTER_BYTES_PATTERN,
+    DDL_BYTES_PATTERN,
+    Alteration,
+    has_match,
+    iterate_alterations,
+)
+from ackctl.engines.mysql.replica.auto_increment_columns import (
+    Column,
+    ColumnSnapshot,
+    LogOffset,
+    TableName,
+    read_columns,
+    refresh_snapshot,
+)
 from ackctl.transport.files import write_private_file
 
 FILE_NAME = "examined-log-position"
 GTID_TAG = "renumbered_rows"
 
-_CHUNK_SIZE, _CHUNK_OVERLAP = 1024**2, 64 * 1024
-_ALTER_BYTES_PATTERN = re.compile(rb"alter\s+(?:/\*|table)")
-_NAME = r"""(?:`(?:[^`]|``)++`|"[^"]++"|[\w$]++)"""
-_IGNORED_TEXT_PATTERN = re.compile(
-    rf"({_NAME})|'(?:\\.|[^'])*+'|/\*!\d*|\*/|/\*.*?\*/|(?:#|--\s)[^\n]*", re.DOTALL
-)
-_TABLE_PATTERN = re.compile(rf"\s*ALTER\s+TABLE\s*(?:({_NAME})\s*\.\s*)?({_NAME})", re.IGNORECASE)
-_UNIQUE_INDEX_PATTERN = re.compile(
-    rf"\s*CREATE\s+UNIQUE\s+INDEX\s*{_NAME}\s*(?:(?:USING|TYPE)\s+\w+\s+)?ON\s*((?:{_NAME}\s*\.\s*)?{_NAME})",
-    re.IGNORECASE,
-)
-_ADDED_COLUMN_PATTERN = re.compile(
-    r"\bADD\b\s*+(?!(?:KEY|INDEX|UNIQUE|PRIMARY|FOREIGN|FULLTEXT|SPATIAL|CONSTRAINT|CHECK|PARTITION)\b)"
-    rf"(?:COLUMN\b)?+\s*(?:\((?:(?:[^()]|\([^()]*\))*,)?)?\s*{_NAME}\s*"
-    r"(?:SERIAL\b|[^,`]*\bAUTO_INCREMENT\b(?!\s*[=\d]))",
-    re.IGNORECASE,
-)
-_MODIFIED_COLUMN_PATTERN = re.compile(
-    rf"\b(?:MODIFY|(CHANGE))\b\s*+(?:COLUMN\b)?+\s*({_NAME})\s*(?(1){_NAME}\s*)"
-    r"(?:SERIAL\b|[^,`]*\b(?:SERIAL\s+DEFAULT|AUTO_INCREMENT)\b(?!\s*[=\d]))",
-    re.IGNORECASE,
-)
+_MAX_READ_ATTEMPTS = 3
 _KEY_PATTERN = re.compile(
     r"`(?:[^`]|``)*+`|\b(?:ADD|DROP|RENAME|UNIQUE|FOREIGN|FULLTEXT|SPATIAL)\s+KEY\b|\b(KEY)\b", re.IGNORECASE
 )
 """The group matches for a primary key, which a column's definition can declare without PRIMARY."""
 _MODIFICATION_PATTERN = re.compile(r"`(?:[^`]|``)*+`|\b(MODIFY|CHANGE)\b", re.IGNORECASE)
 _COUNTER_PATTERN = re.compile(r"\bAUTO_INCREMENT\b\s*[=\d]", re.IGNORECASE)
-_RENAME_PATTERN = re.compile(r"\bRENAME\b", re.IGNORECASE)
-_NEW_NAME_PATTERN = re.compile(
-    r"\bRENAME\b\s*+(?!(?:COLUMN|INDEX|KEY)\b)(?:TO\b|AS\b|=)?+"
-    rf"\s*(?:({_NAME})\s*\.\s*)?({_NAME})|{_NAME}",
-    re.IGNORECASE,
-)
-_DROPPED_KEY_PATTERN = re.compile(r"\bDROP\s+PRIMARY\s+KEY\b", re.IGNORECASE)
 _PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
 _UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b(?!`)", re.IGNORECASE)
 _NULLABILITY_CHANGE_PATTERN = re.compile(
@@ -72,7 +54,8 @@ _NULLABILITY_CHANGE_PATTERN = re.compile(
 )
 _SERVER_QUERY = """
     SELECT @@server_uuid AS server_uuid, @@server_id AS server_id, @@log_bin_index AS index_path,
-        @@global.read_only AS read_only, @@global.binlog_checksum != 'NONE' AS has_checksums
+        @@global.read_only AS read_only, @@global.binlog_checksum != 'NONE' AS has_checksums,
+        @@lower_case_table_names AS has_lowercase_names
 """
 _IS_ALTER_THREAD = "id != CONNECTION_ID() AND UPPER(info) LIKE '%ALTER%TABLE%'"
 _UNIQUE_KEYS_QUERY = """
@@ -87,29 +70,6 @@ _UNIQUE_KEYS_QUERY = """
 """
 
 
-class _Alteration(msgspec.Struct, frozen=True):
-    table_name: tuple[str, str]
-    clauses: str
-    """Without comments and strings."""
-    new_table_name: tuple[str, str]
-
-    @property
-    def is_renumbering(self) -> bool:
-        """It adds an AUTO_INCREMENT column, and drops no primary key."""
-        has_added_column = _ADDED_COLUMN_PATTERN.search(self.clauses) is not None
-        return has_added_column and not _DROPPED_KEY_PATTERN.search(self.clauses)
-
-    @property
-    def has_auto_increment_column(self) -> bool:
-        return bool(self.modified_column or _ADDED_COLUMN_PATTERN.search(self.clauses))
-
-    @property
-    def modified_column(self) -> str | None:
-        """The previous name of a column that it declares as AUTO_INCREMENT, which numbers each NULL and 0."""
-        match = _MODIFIED_COLUMN_PATTERN.search(self.clauses)
-        return _unquote_name(match[2]) if match else None
-
-
 class _Position(msgspec.Struct, frozen=True):
     server_uuid: str
     alter_count: int
@@ -120,49 +80,13 @@ class _Position(msgspec.Struct, frozen=True):
     """A counted statement may be logged after `offset`."""
 
 
-def parse_alteration(statement: str, default_database: str) -> _Alteration | None:
-    text = _IGNORED_TEXT_PATTERN.sub(lambda match: match[1] or " ", statement)
-    if match := _UNIQUE_INDEX_PATTERN.match(text):
-        text = f"ALTER TABLE {match[1]} ADD UNIQUE"
-    if not (match := _TABLE_PATTERN.match(text)):
-        return None
-    database = _unquote_name(match[1]) if match[1] else default_database
-    name = new_name = (database, _unquote_name(match[2]))
-    clauses = text[match.end() :]
-    for new_database, new_table in _NEW_NAME_PATTERN.findall(clauses):
-        if new_table:
-            database = _unquote_name(new_database) if new_database else default_database
-            new_name = (database, _unquote_name(new_table))
-    return _Alteration(name, clauses, new_name)
+class _Table(NamedTuple):
+    """The present state of an altered table."""
 
-
-def _unquote_name(name: str) -> str:
-    return name[1:-1].replace("``", "`") if name[0] in '`"' else name
-
-
-def _may_have_alter(log: BinaryIO, start: int) -> bool:
-    """This search spares most polls the much slower iteration over events."""
-    for offset in range(max(start - _CHUNK_OVERLAP, 0), log.seek(0, os.SEEK_END), _CHUNK_SIZE):
-        log.seek(offset)
-        if _ALTER_BYTES_PATTERN.search(log.read(_CHUNK_SIZE + _CHUNK_OVERLAP).lower()):
-            return True
-    return False
-
-
-def _iterate_alterations(log: BinaryIO, start: int, server: Row) -> Iterator[tuple[int, _Alteration]]:
-    for offset, event_type, size in iterate_events(log) if _may_have_alter(log, start) else ():
-        if event_type == events.QUERY and start < offset + size:
-            log.seek(offset)
-            event = log.read(size - events.CHECKSUM_SIZE * server["has_checksums"])
-            if (
-                int.from_bytes(event[events.TYPE_OFFSET + 1 : events.SIZE_OFFSET], "little")
-                != server["server_id"]
-            ):
-                continue
-            texts = events.split_query(event[events.QUERY_BODY_OFFSET :])
-            database, statement = (text.decode(errors="replace") for text in texts)
-            if alteration := parse_alteration(statement, database):
-                yield offset, alteration
+    row_count: int = 0
+    """At most 2."""
+    column: Column = Column("")
+    keys: tuple[Row, ...] = ()
 
 
 def _had_clustered_key(keys: list[Row], clauses: str) -> bool:
@@ -187,7 +111,7 @@ def _had_primary_key(keys: list[Row], clauses: str) -> bool:
 
 
 def _may_differ_in_order(
-    alteration: _Alteration, previous_column: str | None, keys: list[Row], clauses: str
+    alteration: Alteration, previous_column: str | None, keys: list[Row], clauses: str
 ) -> bool:
     if _had_clustered_key(keys, clauses):
         return False
@@ -199,7 +123,7 @@ def _may_differ_in_order(
     )
 
 
-def _may_inherit_counter(alteration: _Alteration, previous_column: str | None, keys: list[Row]) -> bool:
+def _may_inherit_counter(alteration: Alteration, previous_column: str | None, keys: list[Row]) -> bool:
     """Return whether it may take AUTO_INCREMENT from a column that stays. DROP resets the counter."""
     clauses, modified_column = alteration.clauses, alteration.modified_column
     has_other_modification = sum(map(bool, _MODIFICATION_PATTERN.findall(clauses))) > bool(modified_column)
@@ -213,24 +137,74 @@ def _may_inherit_counter(alteration: _Alteration, previous_column: str | None, k
     )
 
 
-def _forget_table(snapshot: ColumnSnapshot, alteration: _Alteration) -> None:
-    snapshot.forget_table(None if _RENAME_PATTERN.search(alteration.clauses) else alteration.table_name)
+def _may_number_rows(history: list[Alteration], previous_column: Column | None, table: _Table) -> bool:
+    """Return whether the first statement of a table's `history` may have given a replica other numbers."""
+    alteration, keys = history[0], list(table.keys)
+    if _may_number_nulls(alteration, previous_column) and table.column.name and not table.column.is_nullable:
+        return table.row_count > 0
+    if not alteration.has_auto_increment_column:
+        return False
+    column_name = previous_column.name if previous_column else None
+    if _may_inherit_counter(alteration, column_name, keys):
+        return table.row_count > 0
+    clauses = ",".join(item.clauses for item in history)
+    return table.row_count > 1 and _may_differ_in_order(alteration, column_name, keys, clauses)
 
 
-async def _has_rows(session: Session, table_name: tuple[str, str], min_row_count: int) -> bool:
-    quoted_name = ".".join(map(quote_name, table_name))
+def _may_number_nulls(alteration: Alteration, previous_column: Column | None) -> bool:
+    """An AUTO_INCREMENT column that becomes NOT NULL numbers its NULLs from the server's own counter."""
+    return bool(
+        previous_column and previous_column.is_nullable and alteration.may_change_column(previous_column)
+    )
+
+
+def _forget_columns(columns: dict[TableName, Column], alteration: Alteration) -> None:
+    """Remove each entry that `alteration` may have outdated. `columns` may reflect it already."""
+    name, new_name = alteration.table_name, alteration.new_table_name
+    if not name[1]:
+        for table_name in [table_name for table_name in columns if table_name[0] == name[0]]:
+            del columns[table_name]
+    elif name in columns and (name != new_name or alteration.may_change_column(columns[name])):
+        del columns[name]
+    if new_name and new_name != name:
+        columns.pop(new_name, None)
+
+
+def _trace_table(alterations: dict[str, Alteration], gtid: str) -> list[Alteration]:
+    """Return the statement `gtid` and the later ones on the same table, under any of its names."""
+    history = [alterations[gtid]]
+    for alteration in list(alterations.values())[list(alterations).index(gtid) + 1 :]:
+        if alteration.table_name == history[-1].new_table_name:
+            history.append(alteration)
+    return history
+
+
+def _list_renames(history: list[Alteration]) -> list[Alteration]:
+    return [item for item in history if item.table_name != item.new_table_name]
+
+
+async def _read_table(session: Session, table_name: TableName | None) -> _Table:
+    if table_name is None:
+        return _Table()
     try:
-        return bool(await session.execute(f"SELECT 1 FROM {quoted_name} LIMIT {min_row_count - 1}, 1"))
+        # Unlike a read of the dictionary, this waits for the commit of a logged statement.
+        rows = await session.execute(f"SELECT 1 FROM {'.'.join(map(quote_name, table_name))} LIMIT 2")
     except StatementError as error:
         if error.code not in (ER.NO_SUCH_TABLE, ER.BAD_DB_ERROR):
             raise
-        return False
+        return _Table()
+    column = (await read_columns(session, table_name)).get(table_name, Column(""))
+    keys = await session.execute(_UNIQUE_KEYS_QUERY, *table_name, *table_name)
+    return _Table(len(rows), column, tuple(keys))
 
 
-async def _add_mark(session: Session, gtid: str, table_name: tuple[str, str], min_row_count: int) -> None:
-    is_marked = await session.read_value("SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid)
-    if not is_marked and await _has_rows(session, table_name, min_row_count):
+async def _add_mark(session: Session, gtid: str) -> None:
+    if not await session.read_value("SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid):
         await session.execute("SET GLOBAL gtid_purged = IF(@@global.read_only, '+', %s)", f"+{gtid}")
+
+
+def _locate_offset(log_name: str, offset: int) -> LogOffset:
+    return LogOffset(int(log_name.rpartition(".")[2]), offset)
 
 
 def _list_logs(index_path: Path) -> list[Path]:
@@ -246,7 +220,7 @@ class RenumberingCheck:
         self._path = context.runtime_directory / FILE_NAME
         self._is_position_stored = False
         self._position: _Position | None = None
-        self._snapshot = ColumnSnapshot()
+        self._snapshot: ColumnSnapshot | None = None
         """It precedes each statement that no scan has found yet."""
         self._examined_gtids: set[str] = set()
         """The next scan can find these statements again, with a later snapshot."""
@@ -257,23 +231,26 @@ class RenumberingCheck:
         """There are no warnings to return."""
         async with self._session.acquire() as session:
             (server,) = await session.execute(_SERVER_QUERY)
-            index_path = Path(server["index_path"])
-            last_path, previous = _list_logs(index_path)[-1], self._position
+            last_path, previous = _list_logs(Path(server["index_path"]))[-1], self._position
             offset = last_path.stat().st_size - get_header_size(last_path)
             if server["read_only"] or previous is None or previous.server_uuid != server["server_uuid"]:
                 previous = self._position = _Position(server["server_uuid"], 0, last_path.name, offset)
-                self._is_position_stored, self._snapshot = False, ColumnSnapshot()
+                self._is_position_stored, self._snapshot = False, None
             if server["read_only"]:
                 return []
-            snapshot = await refresh_snapshot(session, self._snapshot)
+            start = _locate_offset(previous.log_name, previous.offset)
+            previous_snapshot = self._snapshot or ColumnSnapshot(start)
+            log_end = _locate_offset(last_path.name, offset)
+            snapshot = await refresh_snapshot(session, previous_snapshot, log_end)
             (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_alter_table'")
             needs_scan = previous.is_alter_pending or int(counter["Value"]) != previous.alter_count
             is_pending = needs_scan and bool(await session.list_threads(_IS_ALTER_THREAD))
         if needs_scan:
-            alterations = await asyncio.to_thread(self._find_alterations, index_path, previous, server)
-            await self._mark_renumberings(alterations, index_path, previous, server)
+            alterations = await asyncio.to_thread(self._find_alterations, start, server, ALTER_BYTES_PATTERN)
+            await self._mark_renumberings(alterations, previous_snapshot, server)
             for alteration in alterations.values():
-                _forget_table(snapshot, alteration)
+                _forget_columns(snapshot.columns, alteration)
+            snapshot.is_complete = False
             self._examined_gtids &= alterations.keys()
         self._snapshot = snapshot
         position = _Position(previous.server_uuid, int(counter["Value"]), last_path.name, offset, is_pending)
@@ -283,41 +260,65 @@ class RenumberingCheck:
         return []
 
     async def _mark_renumberings(
-        self, alterations: dict[str, _Alteration], index_path: Path, start: _Position, server: Row
+        self, alterations: dict[str, Alteration], snapshot: ColumnSnapshot, server: Row
     ) -> None:
-        names = {item.new_table_name for item in alterations.values() if item.has_auto_increment_column}
-        if not names:
+        gtids = [
+            gtid
+            for gtid, item in alterations.items()
+            if gtid not in self._examined_gtids
+            and not item.was_empty
+            and (
+                item.has_auto_increment_column
+                or _may_number_nulls(item, snapshot.columns.get(item.table_name))
+            )
+        ]
+        if not gtids:
             return
-        async with self._session.acquire() as session:
-            keys = {name: await session.execute(_UNIQUE_KEYS_QUERY, *name, *name) for name in names}
-        # Only a scan after the catalog's read has every statement that has added one of `keys`.
-        logged = alterations | await asyncio.to_thread(self._find_alterations, index_path, start, server)
-        for index, (gtid, alteration) in enumerate(alterations.items()):
-            name = alteration.new_table_name
-            if alteration.has_auto_increment_column and gtid not in self._examined_gtids:
-                later_alterations = list(logged.values())[index:]
-                clauses = ",".join(
-                    item.clauses
-                    for item in later_alterations
-                    if name in (item.table_name, item.new_table_name)
-                )
-                async with self._session.acquire() as session:
-                    previous_column = await self._snapshot.find_column(session, alteration.table_name)
-                    if _may_inherit_counter(alteration, previous_column, keys[name]):
-                        await _add_mark(session, gtid, name, min_row_count=1)
-                    elif _may_differ_in_order(alteration, previous_column, keys[name], clauses):
-                        await _add_mark(session, gtid, name, min_row_count=2)
+        logged, tables = await self._read_tables(alterations, gtids, snapshot.start, server)
+        columns = snapshot.columns.copy()
+        for gtid, alteration in logged.items():
+            if gtid in tables:
+                previous_column = columns.get(alteration.table_name)
+                if _may_number_rows(_trace_table(logged, gtid), previous_column, tables[gtid]):
+                    async with self._session.acquire() as session:
+                        await _add_mark(session, gtid)
                 self._examined_gtids.add(gtid)
-            _forget_table(self._snapshot, alteration)
+            _forget_columns(columns, alteration)
 
-    def _find_alterations(self, index_path: Path, start: _Position, server: Row) -> dict[str, _Alteration]:
+    async def _read_tables(
+        self, alterations: dict[str, Alteration], gtids: list[str], start: LogOffset, server: Row
+    ) -> tuple[dict[str, Alteration], dict[str, _Table]]:
+        """Return the statements since `start`, and the table of each of `gtids` under its present name."""
+        logged = alterations
+        for _ in range(_MAX_READ_ATTEMPTS):
+            histories = {gtid: _trace_table(logged, gtid) for gtid in gtids}
+            async with self._session.acquire() as session:
+                tables = {
+                    gtid: await _read_table(session, history[-1].new_table_name)
+                    for gtid, history in histories.items()
+                }
+            # Only a scan after that read has every statement that has added a key or renamed a table.
+            found = await asyncio.to_thread(self._find_alterations, start, server, DDL_BYTES_PATTERN)
+            logged = {gtid: item for gtid, item in logged.items() if gtid not in found} | found
+            if all(
+                _list_renames(history) == _list_renames(_trace_table(logged, gtid))
+                for gtid, history in histories.items()
+            ):
+                break
+        return logged, tables
+
+    def _find_alterations(
+        self, start: LogOffset, server: Row, pattern: re.Pattern[bytes]
+    ) -> dict[str, Alteration]:
         """The keys are GTIDs that identify the statements, so a repeated scan causes no second rebuild."""
         alterations = {}
-        for path in _list_logs(index_path):
-            if (len(path.name), path.name) >= (len(start.log_name), start.log_name):
-                with open_log(path, self._keyring_path) as log:
-                    start_offset = start.offset if path.name == start.log_name else 0
-                    for offset, alteration in _iterate_alterations(log, start_offset, server):
-                        origin = uuid.uuid5(uuid.UUID(start.server_uuid), f"{path.name}:{offset}")
+        for path in _list_logs(Path(server["index_path"])):
+            if (log_number := _locate_offset(path.name, 0).log_number) < start.log_number:
+                continue
+            start_offset = start.offset if log_number == start.log_number else 0
+            with open_log(path, self._keyring_path) as log:
+                if has_match(log, start_offset, pattern):
+                    for key, alteration in iterate_alterations(log, start_offset, server):
+                        origin = uuid.uuid5(uuid.UUID(server["server_uuid"]), f"{path.name}:{key}")
                         alterations[f"{origin}:{GTID_TAG}:1"] = alteration
         return alterations
