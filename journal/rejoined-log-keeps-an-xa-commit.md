@@ -13,7 +13,12 @@ The first version needed an empty last file, and missed the usual case of a mark
 
 Adding the GTID to `gtid_purged` was rejected: a second failover could make it history, which this copy would then lack unnoticed.
 
-**What stays.** A copy that restarts without an order to cut, as when no controller connects for 10 s, keeps the statement in its log.
-So does one whose cut is refused, if the rest of its tail consists of markers.
+**Without a cut.** A copy that restarted without an order to cut, or whose cut was refused, kept the statement in its log and the branch prepared. Before the first status,
+the agent now searches the ends of the last 16 files for the `XA COMMIT` or `XA ROLLBACK` of each prepared branch. If the server lacks that GTID, the agent runs the statement under it,
+as recovery does for the last file. Cutting it was rejected: before the start, nothing shows whether the storage engine has committed it.
 
-**Test.** `test_xa_commit_before_a_rotation_is_cut_from_the_log`.
+**Cost.** The log has that statement twice, with one GTID. If the successor lacks it, the copy is errant and is cloned again.
+
+**What stays.** A log whose key is on a key server is not searched.
+
+**Tests.** `test_xa_commit_before_a_rotation_is_cut_from_the_log` and the two tests of a restart after it.

@@ -10,6 +10,9 @@
 earlier ones. If all replicas have been connected since before the rotation, such a commit gets 0.25 s for its acks. An open gate with fewer
 than K ackers is polled every 10 ms. On an idle primary, only a marker can cause the later ack, and a status read precedes each marker.
 
+The number of a tagged or foreign GTID does not tell its file. The owner of one is disconnected if it runs an XA statement, owned that GTID at the first read after the rotation,
+and the server's first commit in the new file has not ended. `gtid_owned` has no separator before a UUID, whose first digits had also been read as part of a session ID.
+
 **Not built.**
 
 - A login check in `init_connect` does not run for replicas, which need `CONNECTION_ADMIN` to pass a closed gate.
@@ -17,8 +20,9 @@ than K ackers is polled every 10 ms. On an idle primary, only a marker can cause
 - Replication by file position skips nothing, but a change between it and GTIDs needs a stopped applier and endangers the relay log.
 
 **What stays.** The rotation, the reconnection and the ack can all fall between two polls: 0.1 s under load, or longer without an agent.
-A commit with a tagged or foreign GTID is not examined. The replicas skip the commit in every case, so [the gap](gaps-in-gtid-sets.md) still costs clones.
+The replicas skip the commit in every case, so [the gap](gaps-in-gtid-sets.md) still costs clones.
 
 **Cost.** An `XA COMMIT` at the end of a file loses its connection if a replica is disconnected, or if its acks take over 0.25 s.
+With a tagged or foreign GTID, so can one at the start of a file, or one that runs while the agent starts.
 
 **Test.** `tests/conformance/test_mysql_skipped_xa_commit.py`. The case without a poll is an expected failure.

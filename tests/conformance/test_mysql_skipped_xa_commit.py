@@ -4,6 +4,7 @@ import pytest
 
 from ackctl.agent.storage.log_tail import truncate_log
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.primary.skipped_commits import parse_owners
 from ackctl.protocol.log.tail import CutTail
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.known_issues import mark_known_issue
@@ -11,10 +12,11 @@ from tests.support.known_issues import mark_known_issue
 pytestmark = pytest.mark.mysql
 
 ROTATION = "FLUSH LOCAL BINARY LOGS"
+GTID_CHOICES = ["AUTOMATIC", "AUTOMATIC:job", "11111111-1111-1111-1111-111111111111:1"]
 UNOBSERVED = mark_known_issue("a receiver reconnects by itself, also between two polls of the primary")
 
 
-async def start_waiting_commit(primary, replica, session, *, is_first_in_file=False):
+async def start_waiting_commit(primary, replica, session, *, is_first_in_file=False, gtid_next="AUTOMATIC"):
     """The task returns whether the client saw success."""
 
     async def commit_branch():
@@ -29,6 +31,8 @@ async def start_waiting_commit(primary, replica, session, *, is_first_in_file=Fa
     await replica.wait_until_applied(primary)
     await replica.detach()
     await primary.wait_for_status(lambda status: not status.connected_acker_count)
+    if gtid_next != "AUTOMATIC":
+        await session.execute("SET gtid_next = %s", gtid_next)
     if is_first_in_file:
         await primary.execute_as_root(ROTATION)
     commit = primary.start_task(commit_branch())
@@ -40,11 +44,15 @@ async def start_waiting_commit(primary, replica, session, *, is_first_in_file=Fa
     return commit
 
 
-@pytest.mark.parametrize("is_polled", [True, pytest.param(False, marks=UNOBSERVED)])
-async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(mysql_cluster, is_polled):
+@pytest.mark.parametrize(
+    ("is_polled", "gtid_next"),
+    [*((True, gtid_next) for gtid_next in GTID_CHOICES), pytest.param(False, "AUTOMATIC", marks=UNOBSERVED)],
+)
+async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(mysql_cluster, is_polled, gtid_next):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
-    async with primary.open_app_session() as session:
-        commit = await start_waiting_commit(primary, replica, session)
+    async with primary.open_root_session() as session:
+        await session.execute("USE app")
+        commit = await start_waiting_commit(primary, replica, session, gtid_next=gtid_next)
         await primary.execute_as_root(ROTATION)
         if is_polled:
             await primary.engine.read_status()
@@ -110,7 +118,6 @@ async def test_xa_commit_before_a_rotation_is_cut_from_the_log(mysql_cluster, is
         assert not tail.gtid_set & (await reader.wait_until_applied(primary)).held_set
 
 
-@mark_known_issue("only an order to cut removes a commit that Previous_gtids omits")
 async def test_restart_without_a_cut_sends_only_the_commits_that_it_holds(mysql_cluster):
     primary, replica, reader = await mysql_cluster.start_members(2, ack_count=1)
     async with primary.open_app_session() as session:
@@ -121,3 +128,46 @@ async def test_restart_without_a_cut_sends_only_the_commits_that_it_holds(mysql_
     assert await primary.write_row("b")
     await reader.attach_to(primary, acking=False)
     assert (await reader.wait_until_held(primary)).held_set <= (await primary.engine.read_status()).held_set
+    await reader.wait_until_applied(primary)
+    assert (await primary.read_row("a"), await reader.read_row("a")) == ("", "")
+
+
+async def test_restart_completes_only_an_omitted_statement(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    prepare = "XA START {0}; INSERT INTO app.items VALUES ('{1}', ''); XA END {0}; XA PREPARE {0}"
+    endings = {
+        "commit": ("COMMIT", "'z', 'z', 12", "AUTOMATIC:job"),
+        "rollback": ("ROLLBACK", "''", "AUTOMATIC"),
+    }
+    await primary.execute_as_root(f"{prepare.format('0xAB', 'earlier')}; XA COMMIT 0xAB; {ROTATION}")
+    await primary.execute_as_root(prepare.format("0xAB", "undecided"))
+    for key, (_, xid, _) in endings.items():
+        await primary.execute_as_root(prepare.format(xid, key))
+    await replica.detach()
+    await primary.wait_for_status(lambda status: not status.connected_acker_count)
+
+    async def end_branch(verb, xid, gtid_next):
+        with pytest.raises(EngineError):
+            await primary.execute_as_root(f"SET gtid_next = '{gtid_next}'; XA {verb} {xid}")
+
+    tasks = [primary.start_task(end_branch(*ending)) for ending in endings.values()]
+    await wait_until(
+        lambda: primary.execute_as_root("SELECT @@global.gtid_owned"), lambda text: text.count("#") == 2
+    )
+    await primary.execute_as_root(ROTATION)
+    await primary.restart_process()
+    for task in tasks:
+        await get_result(task)
+    await primary.promote(None)
+    await replica.attach_to(primary, acking=False)
+    await replica.wait_until_applied(primary)
+    for member in (primary, replica):
+        async with member.open_root_session() as session:
+            assert [row["data"] for row in await session.execute("XA RECOVER CONVERT XID")] == ["0xAB"]
+        assert [await member.read_row(key) for key in endings] == ["", None]
+
+
+def test_session_id_ends_where_the_next_uuid_begins():
+    own, other = "11111111-1111-1111-1111-111111111111", "22222222-2222-2222-2222-222222222222"
+    assert parse_owners(f"{own}:5#12:6#13{own}:job:7#14{other}:8#15", own) == {5: 12, 6: 13}

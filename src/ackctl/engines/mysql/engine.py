@@ -44,7 +44,7 @@ from ackctl.engines.mysql.connection.credentials import (
 )
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, StatementError
 from ackctl.engines.mysql.encryption import cloned_keys, keyring, keyring_file
-from ackctl.engines.mysql.log import export, log_tail, logs
+from ackctl.engines.mysql.log import export, log_tail, logs, omitted_xa
 from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache
@@ -214,6 +214,7 @@ class MysqlEngine(Engine):
                 await filters.set_guard(session, is_enabled=True)
                 await limiter.add_reserve(session)
                 await remote_gate.ensure_fence_account(session, self.context)
+                await omitted_xa.complete_omitted_statements(session, connector, self.context.keyring_path)
             marker_writer = MarkerWriter(connector)
             await marker_writer.open_sessions()
             control = SerialSession(connector, session)
