@@ -1,5 +1,6 @@
 """MySQL 9 starts on the files of a crashed 8.4 replica."""
 
+import asyncio
 from dataclasses import replace
 
 import pytest
@@ -31,3 +32,32 @@ async def test_new_release_starts_although_the_applier_had_a_prepared_transactio
 
         assert (await replica.engine.read_status()).engine_version.startswith("9.")
         assert await replica.execute_as_root("SELECT value FROM app.items") == "prepared"
+
+
+async def test_interrupted_upgrade_is_recovered_before_it_is_repeated(tmp_path, template_directory):
+    old_program, new_program = (install_package(name) / "bin" / "mysqld" for name in ("mysql-8.4", "mysql-9"))
+    async with EngineCluster(tmp_path, old_program, template_directory / "mysql-8.4") as cluster:
+        (member,) = await cluster.start_members(0, ack_count=None)
+        assert await member.write_row("key", "kept")
+        member.engine.begin_shutdown()
+        await get_result(member.engine.wait_for_exit())
+        await member.engine.stop()
+        member.engine = engine = member.engine_class(replace(member.context, mysqld_path=str(new_program)))
+        history_path = member.context.data_directory / "mysql_upgrade_history"
+
+        await engine.start()
+        async with asyncio.timeout(120):
+            while '"version":"9.' not in history_path.read_text():
+                await asyncio.sleep(0.005)
+        await engine.stop()
+
+        # Only a recovery run exits by itself.
+        await engine.start()
+        await get_result(engine.wait_for_exit())
+        await member.start_process()
+        assert await member.execute_as_root("SELECT value FROM app.items") == "kept"
+
+        # The upgrade is complete, so a later crash needs no recovery run.
+        await engine.stop()
+        await member.start_process()
+        assert (await engine.read_status()).engine_version.startswith("9.")

@@ -57,6 +57,7 @@ from ackctl.engines.mysql.server.imported import find_server_process, load_impor
 from ackctl.engines.mysql.server.maintenance import Maintenance
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.read_only import remove_statement_channel
+from ackctl.engines.mysql.server.upgrade import finish_upgrade
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
@@ -191,6 +192,7 @@ class MysqlEngine(Engine):
                     password_rotation.LOG_ROTATION_STATEMENT,
                 )
             )
+            await finish_upgrade(session, self.context)
             await remove_statement_channel(session)
             await cloned_keys.wait_for_checkpoint(session, self.context)
             if self.context.keyring_path.exists():
