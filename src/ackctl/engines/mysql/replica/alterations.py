@@ -76,14 +76,18 @@ class Alteration(msgspec.Struct, frozen=True):
         return any(re.search(rf"(?<![\w$]){re.escape(word)}(?![\w$])", text) for word in words)
 
     @property
+    def has_added_column(self) -> bool:
+        """It adds a column with AUTO_INCREMENT."""
+        return _ADDED_COLUMN_PATTERN.search(self.clauses) is not None
+
+    @property
     def is_renumbering(self) -> bool:
         """It adds an AUTO_INCREMENT column, and drops no primary key."""
-        has_added_column = _ADDED_COLUMN_PATTERN.search(self.clauses) is not None
-        return has_added_column and not _DROPPED_KEY_PATTERN.search(self.clauses)
+        return self.has_added_column and not _DROPPED_KEY_PATTERN.search(self.clauses)
 
     @property
     def has_auto_increment_column(self) -> bool:
-        return bool(self.modified_column or _ADDED_COLUMN_PATTERN.search(self.clauses))
+        return bool(self.modified_column or self.has_added_column)
 
     @property
     def modified_column(self) -> str | None:

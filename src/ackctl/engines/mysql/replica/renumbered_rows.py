@@ -1,7 +1,8 @@
 """Has the replicas rebuilt after an ALTER TABLE may have numbered their rows differently.
 
 Without a key, each server numbers rows in its own order of insertion. A column that takes AUTO_INCREMENT over
-from another starts at the server's own counter. Later row events then overwrite other rows without an error.
+from another starts at the server's own counter. A rebuild in place that must sort numbers them in parallel.
+Later row events then overwrite other rows without an error.
 The primary gets a GTID that no replica can receive, so rule 19 applies.
 """
 
@@ -48,6 +49,8 @@ _KEY_PATTERN = re.compile(
 _MODIFICATION_PATTERN = re.compile(r"`(?:[^`]|``)*+`|\b(MODIFY|CHANGE)\b", re.IGNORECASE)
 _COUNTER_PATTERN = re.compile(r"\bAUTO_INCREMENT\b\s*[=\d]", re.IGNORECASE)
 _PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
+_DROP_PATTERN = re.compile(r"\bDROP\b(?!`|\s+(?:FOREIGN|DEFAULT|CHECK)\b)", re.IGNORECASE)
+_COPY_PATTERN = re.compile(r"\bALGORITHM[\s=]+COPY\b", re.IGNORECASE)
 _UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b(?!`)", re.IGNORECASE)
 _NULLABILITY_CHANGE_PATTERN = re.compile(
     r"\b(?:MODIFY|CHANGE)\b(?:[^,(]|\([^)]*\))*\bNOT\s+NULL\b|\bPRIMARY\s+KEY\s*\([^)]*,", re.IGNORECASE
@@ -62,9 +65,11 @@ _UNIQUE_KEYS_QUERY = """
     SELECT index_name = 'PRIMARY' AS is_primary, MAX(extra LIKE 'auto_increment%%') AS has_auto_increment,
         MIN(index_name = 'PRIMARY' OR (
             nullable = '' AND sub_part IS NULL AND IFNULL(extra NOT LIKE 'VIRTUAL%%', FALSE)
-        )) AS can_cluster
+        )) AS can_cluster,
+        MAX(column_key = 'PRI' AND (extra NOT LIKE 'auto_increment%%' OR collation = 'D')) AS may_need_sort
     FROM information_schema.statistics LEFT JOIN (
-        SELECT column_name, extra FROM information_schema.columns WHERE table_schema = %s AND table_name = %s
+        SELECT column_name, column_key, extra FROM information_schema.columns
+        WHERE table_schema = %s AND table_name = %s
     ) AS table_columns USING (column_name)
     WHERE table_schema = %s AND table_name = %s AND NOT non_unique GROUP BY index_name
 """
@@ -123,6 +128,20 @@ def _may_differ_in_order(
     )
 
 
+def _may_number_in_parallel(history: list[Alteration], keys: list[Row]) -> bool:
+    """InnoDB scans with several threads, which share the counter, if it must sort by a new clustered key.
+
+    A key that consists of the added column, in ascending order, needs no sort.
+    """
+    alteration, clauses = history[0], history[0].clauses
+    if not alteration.has_added_column or _COPY_PATTERN.search(clauses):
+        return False
+    # A dropped column or unique key can be a part of the clustered key.
+    may_change_key = any(_KEY_PATTERN.findall(clauses)) or _DROP_PATTERN.search(clauses) is not None
+    is_key_replaced_later = any(_PRIMARY_KEY_PATTERN.search(item.clauses) for item in history[1:])
+    return may_change_key and (is_key_replaced_later or any(key["may_need_sort"] for key in keys))
+
+
 def _may_inherit_counter(alteration: Alteration, previous_column: str | None, keys: list[Row]) -> bool:
     """Return whether it may take AUTO_INCREMENT from a column that stays. DROP resets the counter."""
     clauses, modified_column = alteration.clauses, alteration.modified_column
@@ -148,7 +167,9 @@ def _may_number_rows(history: list[Alteration], previous_column: Column | None, 
     if _may_inherit_counter(alteration, column_name, keys):
         return table.row_count > 0
     clauses = ",".join(item.clauses for item in history)
-    return table.row_count > 1 and _may_differ_in_order(alteration, column_name, keys, clauses)
+    return table.row_count > 1 and (
+        _may_differ_in_order(alteration, column_name, keys, clauses) or _may_number_in_parallel(history, keys)
+    )
 
 
 def _may_number_nulls(alteration: Alteration, previous_column: Column | None) -> bool:
