@@ -10,6 +10,11 @@ from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 BLOCKED_WRITE_STATE = "Waiting for global read lock"
 IS_OPEN_TRANSACTION = "(state <=> 'ACTIVE' AND NOT xa_state <=> 'PREPARED')"
 """In events_transactions_current, a detached XA transaction stays ACTIVE even after its commit."""
+ROW_WAITERS_QUERY = (
+    "SELECT trx_mysql_thread_id AS id FROM information_schema.innodb_trx WHERE trx_state = 'LOCK WAIT'"
+)
+MAX_EXAMINED_WAITER_COUNT = 200
+"""data_lock_waits has a row for each pair in a row's queue. With 900 waiters, a read takes over 1 s."""
 _WORKER_IDS = f"SELECT thread_id FROM {WORKER_TABLE}"
 _CLIENT_THREADS = f"""(
     SELECT DISTINCT thread_id, processlist_id, processlist_user FROM performance_schema.threads
@@ -124,4 +129,5 @@ async def end_deadlocked_writers(session: Session) -> None:
 
     That assignment in turn waits for their statements, and MySQL detects no cycle over both kinds of lock.
     """
-    await session.kill_threads([row["id"] for row in await session.execute(_DEADLOCKED_WRITERS_QUERY)])
+    if len(await session.execute(ROW_WAITERS_QUERY)) <= MAX_EXAMINED_WAITER_COUNT:
+        await session.kill_threads([row["id"] for row in await session.execute(_DEADLOCKED_WRITERS_QUERY)])

@@ -7,24 +7,41 @@ import time
 from typing import NamedTuple
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.clients.locks import BLOCKED_WRITE_STATE, end_deadlocked_writers
+from ackctl.engines.mysql.clients.locks import BLOCKED_WRITE_STATE, ROW_WAITERS_QUERY, end_deadlocked_writers
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, SerialSession, Session
 
 UNCERTAIN_CALL_TIMEOUT = 0.1
 """Seconds for which writes wait for the end of a CALL with an incomplete history."""
 MIN_DEADLOCK_CHECK_INTERVAL = 0.02
 MAX_DEADLOCK_CHECK_INTERVAL = 0.12
+LOCK_WAIT_TIMEOUT = 0.5
+"""Seconds for which a demotion awaits writes that all wait for locks. Must be below `running_write`."""
 _NEED_QUERIES = (
     "SELECT 1 FROM DUAL WHERE NOT (@@global.offline_mode OR @@global.super_read_only); "
     "SHOW GLOBAL STATUS WHERE variable_name = 'Com_call_procedure' AND value != '0'"
 )
+_IS_WRITE_LOCK = "lock_status = 'GRANTED' AND (lock_type LIKE 'SHARED_WRITE%' OR object_type = 'GLOBAL')"
 # A transaction releases its locks after its commit, so they are read before the history.
 _THREAD_QUERIES = f"""
     SELECT thread_id AS thread_id, processlist_id AS id,
         processlist_state = '{BLOCKED_WRITE_STATE}' AS is_blocked
     FROM performance_schema.threads WHERE connection_type IS NOT NULL AND processlist_command != 'Killed';
     SELECT DISTINCT owner_thread_id AS thread_id FROM performance_schema.metadata_locks
-    WHERE lock_status = 'GRANTED' AND (lock_type LIKE 'SHARED_WRITE%' OR object_type = 'GLOBAL');
+    WHERE {_IS_WRITE_LOCK};
+"""
+_LOCK_WAIT_QUERIES = f"""
+    SELECT thread_id AS thread_id, processlist_id AS id,
+        processlist_state = '{BLOCKED_WRITE_STATE}' AS is_blocked,
+        processlist_state = 'User lock' OR processlist_state LIKE 'Waiting for % lock' AS is_waiting
+    FROM performance_schema.threads
+    WHERE connection_type IS NOT NULL AND processlist_command != 'Killed'
+        AND processlist_user != '{ADMIN_USER}';
+    {ROW_WAITERS_QUERY}
+"""
+_WRITE_LOCK_QUERY = f"""
+    SELECT owner_thread_id AS thread_id, MAX(object_type = 'GLOBAL') AS is_in_statement
+    FROM performance_schema.metadata_locks WHERE {_IS_WRITE_LOCK} GROUP BY owner_thread_id
 """
 _CALL_QUERY = """
     SELECT thread_id AS thread_id, MIN(event_id) AS event_id, MAX(timer_wait) / 1e12 AS seconds
@@ -92,10 +109,11 @@ async def enable_super_read_only(
         await operation
         return
     assignment, interval = asyncio.create_task(operation), MIN_DEADLOCK_CHECK_INTERVAL
+    deadline = time.monotonic() + LOCK_WAIT_TIMEOUT
     try:
         while not (await asyncio.wait([assignment], timeout=interval))[0]:
             # A cancellation would close `query_session`, and logins can be blocked.
-            await asyncio.shield(_break_deadlocks(query_session))
+            await asyncio.shield(_break_deadlocks(query_session, deadline))
             interval = min(2 * interval, MAX_DEADLOCK_CHECK_INTERVAL)
         assignment.result()
     finally:
@@ -103,10 +121,32 @@ async def enable_super_read_only(
         await asyncio.wait([assignment])
 
 
-async def _break_deadlocks(query_session: SerialSession) -> None:
+async def _break_deadlocks(query_session: SerialSession, deadline: float) -> None:
     with contextlib.suppress(EngineError):
         async with query_session.acquire() as session:
+            if time.monotonic() >= deadline:
+                await _end_waiting_writers(session)
             await end_deadlocked_writers(session)
+
+
+async def _end_waiting_writers(session: Session) -> None:
+    """End the statements and CALLs that the demotion awaits, if each waits for a lock and a write is blocked.
+
+    That holds in every deadlock with the demotion, whichever locks or clients form the rest of the cycle.
+    """
+    locks = await session.execute(_WRITE_LOCK_QUERY)
+    writer_ids = {row["thread_id"] for row in locks}
+    awaited_ids = {row["thread_id"] for row in locks if row["is_in_statement"]} | {
+        thread_id
+        for thread_id, call in (await list_running_calls(session)).items()
+        if call.has_committed or thread_id in writer_ids
+    }
+    # The waits are read last, so none is for a write that had ended before.
+    threads, row_waits = await session.execute_batch(_LOCK_WAIT_QUERIES)
+    awaited = [row for row in threads if row["thread_id"] in awaited_ids and not row["is_blocked"]]
+    waiting_ids = {row["id"] for row in row_waits} | {row["id"] for row in threads if row["is_waiting"]}
+    if any(row["is_blocked"] for row in threads) and all(row["id"] in waiting_ids for row in awaited):
+        await session.kill_threads([row["id"] for row in awaited])
 
 
 async def _enable_variables(
