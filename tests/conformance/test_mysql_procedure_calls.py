@@ -4,8 +4,10 @@ import contextlib
 
 import pytest
 
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import StatementError
-from tests.support.engine_cluster import get_result, wait_until
+from tests.conformance.test_mysql_donor import stall_thread
+from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
 PAYMENT = "INSERT INTO app.items VALUES (CONCAT('payment-', request), '')"
 AUDIT = "INSERT INTO app.items VALUES (CONCAT('audit-', request), '')"
@@ -100,3 +102,32 @@ async def test_long_call_that_only_reads_does_not_prevent_a_demotion(mysql_clust
         await root.execute("DO RELEASE_LOCK('report')")
         with pytest.raises(StatementError, match="2013") if has_written else contextlib.nullcontext():
             await get_result(call)
+
+
+async def test_call_that_wakes_late_between_the_two_assignments_is_not_refused(mysql_cluster):
+    """A thread shows that it is blocked until it runs, although read_only has since granted its lock."""
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.execute_as_root(
+        f"CREATE PROCEDURE app.pay(request INT) BEGIN {PAYMENT}; {PAUSE}; {AUDIT}; END; CALL app.pay(0)"
+    )
+    query = (
+        "SELECT thread_os_id FROM performance_schema.threads "
+        "WHERE processlist_state = 'Waiting for global read lock' AND processlist_user = %s"
+    )
+    async with server.open_root_session() as root, server.open_app_session() as client:
+        await root.execute("LOCK TABLES mysql.help_topic WRITE")
+        demotion = server.start_task(server.engine.set_read_only(is_read_only=True))
+        await wait_until(lambda: server.execute_as_root(query, ADMIN_USER))
+        call = server.start_task(client.execute("CALL pay(1)"))
+        thread_id = await wait_until(lambda: server.execute_as_root(query, "app"))
+        with stall_thread(thread_id, "futex,restart_syscall"):
+            await root.execute("UNLOCK TABLES")
+            await wait_until(lambda: root.read_value("SELECT @@global.read_only"))
+            assert await is_blocked(demotion)
+        await get_result(demotion)
+        error_code = None
+        try:
+            await get_result(call)
+        except StatementError as error:
+            error_code = error.code
+    assert (error_code, await server.read_row("payment-1") is not None) != (1290, True)

@@ -162,6 +162,9 @@ async def _enable_variable(
     session: Session, locking_session: Session, query_session: SerialSession, variable: str
 ) -> None:
     """A write lock on any table keeps the assignment waiting, and that blocks every new write."""
+    # A thread that an earlier assignment has blocked keeps that state until it runs, and then can commit.
+    while await locking_session.list_threads("state = %s", BLOCKED_WRITE_STATE):
+        await asyncio.sleep(POLL_INTERVAL)
     await locking_session.execute("LOCK TABLES mysql.help_keyword WRITE")
     assignment = asyncio.create_task(session.execute(f"SET GLOBAL {variable} = ON"))
     writable_calls: dict[int, float] = {}
