@@ -10,7 +10,7 @@
 
 - The agent reports new purged GTIDs at its next poll, without the delay of a progress report.
 - A primary that returns before its replacement was already kept, with `committed_writes_lost`. One that returned later was stopped without a start, reported no set, and was deleted.
-  Its agent now starts such a copy once, fenced, and reads its set. If that start fails (event `copy_not_read`), the copy is deleted as before.
+  Its agent now starts such a copy once, fenced, and reads its set. If that start fails, [the copy is kept](unread-copy-is-deleted.md).
 - The planner could order the deletion of a stopped errant copy during its export, before the report of what the export lacks. It now awaits the confirmed version.
 
 An operator's permit for every unread primary was rejected, because it would block a cluster after each long outage of a primary's host.

@@ -42,6 +42,7 @@ async def load_instance(tmp_path, monkeypatch):
         instance.has_process = lambda: instance.engine.start.called
         instance.prepare_engine = lambda: state_file.save(semi_sync_period=None)
         instance.retained_directory.is_recorded = False
+        instance.last_running_observation = None
         return instance
 
     return load_instance

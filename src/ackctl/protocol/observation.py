@@ -127,6 +127,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Earlier runs on the same files in the same boot. `held_set` includes all that they received."""
     has_fingerprint: bool = field(default=False, name="is_sealed")
     """The instance is stopped, and its files are those that its last process left."""
+    is_unread: bool = False
+    """The stopped copy of a deposed primary cannot start, so `held_set` may lack its last transactions."""
     is_unknown: bool = False
     """`wiped` only because the agent has no state of it. Its data and its process may exist elsewhere."""
     client_address: str = ""

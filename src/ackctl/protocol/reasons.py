@@ -104,9 +104,7 @@ class CommittedWritesLost(Reason, frozen=True):
 
 
 class CopyUnexamined(Reason, frozen=True):
-    message_template = (
-        "{instance} has not run since a failover with accepted data loss, and may hold the lost writes"
-    )
+    message_template = "{instance} has not run since a failover, and may hold writes that the primary lacks"
     action_template = (
         "recover them from its files on host {host}, and then permit the deletion of the copy with "
         "`ackctl replace {cluster} {instance}`"

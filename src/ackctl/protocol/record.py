@@ -161,7 +161,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     lost_set: GtidSet = EMPTY_GTID_SET
     """Transactions that it committed with acks and the cluster lacks. The copy is kept for an operator."""
     has_unread_log: bool = False
-    """A promotion with accepted data loss has missed the instance, which has reported no set since."""
+    """A promotion with accepted data loss has missed it, or it reports `is_unread`. It has no set since."""
     is_loss_accepted: bool = False
     lacks_shutdown_guard: bool = False
     """As last observed. It decides a failover for which no agent reports."""

@@ -7,14 +7,12 @@ import asyncio
 import contextlib
 import time
 
-from msgspec import UNSET
-
 from ackctl.agent.storage.log_tail import cut_tail, track_commits
 from ackctl.agent.storage.state_file import FinalRead
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.supervision.start_tracker import MAX_STARTUP_EXIT_COUNT
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import Lifecycle
-from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -25,8 +23,11 @@ ANSWER_TIMEOUT = 10.0
 """Seconds without an answer, and without a start that progresses."""
 
 
-async def read_final_status(instance: Instance) -> None:
-    """Call before the stop. A crashed copy is started once, fenced as by rule 3."""
+async def read_final_status(instance: Instance) -> bool:
+    """Call before the stop. A crashed copy is started, fenced as by rule 3.
+
+    Return False if the copy may hold transactions that no report has shown.
+    """
     configuration, state = instance.configuration, instance.state_file.current
     order = configuration.tail_order
     if not (
@@ -34,32 +35,40 @@ async def read_final_status(instance: Instance) -> None:
         and isinstance(order, CutTail)
         and order.incarnation == configuration.incarnation
     ):
-        return
-    if state.final_read is not UNSET and state.final_read.incarnation == order.incarnation:
-        instance.last_held_set = instance.last_held_set or state.final_read.held_set or EMPTY_GTID_SET
-    if _is_unread(instance, order.incarnation):
-        await _read_copy(instance, order.incarnation)
-    elif instance.last_held_set and state.semi_sync_period is None:
+        return True
+    if state.final_read and state.final_read.incarnation == order.incarnation and state.final_read.held_set:
+        instance.last_held_set |= state.final_read.held_set
+    elif _is_unread(instance):
+        if instance.retained_directory.is_recorded or not instance.has_data_files():
+            return not instance.may_have_unreadable_data()
+        return await _read_copy(instance, order.incarnation)
+    elif instance.last_held_set:
         # The process may have answered before the removal, and a new agent would not start it again.
         await _save_read(instance, FinalRead(order.incarnation, instance.last_held_set))
+    return True
 
 
-async def _read_copy(instance: Instance, incarnation: str) -> None:
+async def _read_copy(instance: Instance, incarnation: str) -> bool:
     await _save_read(instance, FinalRead(incarnation))
-    try:
-        if not instance.has_process():
-            await instance.engine.disconnect()
-            await cut_tail(instance)
-            await instance.prepare_engine()
-            await instance.engine.start()
-        status = await _wait_for_status(instance)
-    except OPERATION_ERRORS as error:
-        instance.add_notice("copy_not_read", f"its GTID set is unknown: {describe_error(error)}")
-        instance.state_file.update(final_read=UNSET)
-    else:
-        track_commits(instance, status)
-        instance.last_held_set |= status.held_set
-        await _save_read(instance, FinalRead(incarnation, instance.last_held_set))
+    for _ in range(MAX_STARTUP_EXIT_COUNT):
+        try:
+            if not (instance.has_process() or instance.configuration.is_final):
+                await instance.engine.disconnect()
+                await cut_tail(instance)
+                await instance.prepare_engine()
+                await instance.engine.start()
+            status = await _wait_for_status(instance)
+        except OPERATION_ERRORS as error:
+            cause = describe_error(error)
+            await instance.stop_process()
+        else:
+            track_commits(instance, status)
+            instance.last_held_set |= status.held_set
+            await _save_read(instance, FinalRead(incarnation, instance.last_held_set))
+            return True
+    if not any(notice.kind == "copy_not_read" for notice in instance.state_file.current.notices):
+        instance.add_notice("copy_not_read", f"its GTID set is unknown: {cause}")
+    return False
 
 
 async def _save_read(instance: Instance, final_read: FinalRead) -> None:
@@ -68,15 +77,12 @@ async def _save_read(instance: Instance, final_read: FinalRead) -> None:
         await instance.state_file.save(final_read=final_read)
 
 
-def _is_unread(instance: Instance, incarnation: str) -> bool:
-    state = instance.state_file.current
-    is_pending = state.final_read == FinalRead(incarnation)
-    return (
-        not (instance.configuration.disposition or instance.last_held_set)
-        and not instance.retained_directory.is_recorded
-        and (is_pending or state.semi_sync_period is not None or instance.has_process())
-        and instance.engine.has_data_files()
-    )
+def _is_unread(instance: Instance) -> bool:
+    state, observation = instance.state_file.current, instance.last_running_observation
+    if instance.configuration.disposition or (observation and not observation.is_gate_open):
+        return False
+    is_unobserved = instance.has_process() and not instance.last_held_set
+    return state.is_read_pending or state.semi_sync_period is not None or is_unobserved
 
 
 async def _wait_for_status(instance: Instance) -> EngineStatus:
@@ -92,4 +98,4 @@ async def _wait_for_status(instance: Instance) -> EngineStatus:
         if start and start.state is ActivityState.PROGRESSING:
             deadline = time.monotonic() + ANSWER_TIMEOUT
         await asyncio.sleep(POLL_INTERVAL)
-    raise EngineError("its process has not answered")
+    raise EngineError(f"its process has not answered: {instance.engine.read_last_error()}")

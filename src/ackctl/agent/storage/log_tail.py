@@ -5,6 +5,8 @@ import contextlib
 import os
 from pathlib import Path
 
+from msgspec import UNSET
+
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.supervision.roles import close_gate
@@ -29,6 +31,8 @@ ORDER_POLL_INTERVAL = 0.01
 def track_commits(instance: Instance, status: EngineStatus) -> None:
     """Call with each status."""
     _track_semi_sync(instance, status)
+    if instance.state_file.current.is_read_pending:
+        instance.state_file.update(final_read=UNSET)
     if isinstance(order := instance.configuration.tail_order, CutTail):
         acknowledged_set = instance.position_file.current.acknowledged_set
         cut_set = instance.state_file.current.exported_set

@@ -32,7 +32,7 @@ class DamagedStateError(SettingsError):
 
 
 class FinalRead(Struct, frozen=True):
-    """The read of a removed copy that was deposed as the primary `incarnation`."""
+    """The read of what the primary `incarnation` has left."""
 
     incarnation: str
     held_set: GtidSet | None = None
@@ -70,6 +70,10 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     final_read: FinalRead | UnsetType = UNSET
     exposure: Exposure | None = None
     notices: tuple[Notice, ...] = ()
+
+    @property
+    def is_read_pending(self) -> bool:
+        return self.final_read is not UNSET and self.final_read.held_set is None
 
 
 def _migrate_provisioning_v1(document: dict[str, Any]) -> None:
@@ -117,6 +121,11 @@ class StateFile:
 
     def update(self, **changes: Any) -> None:
         self.current = msgspec.structs.replace(self.current, **changes)
+
+    def interrupt_semi_sync_period(self) -> None:
+        """End the period without a status, so that only a later one shows the primary's last transactions."""
+        if period := self.current.semi_sync_period:
+            self.update(semi_sync_period=None, final_read=FinalRead(period.incarnation))
 
     async def save(self, **changes: Any) -> None:
         self.update(**changes)

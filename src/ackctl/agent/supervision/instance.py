@@ -34,7 +34,7 @@ from ackctl.agent.transfer.compression_sampler import CompressionSampler
 from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.transfer.relay_process import stop_relays
 from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
-from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.log_volumes import load_layout, may_be_unmounted
 from ackctl.engines.process_identity import read_process_identity
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -191,7 +191,8 @@ class Instance:
         """Provide the port, the directories and the current settings. No process may be running."""
         if not self.state_file.current.port:
             self.state_file.update(port=self.host.allocate_port())
-        await self.state_file.save(incarnation=None, guarantee=None, released_at=None, semi_sync_period=None)
+        self.state_file.interrupt_semi_sync_period()
+        await self.state_file.save(incarnation=None, guarantee=None, released_at=None)
         context = create_instance_context(self.state_file, self.host.settings)
         context.data_directory.mkdir(exist_ok=True)
         context.runtime_directory.mkdir(exist_ok=True)
@@ -255,6 +256,11 @@ class Instance:
         if not (has_files := self.engine.has_data_files()):
             self.distrust_unsynced_writes()
         return has_files
+
+    def may_have_unreadable_data(self) -> bool:
+        """Call if no process can start. Return False only if the data is known to be gone."""
+        context = self.engine.context
+        return may_be_unmounted(context) or any(context.data_directory.glob("[!.]*"))
 
     def has_process(self) -> bool:
         if self.retained_directory.is_recorded:
@@ -334,7 +340,8 @@ class Instance:
             gtid_set |= previous.gtid_set
         # The barrier of the accepted version may already be written, so only a later one is evidence.
         exposure = Exposure(self.configuration.version, cause, gtid_set)
-        self.state_file.update(exposure=exposure, guarantee=None, semi_sync_period=None)
+        self.state_file.update(exposure=exposure, guarantee=None)
+        self.state_file.interrupt_semi_sync_period()
         detail = f"; exposed transactions: {gtid_set}" if gtid_set else ""
         self.add_notice("exposure", f"commits may have succeeded without their acks: {cause}{detail}")
 

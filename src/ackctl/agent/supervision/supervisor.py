@@ -29,6 +29,7 @@ from ackctl.protocol.timeouts import TIMEOUTS
 STABLE_UPTIME = 5.0
 """A process that ran for this many seconds is restarted without delay."""
 MISSING_DATA_POLL_INTERVAL = 1.0
+MAX_FINAL_READ_DELAY = 60.0
 CONTROLLER_POLL_INTERVAL = 1.0
 SHUTDOWN_START_TIMEOUT = 2.0
 SHUTDOWN_POLL_INTERVAL = 0.02
@@ -41,6 +42,7 @@ class Supervisor:
         self._instance = instance
         self._failure_backoff = Backoff(0.1, 5.0)
         self._restart_backoff = Backoff(0.1, STABLE_UPTIME)
+        self._final_read_backoff = Backoff(MISSING_DATA_POLL_INTERVAL, MAX_FINAL_READ_DELAY)
         self._deferral_deadline: float | None = None
 
     async def run(self) -> None:
@@ -80,6 +82,8 @@ class Supervisor:
             await self._retire_instance(configuration)
             state = instance.state_file.current
             timeout = FINGERPRINT_CHECK_INTERVAL if state.fingerprint else None
+            if instance.observation and instance.observation.is_unread:
+                timeout = self._final_read_backoff.schedule_retry(time.monotonic())
             if not (configuration.is_final or configuration.errant_set <= state.exported_set):
                 timeout = MISSING_DATA_POLL_INTERVAL
             await instance.wait_for_wakeup(timeout)
@@ -128,7 +132,7 @@ class Supervisor:
         if state.guarantee:
             instance.record_exposure("the process was restarted without the agent")
         # Its recovery has committed the tail.
-        instance.state_file.update(semi_sync_period=None)
+        instance.state_file.interrupt_semi_sync_period()
         if instance.may_have_lost_writes():
             await instance.stop_process()
         elif instance.engine.may_reuse_uuid(state.incarnation or instance.configuration.incarnation):
@@ -172,7 +176,7 @@ class Supervisor:
         if now >= self._deferral_deadline:
             cause = f"no controller has connected for {TIMEOUTS.recovery_deferral:g}s"
             instance.add_notice("tail_not_cut", f"recovers with its unacknowledged transactions: {cause}")
-            instance.state_file.update(semi_sync_period=None)
+            instance.state_file.interrupt_semi_sync_period()
             return False
         instance.publish_observation(InstanceState.DOWN, is_recovery_deferred=True)
         await instance.wait_for_wakeup(CONTROLLER_POLL_INTERVAL)
@@ -211,7 +215,7 @@ class Supervisor:
         if not instance.state_file.current.port:
             # The tombstone of an earlier release can still link to a directory, and owns no process there.
             await asyncio.to_thread(instance.retained_directory.record_files)
-        await read_final_status(instance)
+        is_read = await read_final_status(instance)
         can_fingerprint = configuration.lifecycle is Lifecycle.STOPPED and instance.has_process()
         applied_set = instance.observation.applied_set if instance.observation else EMPTY_GTID_SET
         if (can_fingerprint and configuration.is_reusable) or (
@@ -260,6 +264,7 @@ class Supervisor:
             held_set=held_set,
             applied_set=fingerprint.applied_set if fingerprint else EMPTY_GTID_SET,
             has_fingerprint=fingerprint is not None and violation is None,
+            is_unread=not is_read,
             error=violation,
         )
 

@@ -22,6 +22,7 @@ from ackctl.protocol.steps import (
     ScheduleReplacement,
     UpdateHealth,
 )
+from ackctl.protocol.steps.tail import MarkLogUnread
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
@@ -91,7 +92,10 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
     is_empty = (
         observation.state is InstanceState.WIPED or observation.provisioning_phase is ProvisioningPhase.EMPTY
     )
-    if instance.has_unread_log and (observation.held_set or is_empty):
+    if observation.is_unread:
+        if not instance.has_unread_log:
+            yield MarkLogUnread(instance.name)
+    elif instance.has_unread_log and (observation.held_set or is_empty):
         yield MarkLogRead(instance.name)
 
 

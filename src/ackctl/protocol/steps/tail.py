@@ -16,3 +16,13 @@ class RecordLostCommits(Step, frozen=True):
 
     def describe(self) -> str:
         return f"{self.instance} had committed {self.lost_set}, which the primary lacks, so the copy is kept"
+
+
+class MarkLogUnread(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_instance(record, self.instance, has_unread_log=True)
+
+    def describe(self) -> str:
+        return f"the last transactions of {self.instance} are unknown, so the copy is kept"

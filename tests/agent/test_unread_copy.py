@@ -1,0 +1,68 @@
+"""A removed former primary reports whether its last transactions are known."""
+
+import shutil
+import signal
+
+import pytest
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.sim.engine import SimEngine
+from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle
+from ackctl.protocol.log.tail import CutTail
+from ackctl.protocol.observation import InstanceState
+from tests.support.agent_harness import PRIMARY, REPLICA
+
+
+@pytest.fixture
+async def deposition(agent):
+    """The changes of the configuration that depose a primary which has served clients."""
+    await agent.create_cluster(REPLICA)
+    observation = agent.observations[PRIMARY]
+    order = CutTail.from_checkpoint(observation.incarnation, observation.held_set)
+    return {"role": FENCED_ROLE, "tail_order": order}
+
+
+async def crash_primary(agent, monkeypatch):
+    """Every later start fails."""
+
+    async def fail_start(_):
+        raise EngineError("injected failure")
+
+    monkeypatch.setattr(SimEngine, "start", fail_start)
+    agent.signal_process(PRIMARY, signal.SIGKILL)
+    await agent.wait_for_state(PRIMARY, InstanceState.DOWN)
+
+
+@pytest.mark.parametrize("is_agent_restarted", [False, True])
+async def test_copy_is_unread_until_it_starts(agent, deposition, monkeypatch, is_agent_restarted):
+    await crash_primary(agent, monkeypatch)
+    await agent.send_configuration(PRIMARY, **deposition)
+    await agent.wait_until(PRIMARY, lambda seen: seen.error == "injected failure")
+    if is_agent_restarted:
+        await agent.restart_agent()
+
+    assert (await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED)).is_unread
+
+    monkeypatch.undo()
+    observation = await agent.wait_until(PRIMARY, lambda seen: seen.confirmed_version and not seen.is_unread)
+    assert observation.held_set >= deposition["tail_order"].retained_set
+
+
+async def test_copy_that_was_fenced_needs_no_start(agent, deposition, monkeypatch):
+    await agent.confirm_configuration(PRIMARY, **deposition)
+    await crash_primary(agent, monkeypatch)
+    await agent.restart_agent()
+    assert not (await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED)).is_unread
+
+
+@pytest.mark.parametrize("is_mount_point", [False, True])
+async def test_absent_volume_is_unread_unlike_a_wiped_one(
+    agent, deposition, monkeypatch, tmp_path, is_mount_point
+):
+    await crash_primary(agent, monkeypatch)
+    shutil.rmtree(directory := agent.get_directory(PRIMARY) / "data")
+    if is_mount_point:
+        (tmp_path / "mount").mkdir()
+        directory.symlink_to(tmp_path / "mount")
+    observation = await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED, **deposition)
+    assert observation.is_unread is is_mount_point
