@@ -8,6 +8,6 @@
 
 **Fix.** An empty listing is no evidence of a change. Such a copy starts, and its GTID set is judged like that of any returning copy. A deletion still spares its files.
 
-**Cost.** Another server's files in that directory are started after `cancel`.
+**Cost.** Another server's files in that directory are started after `cancel`, unless they lack the [marker](reused-directory-is-erased.md).
 
 **Test.** `test_directory_that_was_absent_at_the_stop_is_reused` in `tests/agent/test_retained_directory.py`

@@ -67,3 +67,40 @@ async def test_directory_that_was_absent_at_the_stop_is_reused(agent, tmp_path):
     final_states = (InstanceState.RUNNING, InstanceState.WIPED)
     observation = await agent.wait_until(PRIMARY, lambda seen: seen.state in final_states)
     assert observation.state is InstanceState.RUNNING
+
+
+@pytest.fixture
+async def marker_path(agent, tmp_path):
+    """Of a running instance whose agent and process have ended."""
+    await agent.bootstrap_primary()
+    await agent.stop_agent()
+    directory = (link := agent.get_directory(PRIMARY) / "data").rename(tmp_path / "volume")
+    link.symlink_to(directory)
+    await agent.start_agent()
+    await agent.confirm_configuration(PRIMARY)
+    await agent.stop_agent()
+    await agent.host.instances[PRIMARY].engine.stop()
+    (path,) = directory.glob("*.ackctl")
+    return path
+
+
+async def test_directory_without_its_marker_is_started_only_once_that_returns(agent, marker_path):
+    marker_path.unlink()
+    await agent.start_agent()
+    observation = await agent.wait_until(PRIMARY, lambda seen: marker_path.name in (seen.error or ""))
+    assert observation.state is InstanceState.DOWN
+    marker_path.touch()
+    await agent.wait_for_state(PRIMARY, InstanceState.RUNNING)
+
+
+@pytest.mark.parametrize("is_reused", [False, True])
+async def test_files_from_before_the_stop_are_deleted_only_with_the_marker(agent, marker_path, is_reused):
+    directory = marker_path.parent
+    if is_reused:
+        shutil.rmtree(directory)
+        directory.mkdir()
+    (directory / "other").touch()
+    await agent.start_agent()
+    await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED)
+    await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.DELETED)
+    assert (directory / "other").exists() is is_reused

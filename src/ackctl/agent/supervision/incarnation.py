@@ -179,6 +179,7 @@ class IncarnationMonitor:
         await self._instance.engine.disconnect()
         self._instance.declare_secrets()
         await self._instance.engine.connect()
+        await self._instance.mark_directory()
         await self._instance.check_completed_clone()
 
     async def _handle_failure(self, error: Exception) -> None:

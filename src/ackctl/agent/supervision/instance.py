@@ -252,8 +252,21 @@ class Instance:
             if self.clone_defect:
                 raise EngineError(self.clone_defect)
 
+    async def mark_directory(self) -> None:
+        """A full disk must not keep the agent from the server. The next connection tries again."""
+        if self.retained_directory.needs_marker():
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self.retained_directory.write_marker)
+
+    def is_directory_foreign(self) -> bool:
+        """Return whether the files of an imported server, and any process on them, may be another's."""
+        if not self.retained_directory.lacks_marker():
+            return False
+        identity = read_process_identity(self.engine.find_process())
+        return identity is None or identity != self.state_file.current.process_identity
+
     def has_data_files(self) -> bool:
-        if not (has_files := self.engine.has_data_files()):
+        if not (has_files := self.engine.has_data_files() and not self.is_directory_foreign()):
             self.distrust_unsynced_writes()
         return has_files
 
@@ -263,7 +276,7 @@ class Instance:
         return may_be_unmounted(context) or any(context.data_directory.glob("[!.]*"))
 
     def has_process(self) -> bool:
-        if self.retained_directory.is_recorded:
+        if self.retained_directory.is_recorded or self.is_directory_foreign():
             return False
         return self.engine.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN)
 
@@ -382,9 +395,11 @@ class Instance:
             compressed_share=self._compression_sampler.get_share(self.engine, fields.get("data_size", 0)),
             **fields,
         )
-        self.observation = mask_control_characters(
-            self.start_tracker.annotate_observation(self.observation, self.engine, time.monotonic())
-        )
+        if state is not InstanceState.DOWN or not self.is_directory_foreign():
+            self.observation = self.start_tracker.annotate_observation(
+                self.observation, self.engine, time.monotonic()
+            )
+        self.observation = mask_control_characters(self.observation)
         self._advance_clone_timer(self.observation)
         if state is InstanceState.RUNNING:
             self.last_running_observation = self.observation

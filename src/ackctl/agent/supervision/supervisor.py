@@ -119,10 +119,15 @@ class Supervisor:
         instance.position_file.interrupt_continuity()
         await instance.stop_process()
         was_unmounted = may_be_unmounted(context)
-        if instance.engine.has_data_files():
+        if instance.has_data_files():
             return
         error = find_volume_error(context) or f"data_directory={context.data_directory} has no data"
         state = InstanceState.DOWN if was_unmounted or may_be_unmounted(context) else InstanceState.WIPED
+        if instance.engine.has_data_files() and (marker_path := instance.retained_directory.marker_path):
+            state = InstanceState.DOWN
+            error = (
+                f"another server may use the data directory; if it is the instance's, create {marker_path}"
+            )
         instance.publish_observation(state, error=error)
         await instance.wait_for_wakeup(MISSING_DATA_POLL_INTERVAL)
 

@@ -1,7 +1,9 @@
-"""An imported server's data directory is the operator's, who can reuse it after the instance's stop."""
+"""An imported server's data directory is the operator's, who can reuse it at any time."""
 
+import contextlib
 import errno
 import os
+import secrets
 from pathlib import Path
 
 import msgspec
@@ -12,6 +14,7 @@ from ackctl.engines.interface import Engine
 from ackctl.transport.files import sync_directory, write_private_file
 
 LISTING_NAME = "retained-files.json"
+MARKER_RECORD_NAME = "directory-marker"
 _AGENT_FILE_PREFIX = ".ackctl-"
 
 _Listing = dict[bytes, tuple[int, int, int]]
@@ -19,13 +22,33 @@ _Listing = dict[bytes, tuple[int, int, int]]
 
 
 class RetainedDirectory:
-    """Lists the files that a stopped instance has left. Each method blocks."""
+    """Marks the directory as the instance's, and lists the files that its stop has left. Methods block."""
 
     def __init__(self, engine: Engine) -> None:
         self._engine, self._link = engine, engine.context.data_directory
         self._listing_path = self._link.with_name(LISTING_NAME)
         self.is_recorded = self._listing_path.exists()
         """The instance's last process has ended, so one that uses the directory is not the agent's."""
+        self._marker_record_path = self._link.with_name(MARKER_RECORD_NAME)
+        self.marker_path: Path | None = None
+        """Not hidden, so that `mysqld --initialize` and the restore of a backup require its removal."""
+        with contextlib.suppress(FileNotFoundError):
+            self.marker_path = self._link / self._marker_record_path.read_text()
+
+    def lacks_marker(self) -> bool:
+        return self.marker_path is not None and not os.path.exists(self.marker_path)
+
+    def needs_marker(self) -> bool:
+        return self.lacks_marker() if self.marker_path else self._link.is_symlink()
+
+    def write_marker(self) -> None:
+        """Call after the server has accepted the agent's password, which shows whose data it has."""
+        path = (
+            self.marker_path or self._link / f"{self._engine.context.instance}-{secrets.token_hex(4)}.ackctl"
+        )
+        write_private_file(path, "", is_durable=True)
+        write_private_file(self._marker_record_path, path.name, is_durable=True)
+        self.marker_path = path
 
     def _list_files(self) -> _Listing:
         return {
@@ -39,7 +62,10 @@ class RetainedDirectory:
         if self.is_recorded or not self._link.is_symlink():
             return
         try:
-            write_private_file(self._listing_path, msgspec.json.encode(self._list_files()), is_durable=True)
+            listing = self._list_files()
+            # The marker is checked last, in case the directory is replaced meanwhile.
+            content = msgspec.json.encode({} if self.lacks_marker() else listing)
+            write_private_file(self._listing_path, content, is_durable=True)
             self.is_recorded = True
         except OSError as error:
             # The stop must be confirmed before a deletion can free any space.
@@ -48,7 +74,7 @@ class RetainedDirectory:
             structlog.get_logger().warning("retained_files_not_recorded", error=str(error))
 
     def _read_listing(self) -> _Listing:
-        return msgspec.json.decode(self._listing_path.read_bytes(), type=_Listing)
+        return msgspec.json.decode(self._listing_path.read_bytes(), type=_Listing) if self.is_recorded else {}
 
     def delete_listing(self) -> None:
         if self.is_recorded:
@@ -60,8 +86,8 @@ class RetainedDirectory:
         self.is_recorded = False
 
     def list_foreign_files(self) -> set[Path]:
-        """Return the resolved paths written since the stop. An interrupted deletion only shrinks a file."""
-        if not (self.is_recorded and self._link.is_symlink()):
+        """Return the resolved paths that are not listed. An interrupted deletion only shrinks a file."""
+        if not ((self.is_recorded or self.lacks_marker()) and self._link.is_symlink()):
             return set()
         listing = self._read_listing()
 
@@ -79,5 +105,5 @@ class RetainedDirectory:
         return any(path.resolve() in foreign_paths for path in page_paths)
 
     def has_changed_database(self) -> bool:
-        """The empty listing of an absent volume prevents a deletion, but is no evidence of a change."""
+        """An empty listing, as of an absent volume, prevents a deletion but is no evidence of a change."""
         return self.has_foreign_database() and bool(self._read_listing())
