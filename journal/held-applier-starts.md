@@ -13,7 +13,20 @@ A held acker now stays attached while its agent answers and commits do not need 
 
 **Cost.** The receiver of a held replica is not paced.
 
-**What remains.** MySQL deletes the relay log if the source changes under a stopped applier. A replica that was already in a paced catch-up when its hold began
-therefore starts its applier when it leaves the proxy.
+## Starts that cannot be avoided
 
-**Test.** `test_restart_of_the_receiver_leaves_the_applier_stopped` in `tests/agent/test_mysql_hold.py`, and `tests/protocol/test_held_acker.py`
+**Found by** a later independent test of the clients (a model).
+
+**How it showed.** A held replica hung for 6 s, or lost its link while K needed it. The planner detached it, and it applied about 1,000 rows while the status said `held`.
+A hold that began in a paced catch-up did the same when it left the proxy, because MySQL deletes the relay log if the source changes under a stopped applier.
+
+**Fix.** A replica leaves the proxy and its batches before it confirms a hold. Every other start of a stopped applier passes `set_source` or is a new process.
+There the agent first stores and reports `is_hold_ended` (event `hold_ended`), and the planner then drops the hold.
+
+**Rejected.** A fenced replica could keep its applier stopped until a failover ends the hold. Its agent cannot tell a detachment from a failover, and a controller of 0.4 ends no hold,
+so a failover could wait for hours. Ending every hold at a detachment would let a removal interrupt a backup that never stopped the applier.
+
+**Cost.** A hold ends the pacing of a catch-up, and a restart of the server ends a hold.
+A `STOP REPLICA` that completes between the agent's check and its change of the source is still undone without the event.
+
+**Tests.** `tests/agent/test_mysql_hold.py` and `tests/protocol/test_held_acker.py`

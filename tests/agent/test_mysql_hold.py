@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from tests.support.agent_harness import REPLICA, SECOND_REPLICA
+from ackctl.protocol.configuration import FENCED_ROLE
+from tests.support.agent_harness import REPLICA, SECOND_REPLICA, get_notice_kinds
 from tests.support.engine_cluster import wait_until
 from tests.support.mysql_agent import open_root_session, run_mysql_agent
 
@@ -48,6 +49,7 @@ async def test_restart_of_the_receiver_leaves_the_applier_stopped(agent):
         await agent.change_role(REPLICA, acking=acking, serving=serving, skips_fsync=not serving)
         assert not await is_thread_running("SQL")
     assert not await execute_on_replica(agent, "SELECT * FROM app.items")
+    assert not agent.observations[REPLICA].is_hold_ended
 
     await agent.confirm_configuration(REPLICA, is_held=False)
     await wait_until(lambda: execute_on_replica(agent, "SELECT * FROM app.items"))
@@ -68,3 +70,40 @@ async def test_lag_continues_after_a_restart_of_the_agent(agent):
 
     observation = await agent.wait_until(REPLICA, lambda seen: seen.lag_seconds is not None)
     assert observation.lag_seconds >= row_age
+
+
+async def test_hold_ends_if_the_agent_must_start_the_applier(agent):
+    role = agent.configurations[REPLICA].role
+    assert not (await agent.confirm_role(REPLICA, FENCED_ROLE)).is_hold_ended
+    await agent.confirm_role(REPLICA, role)
+    await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
+    await agent.restart_agent()
+    assert not (await agent.confirm_configuration(REPLICA)).is_hold_ended
+
+    observation = await agent.confirm_role(REPLICA, FENCED_ROLE)
+
+    assert (await read_channel(agent))["Replica_SQL_Running"] == "Yes"
+    assert "hold_ended" in get_notice_kinds(observation)
+    await agent.restart_agent()
+    assert (await agent.confirm_configuration(REPLICA, role=role)).is_hold_ended
+    await agent.confirm_configuration(REPLICA, is_held=False)
+    assert not (await agent.confirm_configuration(REPLICA, is_held=True)).is_hold_ended
+
+    await agent.host.instances[REPLICA].engine.stop()
+    await agent.wait_until(REPLICA, lambda seen: seen.is_hold_ended)
+
+
+async def test_hold_that_begins_in_a_paced_catch_up_outlasts_it(agent):
+    direct_port = (await read_channel(agent))["Source_Port"]
+    await agent.confirm_configuration(REPLICA, is_held=False)
+    await agent.change_role(REPLICA, acking=False, serving=False)
+    assert (await read_channel(agent))["Source_Port"] != direct_port
+    await agent.confirm_configuration(REPLICA, is_held=True)
+    await write_row(agent)
+    await wait_until(lambda: execute_on_replica(agent, "SELECT * FROM app.items"))
+    await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
+
+    observation = await agent.change_role(REPLICA, acking=True, serving=True)
+
+    assert (await read_channel(agent))["Replica_SQL_Running"] == "No"
+    assert not observation.is_hold_ended

@@ -197,6 +197,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The agent has drained the replica, by order or because it cannot bound the replica's lag."""
     is_applier_failed: bool = False
     """The applier has stopped with an error, or has work and has made no progress for several seconds."""
+    is_hold_ended: bool = False
+    """The agent had to start the applier during a hold. A configuration without `is_held` clears this."""
     is_relay_log_damaged: bool = False
     """The applier cannot read its backlog, and has skipped no transaction."""
     lag_seconds: float | None = None

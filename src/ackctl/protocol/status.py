@@ -125,7 +125,7 @@ def get_instance_state(
         return "catching_up" if view.get_health(instance).state is HealthState.CONNECTING else "disconnected"
     if view.get_health(instance).state is HealthState.INCOMPLETE:
         return str(ReplacementCause.INCOMPLETE)
-    if instance.configuration.is_held:
+    if instance.configuration.is_held and not observation.is_hold_ended:
         return "held"
     if instance.get_preparation(PreparationKind.STOP):
         return "draining"

@@ -65,7 +65,7 @@ class ReplicationRepair:
             role = FENCED_ROLE
             if status.source_address is not None:
                 self._has_paused_receiver = True
-                await self._instance.engine.set_source(None, acking=False)
+                await set_source(self._instance, None, acking=False)
                 return True
         now = time.monotonic()
         needs_applier = role.source is not None or status.held_set != status.applied_set

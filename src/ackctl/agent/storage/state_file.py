@@ -68,6 +68,7 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     exported_set: GtidSet = EMPTY_GTID_SET
     lost_set: GtidSet = EMPTY_GTID_SET
     final_read: FinalRead | UnsetType = UNSET
+    is_hold_ended: bool | UnsetType = UNSET
     exposure: Exposure | None = None
     notices: tuple[Notice, ...] = ()
 

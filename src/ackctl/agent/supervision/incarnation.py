@@ -14,6 +14,7 @@ from ackctl.agent.primary.leases import LeaseGrantor
 from ackctl.agent.primary.no_op_writer import NoOpWriter
 from ackctl.agent.primary.predecessor import PredecessorFence
 from ackctl.agent.primary.write_gate import WriteGate
+from ackctl.agent.replica.hold import end_hold
 from ackctl.agent.replica.received_log import RelayLogRepair, track_received_log
 from ackctl.agent.replica.receiver_progress import ReceiverProgress
 from ackctl.agent.replica.replica_monitor import ReplicaMonitor
@@ -50,7 +51,7 @@ from ackctl.agent.timing import (
     get_wait_poll_interval,
 )
 from ackctl.agent.transfer.catch_up import CatchUpPacer
-from ackctl.engines.interface import EngineError
+from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Configuration,
@@ -210,6 +211,7 @@ class IncarnationMonitor:
         if status.incarnation != state_file.current.incarnation:
             if state_file.current.guarantee is not None:
                 self._instance.record_exposure("the process was restarted without the agent")
+            await end_hold(self._instance, "its process has restarted")
             self._withdraw_confirmation()
             self._gate.stop_watchdog()
             self._role = FENCED_ROLE
@@ -341,6 +343,10 @@ class IncarnationMonitor:
         if self._backup_wait.is_active:
             role = replace(role, allowed_replicas=status.allowed_replicas)
         await abort_abandoned_clones(self._instance, configuration)
+        if configuration.is_held and not status.is_applier_ordered:
+            # A backup cannot stop batches.
+            await self._instance.engine.set_applier_mode(ApplierMode.ORDERED)
+            status = await self._read_status()
         role = await self._catch_up_pacer.route_role(role)
         if await begin_prepared_demotion(self._instance, role, status):
             status = await self._read_status()
@@ -365,6 +371,10 @@ class IncarnationMonitor:
             self._gate.cancel_markers()
             self._gate = WriteGate(self._instance)
         self._applied_configuration, self._role = configuration, role
+        # A new process has no applier that a backup could stop before it gets its source.
+        has_applier = status.is_applier_running or status.source_address is not None
+        is_held = configuration.is_held and self._instance.state_file.current.configuration.is_held
+        self._instance.is_hold_confirmed |= is_held and has_applier
         self._predecessor_fence.update_predecessors(role, configuration.manifest)
         self._role_changed_at = time.monotonic()
         self._repair.backoff.reset()

@@ -13,6 +13,7 @@ from typing import Any
 
 import aiohttp
 import structlog
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.agent.http.watches import WatchList
@@ -132,6 +133,8 @@ class Instance:
         self._distrusted_marker: tuple[int, int] | None = None
         self.clone_defect: str | None = None
         """What the completed clone lacks. A new agent finds it again, because no process has answered."""
+        self.is_hold_confirmed = state_file.durable is not None and configuration.is_held
+        """A backup may have stopped the applier. An earlier agent may have confirmed the stored hold."""
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""
         self.lease_expires_at = -math.inf
@@ -172,6 +175,9 @@ class Instance:
         elif configuration.lifecycle is Lifecycle.RELEASED:
             # A recovered record no longer has the role that the server must keep.
             configuration = replace(configuration, role=previous.role, incarnation=previous.incarnation)
+        if not configuration.is_held:
+            self.is_hold_confirmed = False
+            self.state_file.update(is_hold_ended=UNSET)
         self.state_file.update(configuration=configuration)
         return True
 
@@ -388,6 +394,7 @@ class Instance:
             notices=stored.notices,
             exposure=stored.exposure,
             lost_set=stored.lost_set,
+            is_hold_ended=bool(stored.is_hold_ended),
             released_at=stored.released_at,
             storage_error=self.engine.read_storage_error() if is_catching_up else None,
             provisioning_phase=stored.provisioning.phase,

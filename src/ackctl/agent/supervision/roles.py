@@ -6,6 +6,7 @@ import time
 
 from ackctl.agent.primary.admission import wait_for_admission
 from ackctl.agent.primary.predecessor import close_predecessor_gate
+from ackctl.agent.replica.hold import end_hold_if_applier_stopped
 from ackctl.agent.replica.received_log import expect_relay_log_reset
 from ackctl.agent.replica.replica_monitor import end_blocking_sessions
 from ackctl.agent.settings import AgentSettings
@@ -80,7 +81,7 @@ async def _run_action(
         case RoleAction.CLOSE_GATE, _:
             return await close_gate(instance)
         case RoleAction.STOP_RECEIVER, _:
-            await engine.set_source(None, acking=False)
+            await set_source(instance, None, acking=False)
             return await engine.read_status()
         case RoleAction.DRAIN_COMMITS, _:
             return await _make_read_only(instance, status)
@@ -103,7 +104,7 @@ async def _run_action(
         case RoleAction.END_DRAINING, _:
             await engine.set_draining(is_draining=False)
         case RoleAction.AWAIT_APPLIER, _:
-            await engine.set_source(None, acking=False)
+            await set_source(instance, None, acking=False)
             unapplied_set = status.held_set - status.applied_set
             raise EngineError(f"the promotion waits for the applier; unapplied transactions: {unapplied_set}")
         case RoleAction.SET_ALLOW_LIST, _:
@@ -140,9 +141,13 @@ async def _run_action(
 
 
 async def set_source(instance: Instance, address: str | None, *, acking: bool) -> None:
-    """A held replica's applier stays stopped as long as its source is the same."""
+    """A held replica's applier stays stopped as long as its source is the same. Otherwise its hold ends."""
     engine, is_held = instance.engine, instance.configuration.is_held
     if not (is_held and address and await engine.try_restart_receiver(address, acking=acking)):
+        cause = "it is detached from its source" if address is None else "its source has changed"
+        if instance.is_receiver_paused:
+            cause = "its disk is nearly full"
+        await end_hold_if_applier_stopped(instance, cause)
         await engine.set_source(address, acking=acking)
 
 

@@ -75,15 +75,13 @@ class CatchUpPacer:
 
     async def route_role(self, role: Role) -> Role:
         """Return the role to apply to the engine, and close a proxy that it does not use."""
-        is_enabled = self._instance.host.settings.paces_clones
+        # Leaving the proxy starts a stopped applier, so it must precede the confirmation of a hold.
+        is_enabled = self._instance.host.settings.paces_clones and not self._instance.configuration.is_held
         if not (is_enabled and isinstance(role, ReplicaRole) and role.source) or role.acking or role.serving:
             self.close_proxy()
             return role
         if self._route is None or self._route[0] != role.source:
             self.close_proxy()
-            if self._instance.configuration.is_held:
-                # A change of the source's address would start its applier.
-                return role
             self._route = (role.source, await self._start_proxy(role.source))
         return replace(role, source=self._route[1])
 

@@ -167,7 +167,7 @@ def _create_instance_status(
         warnings=observation.warnings,
         lag_seconds=observation.lag_seconds,
         is_draining=(isinstance(role, ReplicaRole) and role.draining) or observation.refuses_readers,
-        is_held=instance.configuration.is_held
+        is_held=instance.configuration.is_held and not observation.is_hold_ended
         if observation.confirmed_version == instance.configuration.version
         else None,
         busy_with=observation.get_apply_detail(),

@@ -9,7 +9,7 @@ from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import AwaitingClients, AwaitingConfirmation, InstanceHeld, Wait, WarmingUp
 from ackctl.protocol.record import InstanceRecord
-from ackctl.protocol.steps import EndClientWait, SetHold, SetPreparation
+from ackctl.protocol.steps import EndClientWait, EndHold, SetHold, SetPreparation
 from ackctl.protocol.view import ClusterView
 
 
@@ -81,7 +81,11 @@ def plan_preparation_ends(view: ClusterView, stopping_names: Collection[str]) ->
 def plan_holds(view: ClusterView) -> Decisions:
     for instance in view.instances:
         is_held = instance is not view.primary and view.now < view.record.holds.get(instance.name, view.now)
-        if is_held != instance.configuration.is_held:
+        if (observation := view.observations.get(instance.name)) and observation.is_hold_ended:
+            # A later hold waits until the agent has seen the end of this one.
+            if instance.configuration.is_held:
+                yield EndHold(instance.name)
+        elif is_held != instance.configuration.is_held:
             yield SetHold(instance.name, is_held)
         elif is_held:
             yield Timer(view.record.holds[instance.name])

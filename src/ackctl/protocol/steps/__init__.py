@@ -33,7 +33,7 @@ from ackctl.protocol.steps.membership import (
     UpdateClone,
     UpdateCloneStall,
 )
-from ackctl.protocol.steps.preparation import EndClientWait, SetHold, SetPreparation
+from ackctl.protocol.steps.preparation import EndClientWait, EndHold, SetHold, SetPreparation
 from ackctl.protocol.steps.promotion import (
     AbortFailover,
     AbortSwitchover,
@@ -97,6 +97,7 @@ __all__ = [
     "DrainReaders",
     "EnableWrites",
     "EndClientWait",
+    "EndHold",
     "EndUnsyncedCatchUp",
     "EvictInstance",
     "ExamineTransactions",

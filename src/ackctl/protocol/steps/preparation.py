@@ -2,6 +2,8 @@
 
 from typing import ClassVar
 
+from msgspec.structs import replace
+
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Preparation
 from ackctl.protocol.record import ClusterRecord
@@ -43,3 +45,16 @@ class SetHold(Step, frozen=True):
         if self.is_held:
             return f"{self.instance} is held for maintenance, so its applier may stay stopped"
         return f"the hold of {self.instance} ends"
+
+
+class EndHold(Step, frozen=True):
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        holds = {name: until for name, until in record.holds.items() if name != self.instance}
+        return record_updates.configure_member(
+            replace(record, holds=holds), self.instance, now, is_held=False
+        )
+
+    def describe(self) -> str:
+        return f"the hold of {self.instance} ends early, because its agent had to start the applier"

@@ -58,7 +58,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "barrier_generation": STEP,  # Policy
         "failover": STEP | COMMAND | REBUILD,  # Intent
         "switchover": STEP | COMMAND | REBUILD,  # Policy
-        "holds": COMMAND | REBUILD,
+        "holds": STEP | COMMAND | REBUILD,  # Policy
         "waits_skipped_at": COMMAND,
         "restart": STEP | COMMAND | REBUILD,  # Policy
         "decommission": STEP | COMMAND | REBUILD,  # Rules 17 and 18
