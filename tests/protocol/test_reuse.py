@@ -246,3 +246,14 @@ def test_shared_delay_of_an_hour_is_stored_once():
     replica = view.record.instances["db-3"]
     (step,) = plan_fallback(view, replica, ReuseProgress(cluster.now - 10, 900_000))
     assert not list(plan_fallback(view, replica, ReuseProgress(cluster.now - 3600, step.backlog_count)))
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_backlog_that_grows_behind_a_backup_on_the_primary_causes_no_clone(has_backup):
+    cluster = PlannedCluster()
+    cluster.record = record_updates.detach_instance(cluster.record, "db-3", cluster.now)
+    observations = observe_backlog(cluster, 100, 1_000_000, is_allow_list_deferred=has_backup)
+    assert not observations["db-3"].is_source_connected
+    view = ClusterView(cluster.record, observations, cluster.now)
+    step, *_ = plan_fallback(view, view.record.instances["db-3"], ReuseProgress(cluster.now - 3600, 900_000))
+    assert step.kind == ("sample_backlog" if has_backup else "schedule_replacement")

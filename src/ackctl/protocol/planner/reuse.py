@@ -74,7 +74,9 @@ def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReusePro
     estimate = estimate_reuse(view, primary, observation.applied_set)
     if math.isinf(estimate.clone_seconds):
         return
-    if _is_delayed_like_donors(view, replica, estimate.clone_seconds):
+    # A clone would wait for the same backup.
+    awaits_backup = primary.is_allow_list_deferred and not observation.is_source_connected
+    if awaits_backup or _is_delayed_like_donors(view, replica, estimate.clone_seconds):
         if progress.backlog_count is not None:
             yield SampleBacklog(replica.name, None)
         return
