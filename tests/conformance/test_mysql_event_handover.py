@@ -126,5 +126,24 @@ async def test_successor_reports_only_the_runs_that_were_skipped(mysql_cluster):
         "daily",
         "monthly",
     ]
+    await successor.engine.connect()
+    await successor.wait_for_status(lambda status: str(status.warnings).count("may have missed") == 2)
     await successor.execute_as_root("ALTER EVENT app.daily ENABLE; DROP EVENT app.monthly")
     await successor.wait_for_status(lambda status: "missed" not in str(status.warnings))
+
+
+async def test_only_a_scheduler_that_the_agent_has_not_stopped_is_reported(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    events = server.engine._connection.maintenance.events
+    await server.execute_as_root(
+        "CREATE EVENT app.daily ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 1 HOUR DO DO 1"
+    )
+    await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
+
+    await events.prepare_demotion()
+    assert await events.reconcile_events() == []
+
+    await server.engine.set_read_only(is_read_only=False)
+    await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
+    await server.execute_as_root("SET GLOBAL event_scheduler = OFF")
+    await server.wait_for_status(lambda status: "no event runs" in str(status.warnings))

@@ -9,8 +9,10 @@ import asyncio
 import contextlib
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 from msgspec import Struct
 
 from ackctl.engines.interface import EngineError
@@ -18,7 +20,9 @@ from ackctl.engines.mysql.connection.credentials import MARKER_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.primary.markers import MISSING_TABLE_ERRORS
 from ackctl.engines.mysql.server.event_schedules import find_awaited_schedule, read_schedules
+from ackctl.transport.files import write_private_file
 
+SKIPPED_RUNS_FILE_NAME = "skipped-event-runs.json"
 IS_EVENT_WORKER = "name = 'thread/sql/event_worker'"
 DUE_EVENT_WINDOW = 10
 """Seconds for which a switchover, including its rollback, can leave the cluster without a scheduler."""
@@ -170,13 +174,24 @@ async def _read_recorded_statuses(session: Session) -> dict[EventVersion, bool] 
 class EventScheduler:
     """Valid for one run of the server."""
 
-    def __init__(self, connector: Connector, session: SerialSession, *, is_declared_on: bool) -> None:
+    def __init__(
+        self, connector: Connector, session: SerialSession, runtime_directory: Path, *, is_declared_on: bool
+    ) -> None:
         self._connector = connector
         self._session = session
         self._is_declared_on = is_declared_on
         self._needs_start = False
         self._may_follow_other_primary = True
+        self._is_suspended = False
+        """The agent has kept the scheduler off since its last start, so no operator needs to start it."""
         self._skipped_runs: dict[EventVersion, _SkippedRun] = {}
+        self._skipped_runs_path = runtime_directory / SKIPPED_RUNS_FILE_NAME
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            content = self._skipped_runs_path.read_bytes()
+            self._skipped_runs = dict(
+                msgspec.json.decode(content, type=list[tuple[EventVersion, _SkippedRun]])
+            )
+        self._stored_runs = dict(self._skipped_runs)
         self._recording: asyncio.Task[str | None] | None = None
         """It waits for acks. Its result is its error."""
 
@@ -205,7 +220,7 @@ class EventScheduler:
         While the gate is open, it also waits for the end of the running events.
         """
         async with self._session.acquire() as session:
-            self._needs_start = False
+            self._needs_start, self._is_suspended = False, True
             worker_ids = await _disable_scheduler(session)
             if worker_ids and not await session.read_value("SELECT @@global.offline_mode"):
                 worker_ids = await session.wait_for_exit(worker_ids)
@@ -227,6 +242,7 @@ class EventScheduler:
             (server,) = await session.execute(_SERVER_QUERY)
             is_serving = not (server["is_read_only"] or server["is_gate_closed"] or is_final)
             may_run = is_serving and self._is_declared_on
+            self._is_suspended |= not may_run
             if server["is_scheduler_on"] and not may_run:
                 await stop_scheduler(session)
             if server["is_read_only"] or not (is_serving or is_final):
@@ -244,7 +260,7 @@ class EventScheduler:
             statuses, warnings = await _restore_statuses(session, events, recorded or {}, server["now"])
             if may_run and self._needs_start:
                 await self._start_scheduler(session, [] if server["is_scheduler_on"] else events)
-            elif may_run and not server["is_scheduler_on"] and any(statuses.values()):
+            elif not (server["is_scheduler_on"] or self._is_suspended) and any(statuses.values()):
                 warnings.append("no event runs until you run SET GLOBAL event_scheduler = ON")
             warnings += self._list_skipped_runs(events, server["now"])
             if self._recording and not self._recording.done():
@@ -281,7 +297,7 @@ class EventScheduler:
             if session.is_open:
                 await session.execute("SET timestamp = DEFAULT")
         started_at = await session.read_value("SET GLOBAL event_scheduler = ON; SELECT UNIX_TIMESTAMP()")
-        self._needs_start = False
+        self._needs_start = self._is_suspended = False
         for event in events:
             if schedule := schedules.get((event.schema_name, event.name)):
                 min_delay = max(progress + 1, event.altered_at) - read_at
@@ -290,13 +306,19 @@ class EventScheduler:
                     self._skipped_runs[event.version] = _SkippedRun(read_at + int(delay), started_at)
 
     def _list_skipped_runs(self, events: list[Event], now: int) -> list[str]:
-        """A warning lasts until its event runs again or is altered."""
+        """A warning lasts until its event runs again or is altered, also across restarts of the agent."""
         self._skipped_runs = {
             event.version: run
             for event in events
             if (run := self._skipped_runs.get(event.version))
             and ((event.executed_at or 0) < run.due_at or now < run.found_at + MIN_WARNING_DURATION)
         }
+        if self._skipped_runs != self._stored_runs:
+            with contextlib.suppress(OSError):
+                write_private_file(
+                    self._skipped_runs_path, msgspec.json.encode([*self._skipped_runs.items()])
+                )
+                self._stored_runs = dict(self._skipped_runs)
         return [
             f"event {schema_name}.{name} may have missed its runs from {_format_time(run.due_at)} to "
             f"{_format_time(run.found_at)}, when no primary ran events; MySQL does not make up for them"

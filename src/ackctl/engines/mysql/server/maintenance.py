@@ -67,7 +67,9 @@ class Maintenance:
         self._program_identity: tuple[int, int] | None = None
         self._program_version = ""
         self._tasks: dict[str, PeriodicTask] = {}
-        self.events = EventScheduler(connector, session, is_declared_on=is_scheduler_declared_on(context))
+        self.events = EventScheduler(
+            connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
+        )
         self.buffer_pool = BufferPool(session)
         self.backlog_tuner = BacklogTuner(context, session, process.find_process)
         self.commit_reader = commit_reader
