@@ -63,6 +63,8 @@ class ReplicaMonitor:
         if self._drained_until is None:
             self._drained_until = now + INHERITED_DRAIN_DURATION if status.is_draining else now
         is_draining = is_lag_unbounded or now < self._drained_until or self.is_drained_for_lag(role)
+        if status.is_draining is not None:
+            is_draining |= self._is_refusal_pending(role)
         if status.is_draining is not None and (is_draining or status.is_draining):
             await engine.set_draining(is_draining=is_draining)
             self.refuses_readers = is_draining
@@ -76,6 +78,13 @@ class ReplicaMonitor:
         ):
             self._clock_requested_at = now
             await self._measure_clock_offset(role.source)
+
+    def _is_refusal_pending(self, role: ReplicaRole) -> bool:
+        """A failed volume stores no configuration. Unlike its other effects, a refusal needs no fsync."""
+        next_role = self._instance.state_file.current.configuration.role
+        if not (role.serving and isinstance(next_role, ReplicaRole)):
+            return False
+        return not next_role.serving or (next_role.draining and not role.draining)
 
     def _update_readmission(self, role: ReplicaRole, lag: float | None) -> None:
         """A drain must end although no controller runs, or the store is down."""

@@ -376,29 +376,12 @@ class Instance:
             self.advance_provisioning(provisioning.ProvisioningEvent.PROCESS_ANSWERED)
             if self.is_serving_reads or self.state_file.current.guarantee:
                 self.advance_provisioning(provisioning.ProvisioningEvent.SERVICE_STARTED)
-        stored, durable, settings = self.state_file.current, self.state_file.durable, self.host.settings
-        address = format_address(settings.advertised_host or settings.bind_host, stored.port)
-        is_catching_up = stored.provisioning.phase is provisioning.ProvisioningPhase.CATCHING_UP
-        self.observation = Observation(
-            cluster=self.cluster,
-            instance=self.name,
-            instance_id=stored.configuration.instance_id,
-            state=state,
-            accepted_version=durable.configuration.version if durable else INITIAL_VERSION,
-            summary_version=durable.record_summary.version
-            if durable and durable.record_summary
-            else INITIAL_VERSION,
-            closed_epoch=stored.closed_epoch,
-            client_address=address if stored.port else "",
-            peer_address=address if stored.port else "",
-            notices=stored.notices,
-            exposure=stored.exposure,
-            lost_set=stored.lost_set,
-            is_hold_ended=bool(stored.is_hold_ended),
-            released_at=stored.released_at,
+        is_catching_up = (
+            self.state_file.current.provisioning.phase is provisioning.ProvisioningPhase.CATCHING_UP
+        )
+        self.observation = self._create_observation(
+            state,
             storage_error=self.engine.read_storage_error() if is_catching_up else None,
-            provisioning_phase=stored.provisioning.phase,
-            clone_timing=stored.clone_timing,
             compressed_share=self._compression_sampler.get_share(self.engine, fields.get("data_size", 0)),
             **fields,
         )
@@ -416,6 +399,41 @@ class Instance:
             is_urgent or previous is None or age >= _get_report_interval(previous, self.observation)
         ):
             self.push_observation()
+
+    def _create_observation(self, state: InstanceState, **fields: Any) -> Observation:
+        stored, durable, settings = self.state_file.current, self.state_file.durable, self.host.settings
+        address = format_address(settings.advertised_host or settings.bind_host, stored.port)
+        return Observation(
+            cluster=self.cluster,
+            instance=self.name,
+            instance_id=stored.configuration.instance_id,
+            state=state,
+            accepted_version=durable.configuration.version if durable else INITIAL_VERSION,
+            summary_version=durable.record_summary.version
+            if durable and durable.record_summary
+            else INITIAL_VERSION,
+            closed_epoch=stored.closed_epoch,
+            client_address=address if stored.port else "",
+            peer_address=address if stored.port else "",
+            notices=stored.notices,
+            exposure=stored.exposure,
+            lost_set=stored.lost_set,
+            is_hold_ended=bool(stored.is_hold_ended),
+            released_at=stored.released_at,
+            provisioning_phase=stored.provisioning.phase,
+            clone_timing=stored.clone_timing,
+            **fields,
+        )
+
+    def publish_unknown_state(self, error: str) -> None:
+        """Replace the observation without any I/O. `UNRESPONSIVE` proves neither an exit nor a service."""
+        stored = self.state_file.current
+        self.is_serving_reads = False
+        self.observation = mask_control_characters(
+            self._create_observation(InstanceState.UNRESPONSIVE, incarnation=stored.incarnation, error=error)
+        )
+        self.is_observed.set()
+        self.push_observation()
 
     def _advance_clone_timer(self, observation: Observation) -> None:
         if self.clone_timer and (

@@ -56,7 +56,11 @@ class Supervisor:
                 instance.log.error(
                     "supervision_failed", error=description, exc_info=not isinstance(error, OPERATION_ERRORS)
                 )
-                self._publish_failure(description)
+                try:
+                    self._publish_failure(description)
+                except Exception:
+                    # The state of the process is in files, whose volume may have failed.
+                    instance.publish_unknown_state(description)
                 await instance.wait_for_wakeup(self._failure_backoff.schedule_retry(time.monotonic()))
             else:
                 self._failure_backoff.reset()
