@@ -251,7 +251,7 @@ class MysqlEngine(Engine):
                 ),
             )
             if is_managed:
-                await self._connection.maintenance.start_tasks(self._connection.control)
+                await self._connection.maintenance.start_tasks(control, self._connection.password_updater)
         except BaseException:
             self._current_connection = None
             connector.close()
@@ -363,6 +363,8 @@ class MysqlEngine(Engine):
 
     def has_pending_passwords(self) -> bool:
         updater = self._current_connection.password_updater if self._current_connection else None
+        if updater and updater.has_foreign_passwords:
+            return True
         return self._declared_secrets not in (None, updater.applied_secrets if updater else None)
 
     async def update_passwords(self) -> None:

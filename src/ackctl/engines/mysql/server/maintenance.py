@@ -32,6 +32,7 @@ from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
+from ackctl.engines.mysql.server.password_rotation import PasswordUpdater
 from ackctl.engines.mysql.server.periodic import PeriodicTask
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.redo_log import ensure_redo_log
@@ -78,7 +79,7 @@ class Maintenance:
         self.omitted_data = OmittedDataScan(session)
         self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
 
-    async def start_tasks(self, control: SerialSession) -> None:
+    async def start_tasks(self, control: SerialSession, password_updater: PasswordUpdater) -> None:
         # A server that its former service started has other values.
         async with self._session.acquire() as session:
             await session.execute(
@@ -105,6 +106,7 @@ class Maintenance:
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
                 ("renumbered_rows", RenumberingCheck(self._context, dictionary).examine_log),
                 ("unmanaged_copy", self._find_copies),
+                ("passwords", lambda: password_updater.detect_replaced_accounts(self._session)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
                 ("shutdown_guard", self._check_shutdown_guard),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),

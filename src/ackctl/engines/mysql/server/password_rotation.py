@@ -42,6 +42,9 @@ _OUTDATED_ACCOUNT_QUERY = f"""
         WHERE ({IS_OWN_USER} OR (user, host) = ('{ROOT_USER}', 'localhost')) AND authentication_string != ''
         AND NOT user_attributes ->> '$.metadata.ackctl_secrets' <=> %s
 """
+_ADMIN_HASH_QUERY = (
+    f"SELECT HEX(authentication_string) FROM mysql.user WHERE (user, host) = ('{ADMIN_USER}', 'localhost')"
+)
 _LONG_TRANSACTION_QUERY = f"""
     SELECT COUNT(*) FROM {WORKER_TABLE}
         WHERE applying_transaction != ''
@@ -51,6 +54,13 @@ _LONG_TRANSACTION_QUERY = f"""
 
 def _get_label(secrets: tuple[str, ...]) -> str:
     return hashlib.sha256(f"label/{sorted(secrets)}".encode()).hexdigest()[:16]
+
+
+def _is_derived_hash(context: InstanceContext, user: str, hexadecimal_hash: str) -> bool:
+    return any(
+        matches_hash(derive_password(context, user, secret), bytes.fromhex(hexadecimal_hash))
+        for secret in secret_file.read_secrets(context).list_candidates()
+    )
 
 
 async def set_passwords(session: StatementWriter, context: InstanceContext, user: str, host: str) -> None:
@@ -79,7 +89,9 @@ class PasswordUpdater:
 
     def __init__(self, context: InstanceContext, connector: Connector, control: SerialSession) -> None:
         self.applied_secrets: tuple[str, ...] | None = None
+        self.has_foreign_passwords = False
         self.warnings: tuple[EngineWarning, ...] = ()
+        self._examined_hash = ""
         self._context, self._connector, self._control = context, connector, control
         self._retry_at = 0.0
         self._updated_secrets: tuple[str, ...] | None = None
@@ -96,12 +108,22 @@ class PasswordUpdater:
                     if not await _update_server(session, self._context, secrets):
                         return
                     await self._reconnect_replication(session, secrets)
-                    self._updated_secrets = secrets.accepted
+                    self.has_foreign_passwords, self._updated_secrets = False, secrets.accepted
                 if await self._has_receiver_resumed(session):
                     self.applied_secrets, self.warnings = secrets.accepted, ()
         except (StatementError, OSError) as error:
             self.warnings = (EngineWarning("passwords", f"cannot update the passwords: {error}"),)
             self._retry_at = time.monotonic() + RETRY_INTERVAL
+
+    async def detect_replaced_accounts(self, serial_session: SerialSession) -> list[str]:
+        """A dump of another cluster's mysql.user has other passwords, which take effect at the next start."""
+        async with serial_session.acquire() as session:
+            stored_hash = await session.read_value(_ADMIN_HASH_QUERY)
+        if stored_hash and stored_hash != self._examined_hash:
+            if not await asyncio.to_thread(_is_derived_hash, self._context, ADMIN_USER, stored_hash):
+                self.has_foreign_passwords, self._updated_secrets = True, None
+            self._examined_hash = stored_hash
+        return []
 
     async def _reconnect_replication(self, session: Session, secrets: secret_file.SecretFile) -> None:
         """A receiver reconnects with the password that it was started with."""
@@ -202,8 +224,7 @@ async def _list_outdated_accounts(
     accounts = await session.execute(_OUTDATED_ACCOUNT_QUERY, _get_label(secrets.accepted))
 
     def is_derived(stored_hash: str) -> bool:
-        passwords = (derive_password(context, ROOT_USER, secret) for secret in secrets.list_candidates())
-        return any(matches_hash(password, bytes.fromhex(stored_hash)) for password in passwords)
+        return _is_derived_hash(context, ROOT_USER, stored_hash)
 
     def select_accounts() -> list[Row]:
         rows: list[Row] = [
