@@ -1,12 +1,15 @@
 """The end of one acker's connection must not keep MySQL from reading the acks of the others."""
 
 import asyncio
+import contextlib
+import signal
 
 import pytest
 
 from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
+from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
 
@@ -68,6 +71,53 @@ async def test_partial_ack_does_not_block_the_acks_of_another(mysql_cluster):
             await primary.wait_for_status(lambda _: write.done())
 
         assert write.result()
+
+
+class AckSplittingProxy(PacedProxy):
+    """While `is_open` is clear, only one byte of the replica's next message passes."""
+
+    def __init__(self, primary):
+        super().__init__(primary, rate=None)
+        self.is_open = asyncio.Event()
+        self.is_open.set()
+
+    async def _forward_bytes(self, reader, writer):
+        is_to_primary = writer.get_extra_info("peername")[1] == self._donor.context.port
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while chunk := await reader.read(4096):
+                writer.write(chunk[:1])
+                if is_to_primary:
+                    await self.is_open.wait()
+                writer.write(chunk[1:])
+
+
+async def test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs(mysql_cluster):
+    async def commit_row(key):
+        write = primary.start_task(primary.write_row(key))
+        async with asyncio.timeout(20):
+            await primary.wait_for_status(lambda _: write.done())
+        assert write.result()
+
+    primary, interrupted, other = await mysql_cluster.start_members(2, ack_count=1)
+    await interrupted.attach_to(primary)
+    await other.attach_to(primary)
+    proxy = AckSplittingProxy(primary)
+    await interrupted.engine.set_source(await proxy.start_server(), acking=True)
+    await interrupted.wait_for_status(lambda status: status.is_source_connected)
+    await commit_row("first")
+    await interrupted.wait_until_held(primary)
+    await primary.wait_for_status(lambda status: status.connected_acker_count == 2)
+    proxy.is_open.clear()
+    while not await primary.execute_as_root(IS_READING_QUERY):
+        primary.start_task(primary.write_row("split"))
+    await commit_row("interrupted")
+    proxy.is_open.set()
+
+    other.send_signal(signal.SIGSTOP)
+    try:
+        await commit_row("last")
+    finally:
+        other.send_signal(signal.SIGCONT)
 
 
 async def test_acks_that_a_kill_has_blocked_are_reported(mysql_cluster):

@@ -227,7 +227,7 @@ class MysqlEngine(Engine):
                 gate=await open_serial_session(),
                 read_only=await open_serial_session(),
                 account_lock_watchdog=await account_lock.open_watchdog(connector, self._kill_server),
-                partial_ack_breaker=ack_receiver.PartialAckBreaker(),
+                partial_ack_breaker=ack_receiver.PartialAckBreaker(connector),
                 status=await open_serial_session(),
                 logs=await open_serial_session(),
                 status_reader=StatusReader(self.context),

@@ -145,6 +145,14 @@ class Session:
         """Return the rows of the last statement."""
         return (await self.execute_batch(statements, *parameters))[-1]
 
+    async def send_command(self, command: int, payload: bytes) -> None:
+        """Return after the first packet of the answer. The caller must then close the session."""
+        try:
+            await self._connection._execute_command(command, payload)  # type: ignore[attr-defined]
+            await self._connection.read_packet()  # type: ignore[no-untyped-call]
+        except (MySQLError, OSError) as error:
+            raise StatementError(f"command {command}", error) from None
+
     async def read_value(self, statements: str, *parameters: object) -> Any:
         """Return the first column of the first row, or None if there is no row."""
         rows = await self.execute(statements, *parameters)

@@ -11,11 +11,16 @@ import ctypes
 import math
 import re
 import signal
+import struct
 import time
 from collections.abc import Callable, Iterator, Set
 from pathlib import Path
 
-from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
+from asyncmy.constants import COMMAND
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
+from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Connector, Session
 from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_dump_threads
 from ackctl.protocol.node.engine_status import EngineStatus
 
@@ -32,6 +37,8 @@ IS_KILLED_DUMP_THREAD = "command = 'Killed' AND state = 'Waiting to finalize ter
 
 _FROM_ACK_RECEIVER = "FROM performance_schema.threads WHERE name = 'thread/semisync/Ack_receiver'"
 _IS_READING_QUERY = f"SELECT LEFT(processlist_state, 7) = 'Reading' {_FROM_ACK_RECEIVER}"
+_FIRST_EVENT_REQUEST = struct.pack("<IHI", 4, 0, 0)
+"""Position, flags and server ID. A dump begins with an ack of that position, here in no file."""
 _LIBC = ctypes.CDLL(None)
 
 
@@ -91,27 +98,50 @@ async def disconnect_foreign_ackers(
 class PartialAckBreaker:
     """While the ack receiver waits for the rest of one replica's ack, it reads no other."""
 
-    def __init__(self) -> None:
+    def __init__(self, connector: Connector) -> None:
+        self._connector = connector
+        self._has_ignored_acker = False
+        self._refresh_task: asyncio.Task[None] | None = None
         self._progress: tuple[int, float] | None = None
         """The applied count at which commits wait, and since when."""
 
     async def interrupt_blocked_read(
         self, session: Session, status: EngineStatus, find_pid: Callable[[], int | None]
     ) -> None:
-        """The receiver then ignores that replica until any acker connects or leaves, so it needs a spare."""
+        """The receiver then ignores that replica until `_refresh_ackers`, so it needs a spare."""
         now, applied_count = time.monotonic(), len(status.applied_set)
         has_spare_acker = status.ack_count is not None and status.connected_acker_count > status.ack_count
         if not (status.has_waiting_commits and has_spare_acker):
             self._progress = None
         elif self._progress is None or self._progress[0] != applied_count:
             self._progress = (applied_count, now)
-        elif now - self._progress[1] >= PARTIAL_ACK_TIMEOUT and await session.read_value(_IS_READING_QUERY):
+        elif (
+            now - self._progress[1] >= PARTIAL_ACK_TIMEOUT
+            and not self._has_ignored_acker
+            and await session.read_value(_IS_READING_QUERY)
+        ):
+            self._has_ignored_acker = True
             # One attempt for each wait, because no signal ends the reads that `StuckReadDetector` reports.
             self._progress = (applied_count, math.inf)
             deadline = now + MAX_INTERRUPT_DURATION
             with interrupt_polls(find_pid(), await read_os_thread_id(session)):
                 while time.monotonic() < deadline and await session.read_value(_IS_READING_QUERY):
                     await asyncio.sleep(POLL_INTERVAL)
+        if self._has_ignored_acker and (self._refresh_task is None or self._refresh_task.done()):
+            # An account statement that waits for acks blocks the login.
+            self._refresh_task = asyncio.create_task(self._refresh_ackers())
+
+    async def _refresh_ackers(self) -> None:
+        """The receiver polls every acker again when one connects or leaves. This one acks nothing."""
+        with (
+            contextlib.suppress(EngineError),
+            contextlib.closing(await self._connector.open_session(ADMIN_USER)) as session,
+        ):
+            await session.execute(
+                "SET @rpl_semi_sync_replica = 1, @source_binlog_checksum = @@global.binlog_checksum"
+            )
+            await session.send_command(COMMAND.COM_BINLOG_DUMP, _FIRST_EVENT_REQUEST)
+            self._has_ignored_acker = False
 
 
 class StuckReadDetector:

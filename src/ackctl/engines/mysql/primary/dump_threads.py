@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 from msgspec import Struct
 
 from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.takeover.messages import DumpThread
 
@@ -56,7 +57,7 @@ def classify_threads(threads: Mapping[int, DumpThread], registered_uuids: Collec
         )
         if thread.user.startswith(REPLICA_USER_PREFIX) and not is_other_server:
             members[thread_id] = thread
-        elif thread.is_acking:
+        elif thread.is_acking and thread.user != ADMIN_USER:  # That of `PartialAckBreaker` sends no ack.
             foreign_ackers[thread_id] = thread
     return ReplicaThreads(members, foreign_ackers)
 
