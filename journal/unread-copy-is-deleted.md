@@ -11,6 +11,7 @@ if its volume was absent, if an earlier start had failed, or if the agent rememb
 the stopped copy reports `is_unread`. The planner and the guard then keep it (`copy_unexamined`) until a retry succeeds or an operator permits the deletion.
 
 **Cost.** A primary that fails with an open gate and never starts again blocks all deletions of its cluster until `ackctl replace`. Writes, failovers and its rebuild continue.
-A wiped copy needs no permit. Nor does one whose gate the agent last saw closed, as on a full disk, because a closure ends every session.
+A `wiped` copy needs no permit, also if only its log volume is empty or older: it cannot start again, and counts as a destroyed disk.
+Nor does one whose gate the agent last saw closed, as on a full disk, because a closure ends every session.
 
 **Tests.** `tests/agent/test_unread_copy.py`, `tests/protocol/test_unread_copy.py`, and `test_returning_primary_that_cannot_start_is_kept` in `tests/scenarios/test_mysql_unreported_import.py`.

@@ -154,6 +154,10 @@ def test_primary_that_loses_its_log_volume_is_replaced(volume, start_scenario):
         host_count=4, replace_after="10s", mysql={"options": create_options(volume)}
     ) as scenario:
         get_log_directory(scenario, scenario.primary).rename(volume / "detached")
+        status = scenario.wait_for_status(lambda status: status.reason_code == "copy_unexamined")
+        assert status.primary != scenario.primary and not scenario.get_events("delete_instance")
+        scenario.wait_for_writes()
+        scenario.fleet.run_command("replace", CLUSTER, scenario.primary)
         scenario.wait_for_status(
             lambda status: (
                 status.state == "ready"

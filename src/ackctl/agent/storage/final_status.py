@@ -12,6 +12,7 @@ from ackctl.agent.storage.state_file import FinalRead
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.supervision.start_tracker import MAX_STARTUP_EXIT_COUNT
 from ackctl.engines.interface import EngineError
+from ackctl.engines.log_volumes import may_be_unmounted
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.log.tail import CutTail
@@ -40,7 +41,8 @@ async def read_final_status(instance: Instance) -> bool:
         instance.last_held_set |= state.final_read.held_set
     elif _is_unread(instance):
         if instance.retained_directory.is_recorded or not instance.has_data_files():
-            return not instance.may_have_unreadable_data()
+            # Otherwise it is wiped.
+            return not (instance.engine.has_data_files() or may_be_unmounted(instance.engine.context))
         return await _read_copy(instance, order.incarnation)
     elif instance.last_held_set:
         # The process may have answered before the removal, and a new agent would not start it again.
