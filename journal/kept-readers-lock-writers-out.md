@@ -14,4 +14,7 @@ Closing the readers at every promotion would fail reads in each healthy switchov
 
 **Cost.** Those readers reconnect. Logins are refused until the next check of the limit, which runs every 0.5 s. Readers from the last 0.5 s before the promotion stay.
 
-**Test.** `test_promoted_replica_closes_its_readers_at_the_connection_limit`.
+**Regression.** A review (a model) found that after a switchover away and back, the writers' pool counted as readers too. It lost open transactions and a
+`GET_LOCK`. A session is now spared if it has ever logged a write or holds a user lock. One of a writers' pool that has done neither is still closed.
+
+**Tests.** `test_promoted_replica_closes_its_readers_at_the_connection_limit` and `test_promoted_replica_keeps_a_writer_at_the_connection_limit`.

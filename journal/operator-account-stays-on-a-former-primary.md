@@ -12,4 +12,7 @@ Both clients then got one error 1290, one lost connection and 18 successes.
 
 **Cost.** A monitoring tool reconnects once, `drain_timeout` after a switchover.
 
-**Test.** `test_kept_writers.py` and `test_session_has_the_privileges_of_its_own_account`.
+**Regression.** A review (a model) found that the query scanned `mysql.user` for each session. With 900 sessions and 2,000 accounts, a switchover was
+unfinished after 40 s. The driver now reads the accounts once, and matches each distinct user and host itself.
+
+**Tests.** `test_kept_writers.py`, `test_list_of_sessions_does_not_read_the_accounts_for_each_session` and `test_session_has_the_privileges_of_its_own_account`.

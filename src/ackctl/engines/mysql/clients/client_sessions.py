@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from ackctl.engines.interface import ClientSession
 from ackctl.engines.mysql.clients.locks import IS_OPEN_TRANSACTION, list_explicit_lock_holders
+from ackctl.engines.mysql.clients.operators import read_privileges
 from ackctl.engines.mysql.clients.procedure_calls import list_running_calls
 from ackctl.engines.mysql.clients.xa import has_used_xa
 from ackctl.engines.mysql.configuration.options import IS_OWN_USER
@@ -11,7 +12,6 @@ from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.dump_threads import IDLE_DUMP_STATE
 from ackctl.engines.mysql.redaction import format_statement
-from ackctl.engines.mysql.replica.readers import IS_ADMINISTRATOR, IS_OPERATOR
 from ackctl.engines.mysql.server.events import IS_EVENT_WORKER
 
 _READ_ONLY_ERRORS = (1290, 1836)
@@ -20,8 +20,7 @@ _QUERIES = f"""
         COALESCE(processlist_user, IF({IS_EVENT_WORKER}, 'event_scheduler', NULL)) AS user,
         IF({IS_EVENT_WORKER}, 'Event', processlist_command) AS command,
         processlist_state AS state, processlist_time AS seconds,
-        LEFT(processlist_info, 1000) AS statement,
-        {IS_OPERATOR} AS is_operator, {IS_ADMINISTRATOR} AS is_administrator
+        LEFT(processlist_info, 1000) AS statement, processlist_host AS host
     FROM performance_schema.threads
     WHERE (connection_type IS NOT NULL OR {IS_EVENT_WORKER}) AND processlist_command != 'Killed'
     HAVING NOT {IS_OWN_USER};
@@ -60,6 +59,11 @@ _WRITE_STATEMENTS = tuple(
         "sql/delete",
         "sql/delete_multi",
         "sql/load",
+        # The server also refuses write locks, which these can request, and functions that write.
+        "sql/lock_tables",
+        "sql/select",
+        "sql/do",
+        "sql/set_option",
     )
 )
 _FAILED_WRITES_QUERY = f"""
@@ -77,6 +81,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
     )
     altered_tables_by_user = {row["definer"].rpartition("@")[0]: row["table_name"] for row in triggers}
     lock_holder_ids = await list_explicit_lock_holders(session) if threads else set()
+    privileges = await read_privileges(session, threads)
     may_commit_read_only = bool(threads) and await has_used_xa(session)
     transaction_seconds = {row["thread_id"]: row["seconds"] or 0.0 for row in transactions}
     writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
@@ -119,8 +124,8 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             activity=activity,
             duration=max(transaction_seconds.get(thread_id, 0.0), _get_statement_duration(row) * is_running),
             is_idle=is_idle,
-            is_operator=bool(row["is_operator"]),
-            is_administrator=bool(row["is_administrator"]),
+            is_operator=privileges[row["user"], row["host"]].is_operator,
+            is_administrator=privileges[row["user"], row["host"]].is_administrator,
             # The locks of a prepared XA transaction still name the session that has prepared it.
             is_writing=thread_id in writing_threads and not is_idle,
             may_have_committed=thread_id in uncertain_threads,

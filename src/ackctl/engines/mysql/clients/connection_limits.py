@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.client_sessions import end_idle_sessions, list_sessions
+from ackctl.engines.mysql.clients.procedure_calls import HAS_NEVER_WRITTEN
 from ackctl.engines.mysql.configuration.options import (
     IS_OWN_USER,
     MAX_CONNECTION_COUNT,
@@ -35,6 +36,14 @@ _USAGE_QUERY = f"""
 _ROLE_QUERY = """
     SELECT @@global.super_read_only AND NOT @@global.rpl_semi_sync_source_enabled AS is_replica,
         MAX(id) AS last_session_id FROM information_schema.processlist
+"""
+_READER_QUERIES = f"""
+    SELECT thread_id AS thread_id, processlist_id AS id FROM performance_schema.threads
+    WHERE connection_type IS NOT NULL AND processlist_id <= %s;
+    SELECT thread_id AS thread_id FROM performance_schema.memory_summary_by_thread_by_event_name
+    WHERE {HAS_NEVER_WRITTEN};
+    SELECT owner_thread_id AS thread_id FROM performance_schema.metadata_locks
+    WHERE object_type IN ('USER LEVEL LOCK', 'LOCKING SERVICE')
 """
 _RESTORATION_STATEMENT = "SET @ackctl_sleep = SLEEP(1e7), GLOBAL max_user_connections = %s"
 """SLEEP returns within 5 s of the end of its connection, and the server then completes the statement."""
@@ -137,10 +146,13 @@ class ConnectionLimiter:
 
     async def _end_kept_readers(self, session: Session) -> None:
         """Writers need their connections, and the readers can reconnect to a replica."""
+        threads, readers, locks = await session.execute_batch(_READER_QUERIES, self._last_reader_id)
+        thread_ids = {row["thread_id"] for row in readers} - {row["thread_id"] for row in locks}
+        kept_ids = {row["id"] for row in threads if row["thread_id"] in thread_ids}
         reader_ids = [
             client.session_id
             for client in await list_sessions(session)
-            if client.session_id <= self._last_reader_id
+            if client.session_id in kept_ids
             and not (client.is_administrator or client.is_writing or client.holds_backup_lock)
         ]
         await end_idle_sessions(session, reader_ids, ends_transactions=True)

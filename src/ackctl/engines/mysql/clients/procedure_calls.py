@@ -50,6 +50,11 @@ _CALL_QUERY = """
 """
 _LOG_CACHE_INSTRUMENT = "memory/sql/binlog_cache_mngr"
 """A session allocates this at its first logged write."""
+HAS_NEVER_WRITTEN = f"""event_name = '{_LOG_CACHE_INSTRUMENT}' AND count_alloc = 0 AND EXISTS (
+    SELECT 1 FROM performance_schema.setup_instruments
+    WHERE name = '{_LOG_CACHE_INSTRUMENT}' AND enabled = 'YES')
+"""
+"""A condition on memory_summary_by_thread_by_event_name."""
 _HISTORY_QUERIES = f"""
     SELECT thread_id AS thread_id, COUNT(*) AS entry_count, MIN(event_id) AS first_event_id,
         MAX(IF(state = 'COMMITTED' AND INSTR(gtid, ':'), end_event_id, 0)) AS commit_event_id
@@ -57,9 +62,7 @@ _HISTORY_QUERIES = f"""
     SELECT @@performance_schema_events_transactions_history_size * (enabled = 'YES') AS history_size
     FROM performance_schema.setup_consumers WHERE name = 'events_transactions_history';
     SELECT thread_id AS thread_id FROM performance_schema.memory_summary_by_thread_by_event_name
-    WHERE thread_id IN %s AND event_name = '{_LOG_CACHE_INSTRUMENT}' AND count_alloc = 0 AND EXISTS (
-        SELECT 1 FROM performance_schema.setup_instruments
-        WHERE name = '{_LOG_CACHE_INSTRUMENT}' AND enabled = 'YES')
+    WHERE thread_id IN %s AND {HAS_NEVER_WRITTEN}
 """
 
 

@@ -3,44 +3,17 @@
 import time
 
 from ackctl.engines.mysql.clients.locks import IS_OPEN_TRANSACTION, list_explicit_lock_holders
+from ackctl.engines.mysql.clients.operators import OPERATORS_QUERY, read_privileges
 from ackctl.engines.mysql.connection.sessions import Session
 
 UNLOCKED_BACKUP_TIMEOUT = 10.0
 """mysqldump holds no lock between two databases."""
 
 _REFUSAL_PREFIX = "SET /* ackctl: draining */"
-
-
-def _format_accounts_query(privilege_columns: str) -> str:
-    """Select the accounts that have CONNECTION_ADMIN or one of `privilege_columns`, also through a role."""
-    return f"""
-        WITH RECURSIVE operators (user, host) AS (
-            SELECT user, host FROM mysql.user WHERE 'Y' IN ({privilege_columns})
-            UNION SELECT user, host FROM mysql.global_grants WHERE priv = 'CONNECTION_ADMIN'
-            UNION SELECT to_user, to_host FROM mysql.role_edges
-                JOIN operators ON (from_user, from_host) = (operators.user, operators.host))
-        SELECT user, host FROM operators
-    """
-
-
-def _format_account_condition(accounts_query: str) -> str:
-    """The server does not show a session's account, so the most specific host that can match decides."""
-    return f"""(processlist_user IN (SELECT user FROM ({accounts_query}) AS accounts) AND (
-        SELECT (user, host) IN (SELECT user, host FROM ({accounts_query}) AS accounts) FROM mysql.user
-        WHERE user = processlist_user AND (processlist_host LIKE host OR INSTR(host, '/'))
-        ORDER BY host = processlist_host DESC, LENGTH(host) DESC LIMIT 1) IS NOT FALSE)
-    """
-
-
-_OPERATORS_QUERY = _format_accounts_query("process_priv, reload_priv, super_priv")
-"""The accounts of administrators, backups and monitoring."""
-IS_OPERATOR = _format_account_condition(_OPERATORS_QUERY)
-IS_ADMINISTRATOR = _format_account_condition(_format_accounts_query("super_priv"))
 _READERS_QUERY = f"""
-    SELECT processlist_id AS id
+    SELECT processlist_id AS id, processlist_user AS user, processlist_host AS host
     FROM performance_schema.threads
-    WHERE connection_type IS NOT NULL
-        AND NOT {IS_OPERATOR}
+    WHERE connection_type IS NOT NULL AND processlist_user IS NOT NULL
         AND thread_id NOT IN (
             SELECT thread_id FROM performance_schema.events_transactions_current
             WHERE {IS_OPEN_TRANSACTION} AND timer_wait / 1e12 > %s
@@ -63,7 +36,7 @@ def remove_refusal(init_connect: str) -> str:
 async def _create_refusal(session: Session) -> str:
     """Return a statement that fails for a reader. The server skips init_connect for CONNECTION_ADMIN."""
     rows = await session.execute(
-        f"SELECT HEX(CONCAT(user, '@', host)) AS account FROM ({_OPERATORS_QUERY}) AS accounts ORDER BY 1"
+        f"SELECT HEX(CONCAT(user, '@', host)) AS account FROM ({OPERATORS_QUERY}) AS accounts ORDER BY 1"
     )
     accounts = ", ".join(f"'{row['account']}'" for row in rows)
     # That table shows a grant at once, but none of a role. It can show other accounts too.
@@ -93,7 +66,9 @@ class ReaderDrain:
             return
         self._started_at = self._started_at or time.monotonic()
         duration = time.monotonic() - self._started_at
-        readers = await session.execute(_READERS_QUERY, duration, duration)
+        threads = await session.execute(_READERS_QUERY, duration, duration)
+        privileges = await read_privileges(session, threads)
+        readers = [row for row in threads if not privileges[row["user"], row["host"]].is_operator]
         now = time.monotonic()
         self._lock_times |= dict.fromkeys(await list_explicit_lock_holders(session), now)
         backup_ids = {
