@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.cloning import page_check
+from ackctl.engines.mysql.cloning import page_check, redo_search
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
@@ -16,6 +16,7 @@ pytestmark = pytest.mark.mysql
 
 PAGE_SIZE = 16384
 LEAF_OFFSET = LEAF_PAGE_NUMBER * PAGE_SIZE
+REDO_DIRECTORY_NAME = "#innodb_redo.#clone"
 FORMATS = {
     "plain": ("crc32", "ENCRYPTION = 'N'", 17855),
     "encrypted": ("crc32", "", 15),
@@ -56,6 +57,17 @@ async def create_clone(directory, mysqld_path):
         assert page_check.find_clone_damage(data_directory, data_directory, context.keyring_path) is None
         output_directory = shutil.copytree(data_directory / "app", directory / "cloned")
         shutil.copyfile(context.keyring_path, output_directory / "keys.json")
+        shutil.copytree(data_directory / REDO_DIRECTORY_NAME, output_directory / REDO_DIRECTORY_NAME)
+
+        await create_table("late", "", "REPEAT('x', 3000000)", 1)
+        shutil.copy(donor.context.data_directory / "app/late.ibd", directory)
+        await donor.engine.stop()
+        shutil.copyfile(donor.context.keyring_path, directory / "donor_keys.json")
+        shutil.copytree(
+            donor.context.data_directory / "#innodb_redo",
+            directory / "donor_redo",
+            ignore=shutil.ignore_patterns("*_tmp"),
+        )
         return output_directory
 
 
@@ -95,11 +107,52 @@ def test_empty_descriptor_page_is_damaged_unless_recovery_can_fill_it(check_dama
     assert check_damage("small_pages", 1024 * 1024, bytes(1024), checkpoint_lsn=1) is None
 
 
-@mark_known_issue("only the redo log shows whether recovery initializes a page")
-def test_empty_page_of_a_large_value_is_found_after_a_later_allocation(cloned_directory, check_damage):
-    content = (cloned_directory / "large_value.ibd").read_bytes()
-    page_lsn = int.from_bytes(content[LEAF_OFFSET + 16 : LEAF_OFFSET + 24])
-    assert check_damage("large_value", LEAF_OFFSET, bytes(PAGE_SIZE), page_lsn + 1) == LEAF_PAGE_NUMBER
+def test_empty_page_of_a_large_value_is_found_after_a_later_allocation(cloned_directory, tmp_path):
+    (tmp_path / "app").mkdir()
+    path = shutil.copyfile(cloned_directory / "large_value.ibd", tmp_path / "app/large_value.ibd")
+    redo_directory = shutil.copytree(cloned_directory / REDO_DIRECTORY_NAME, tmp_path / REDO_DIRECTORY_NAME)
+    page_lsn = int.from_bytes(path.read_bytes()[LEAF_OFFSET + 16 : LEAF_OFFSET + 24])
+    overwrite_bytes(redo_directory / "#ib_redo0", 520, (page_lsn + 1).to_bytes(8))
+    # A later file keeps the key under the donor's master key.
+    overwrite_bytes(
+        shutil.copyfile(redo_directory / "#ib_redo0", redo_directory / "#ib_redo9"), 1079, b"donor"
+    )
+    arguments = (tmp_path, tmp_path, cloned_directory / "keys.json")
+    assert page_check.find_clone_damage(*arguments) is None
+    overwrite_bytes(path, LEAF_OFFSET, bytes(PAGE_SIZE))
+    expected = f"page {LEAF_PAGE_NUMBER} of app/large_value.ibd is damaged"
+    assert page_check.find_clone_damage(*arguments) == expected
+
+
+def test_empty_page_that_the_redo_log_initializes_is_intact(cloned_directory, monkeypatch):
+    monkeypatch.setattr(redo_search, "_READ_SIZE", 512)
+    directory = cloned_directory.parent
+    content = (directory / "late.ibd").read_bytes()
+    space_id = int.from_bytes(content[34:38])
+    numbers = [
+        offset // PAGE_SIZE
+        for offset in range(0, len(content), PAGE_SIZE)
+        if any(content[offset : offset + 38])
+    ]
+    page_ids, unused_id = {(space_id, number) for number in numbers}, (space_id, 2**21)
+    assert max(numbers) >= 128
+    arguments = (page_ids | {unused_id}, directory / "donor_redo")
+    assert redo_search.find_uninitialized_pages(*arguments, directory / "donor_keys.json") == {unused_id}
+    assert redo_search.find_uninitialized_pages(*arguments, directory / "absent") == set()
+
+
+@pytest.mark.parametrize("block_size", [512, 4096])
+def test_compressed_and_encrypted_page_of_version_1_is_verified(cloned_directory, check_damage, block_size):
+    """MySQL 8.0.19 encrypts up to the end of the file system's block."""
+    content = (cloned_directory / "lz4_encrypted.ibd").read_bytes()
+    cipher = page_check._Tablespace(content, cloned_directory / "keys.json")._cipher
+    page = content[LEAF_OFFSET : LEAF_OFFSET + PAGE_SIZE]
+    end = 38 + int.from_bytes(page[32:34])
+    data = page_check._decrypt_page(cipher, page, end, page[24:26])[38:end] + bytes(-end % block_size)
+    data = cipher.encryptor().update(data) + data[len(data) // 16 * 16 :]
+    page = page[:26] + b"\1" + page[27:38] + data[:-32] + cipher.encryptor().update(data[-32:])
+    assert check_damage("lz4_encrypted", LEAF_OFFSET, page) is None
+    assert check_damage("lz4_encrypted", LEAF_OFFSET, page[:200] + b"damage" + page[206:]) == LEAF_PAGE_NUMBER
 
 
 @mark_known_issue("only the server can get a master key from a key server")

@@ -13,10 +13,10 @@ from pathlib import Path
 import google_crc32c
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.cloning.clone import list_page_files
 from ackctl.engines.mysql.cloning.legacy_checksum import find_legacy_mismatch
-from ackctl.engines.mysql.encryption.keyring_file import read_key
+from ackctl.engines.mysql.cloning.redo_search import NUMBER_LIMIT, find_uninitialized_pages
+from ackctl.engines.mysql.encryption.key_record import KEY_RECORD_PREFIX, decrypt_key_record
 
 _HEADER = struct.Struct(">I4xIIQH")
 """The checksum, the previous and the next page, the LSN and the type."""
@@ -31,6 +31,7 @@ _DATA_OFFSET, _DESCRIPTORS_OFFSET = 38, 150
 _CHECKPOINT_LSN_OFFSET = 520
 _NO_CHECKSUM = 0xDEADBEEF
 _MAX_PAGE_SIZE = 65536
+_BLOCK_SIZES = (4096, 512, 1024, 2048, 8192, 16384, 32768)
 _READ_SIZE = 1024**2
 _LEGACY_BATCH_SIZE = 64 * 1024**2
 
@@ -63,6 +64,17 @@ def _decompress_page(page: bytes) -> bytes:
     return b"".join((page[:24], original_type, page[26:_DATA_OFFSET], data))
 
 
+def _decrypt_page(cipher: Cipher[modes.CBC], page: bytes, end: int, original_type: bytes) -> bytes:
+    """InnoDB encrypts the whole blocks, and then the last 32 bytes again if a partial block remains."""
+    data = page[_DATA_OFFSET:end]
+    if len(data) % 16:
+        data = data[:-32] + cipher.decryptor().update(data[-32:])
+    blocks = cipher.decryptor().update(data)
+    return b"".join(
+        (page[:24], original_type, page[26:_DATA_OFFSET], blocks, data[len(blocks) :], page[end:])
+    )
+
+
 class _Tablespace:
     def __init__(self, first_page: bytes, keyring_path: Path) -> None:
         flags = int.from_bytes(first_page[54:58])
@@ -72,22 +84,15 @@ class _Tablespace:
         self._extent_size = max(64, 1024**2 // logical_size)
         self.free_limit = int.from_bytes(first_page[50:54])
         """Each descriptor page below this page number has been initialized."""
-        self.is_system = first_page[34:38] == bytes(4)
+        self.space_id = int.from_bytes(first_page[34:38])
+        self.is_system = self.space_id == 0
         self.doublewrite_numbers = range(self._extent_size, 3 * self._extent_size if self.is_system else 0)
         """MySQL before 8.0.20 has left images of other tablespaces' pages in these."""
         self._descriptor_size = 24 + self._extent_size // 4
         self._cipher: Cipher[modes.CBC] | None = None
         key_record = first_page[self._get_descriptor_offset(self.page_size) :]
-        if key_record.startswith(b"lCC"):
-            key_id = (
-                f"INNODBKey-{key_record[7:43].decode(errors='replace')}-{int.from_bytes(key_record[3:7])}"
-            )
-            # A keyring of another kind has no file.
-            with contextlib.suppress(EngineError):
-                master_cipher = Cipher(algorithms.AES(read_key(keyring_path, key_id)), modes.ECB())
-                secret = master_cipher.decryptor().update(key_record[43:107])
-                if _compute_crc(secret) == int.from_bytes(key_record[107:111]):
-                    self._cipher = Cipher(algorithms.AES(secret[:32]), modes.CBC(secret[32:48]))
+        if key_record.startswith(KEY_RECORD_PREFIX) and (key := decrypt_key_record(key_record, keyring_path)):
+            self._cipher = Cipher(algorithms.AES(key.secret), modes.CBC(key.vector))
 
     def _get_descriptor_offset(self, page_index: int) -> int:
         return _DESCRIPTORS_OFFSET + page_index // self._extent_size * self._descriptor_size
@@ -99,25 +104,24 @@ class _Tablespace:
         is_free = descriptor_page[offset + 24 + byte_index] >> bit_index & 1
         return descriptor_page[offset + 23] > 1 and not is_free
 
-    def decrypt_page(self, page: bytes) -> bytes:
-        """InnoDB encrypts the whole blocks, and then the last 32 bytes again if a partial block remains."""
+    def decode_page(self, page: bytes) -> bytes:
+        """Return the decrypted and decompressed page, or `page` if its key is unknown."""
         page_type = int.from_bytes(page[24:26])
         if self._cipher is None or page_type not in _ENCRYPTED_TYPES:
-            return page
-        end = len(page)
-        original_type = page[28:30] if page_type == _ENCRYPTED_TYPE else _RTREE_TYPE.to_bytes(2)
-        if page_type == _ENCRYPTED_COMPRESSED_TYPE:
-            version, *_, size = _COMPRESSION_HEADER.unpack_from(page)
-            if version == 1:
-                return page  # The encrypted length depends on the block size of the writer's file system.
-            end, original_type = _DATA_OFFSET + max(size, 32), _COMPRESSED_TYPE.to_bytes(2)
-        data = page[_DATA_OFFSET:end]
-        if len(data) % 16:
-            data = data[:-32] + self._cipher.decryptor().update(data[-32:])
-        blocks = self._cipher.decryptor().update(data)
-        return b"".join(
-            (page[:24], original_type, page[26:_DATA_OFFSET], blocks, data[len(blocks) :], page[end:])
-        )
+            return _decompress_page(page)
+        if page_type != _ENCRYPTED_COMPRESSED_TYPE:
+            original_type = page[28:30] if page_type == _ENCRYPTED_TYPE else _RTREE_TYPE.to_bytes(2)
+            return _decrypt_page(self._cipher, page, len(page), original_type)
+        version, *_, size = _COMPRESSION_HEADER.unpack_from(page)
+        ends = [_DATA_OFFSET + max(size, 32)]
+        if version == 1:
+            # The writer has rounded the length up to the block size of its file system.
+            ends = [-(-(_DATA_OFFSET + size) // block_size) * block_size for block_size in _BLOCK_SIZES]
+        for end in ends:
+            decoded = _decompress_page(_decrypt_page(self._cipher, page, end, _COMPRESSED_TYPE.to_bytes(2)))
+            if len(ends) == 1 or not self.is_damaged(decoded):
+                break
+        return decoded
 
     def needs_legacy_check(self, page: bytes) -> bool:
         """Only the legacy algorithm stores two different checksums."""
@@ -140,8 +144,16 @@ class _Tablespace:
         )
 
 
-def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> int | None:
-    """An empty page is damaged if it was linked or allocated before the checkpoint. Recovery fills others."""
+def find_damaged_page(
+    path: Path,
+    keyring_path: Path,
+    checkpoint_lsn: int,
+    empty_pages: dict[tuple[int, int], Path] | None = None,
+) -> int | None:
+    """An empty page is damaged if it was linked or allocated before the checkpoint.
+
+    Recovery must initialize the other allocated ones, which `empty_pages` gets by space ID and page number.
+    """
     with path.open("rb", buffering=_READ_SIZE) as file:
         first_page = os.pread(file.fileno(), _MAX_PAGE_SIZE, 0)
         if int.from_bytes(first_page[24:26]) != _SPACE_HEADER_TYPE:
@@ -154,7 +166,7 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
         legacy_pages: dict[int, bytes] = {}
         has_old_header = _HEADER.unpack_from(first_page)[3] < checkpoint_lsn
         for number in range(page_count):
-            page = _decompress_page(tablespace.decrypt_page(file.read(page_size)))
+            page = tablespace.decode_page(file.read(page_size))
             if number in tablespace.doublewrite_numbers:
                 continue
             if is_descriptor := number % page_size == 0:
@@ -181,17 +193,27 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
                 for neighbor in neighbors:
                     if page_type == _INDEX_TYPE and lsn < checkpoint_lsn and neighbor < page_count:
                         are_required[neighbor] = True
+    if empty_pages is not None and 0 < tablespace.space_id < NUMBER_LIMIT:
+        empty_pages |= {
+            (tablespace.space_id, number): path for number in empty_numbers if number < NUMBER_LIMIT
+        }
     return next(
         (number for number in empty_numbers if are_required[number]), find_legacy_mismatch(legacy_pages)
     )
 
 
 def find_clone_damage(data_directory: Path, redo_directory: Path, keyring_path: Path) -> str | None:
-    with (redo_directory / "#innodb_redo.#clone/#ib_redo0").open("rb") as file:
+    log_directory = redo_directory / "#innodb_redo.#clone"
+    with (log_directory / "#ib_redo0").open("rb") as file:
         checkpoint_lsn = int.from_bytes(os.pread(file.fileno(), 8, _CHECKPOINT_LSN_OFFSET))
-    for name, path in list_page_files(data_directory, is_receiving=True).items():
-        if (number := find_damaged_page(path, keyring_path, checkpoint_lsn)) is not None:
+    names = {path: name for name, path in list_page_files(data_directory, is_receiving=True).items()}
+    empty_pages: dict[tuple[int, int], Path] = {}
+    for path, name in names.items():
+        if (number := find_damaged_page(path, keyring_path, checkpoint_lsn, empty_pages)) is not None:
             return f"page {number} of {name} is damaged"
+    if page_ids := find_uninitialized_pages(empty_pages.keys(), log_directory, keyring_path):
+        page_id = min(page_ids)
+        return f"page {page_id[1]} of {names[empty_pages[page_id]]} is damaged"
     return None
 
 
