@@ -1,6 +1,6 @@
-"""Finds tables that store a generated value which depends on the session's time zone.
+"""Finds tables with a stored generated value or a CHECK constraint that depends on the session's time zone.
 
-MySQL's applier computes such a value again, and the log has the time zone only of some transactions.
+MySQL's applier evaluates both again, and the log has the time zone only of some transactions.
 """
 
 import re
@@ -25,6 +25,12 @@ _PARTITIONS_QUERY = f"""
     SELECT DISTINCT {_NAME}, CONCAT_WS(',', partition_expression, subpartition_expression) AS expression
     FROM information_schema.partitions WHERE partition_name IS NOT NULL
 """
+_CHECKS_QUERY = f"""
+    SELECT {_NAME}, check_clause AS expression FROM information_schema.check_constraints
+    JOIN information_schema.table_constraints USING (constraint_schema, constraint_name)
+    WHERE constraint_type = 'CHECK' AND enforced = 'YES'
+"""
+_COMPARISON_PATTERN = re.compile(r"\(`([^`]+)` [<=>]+ `([^`]+)`\)")
 _TOKEN_PATTERN = re.compile(
     r"(unix_timestamp\()?`((?:[^`]|``)*+)`( is (?:not )?null| at time zone)?|(from_unixtime)\("
 )
@@ -38,6 +44,10 @@ def _normalize_name(name: str) -> str:
 
 def _uses_time_zone(expression: str, timestamp_names: set[str], dependent_names: set[str]) -> bool:
     """`expression` is in the dictionary's form, which has lowercase functions and quoted columns."""
+    expression = _COMPARISON_PATTERN.sub(
+        lambda match: "" if timestamp_names.issuperset(map(_normalize_name, match.groups())) else match[0],
+        expression,
+    )
     for prefix, quoted_name, suffix, function in _TOKEN_PATTERN.findall(expression):
         name = _normalize_name(quoted_name.replace("``", "`"))
         if function or name in dependent_names or (name in timestamp_names and not (prefix or suffix)):
@@ -69,6 +79,7 @@ async def list_time_zone_warnings(serial_session: SerialSession) -> list[str]:
         }
         key_rows = await session.execute(_KEYS_QUERY, ("", *virtual_names))
         key_rows += await session.execute(_PARTITIONS_QUERY) if virtual_names else []
+        key_rows += await session.execute(_CHECKS_QUERY)
     for row in column_rows:
         columns[row["name"]].append(row)
     for row in key_rows:
@@ -84,6 +95,6 @@ async def list_time_zone_warnings(serial_session: SerialSession) -> list[str]:
     if len(names) > MAX_NAMED_TABLE_COUNT:
         tables += f" and {len(names) - MAX_NAMED_TABLE_COUNT} more tables"
     return [
-        f"generated values in {tables} depend on the time zone, and can differ between copies if a session "
-        "sets time_zone; store them in ordinary columns"
+        f"generated values or CHECK constraints in {tables} depend on the time zone, so copies can differ or "
+        "stop applying if a session sets time_zone; use ordinary columns, and drop those constraints"
     ]
