@@ -14,7 +14,7 @@ free limit must not be empty, unless the first page has changed since the checkp
 
 **Zeroed pages without a link.** If the descriptor page has changed since the checkpoint, only the redo log shows whether recovery fills such a page. The check now searches the cloned log,
 decrypted, for the bytes of the record that initializes it. That needs no parser: other data can hide a damaged page, but no record is missed. A block with a wrong checksum ends the search without a finding.
-In 11 clones of 8.4 and 9.x under inserts, rollbacks and DDL, the log explained all 301 empty pages. Each search of 3 to 5 MB took at most 0.08 s.
+Under inserts, rollbacks and DDL, 20 clones of 8.4 and 9.x had 1390 such pages, and the log explained all. A search of up to 8 MB took about 0.1 s.
 The first version used the key record of each file, and gave up under load: a clone re-encrypts only the first.
 
 **Header version 1.** The encrypted length of such a compressed page depends on the writer's file system, so the check tries each block size. The available build of 8.0.19 wrote no compressed page.
