@@ -6,6 +6,7 @@ import uuid
 
 import pytest
 
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.replica.damaged_relay_log import COPY_DIRECTORY_NAME
 from ackctl.engines.mysql.replica.replication import read_channel
 from ackctl.lab.faults.engine_hooks import read_relay_header_size
@@ -112,3 +113,24 @@ async def test_relay_log_is_replaceable_if_it_is_damaged_before_the_appliers_pos
     assert await primary.write_row("later")
     await replica.wait_until_applied(primary)
     assert await replica.execute_as_root("SELECT COUNT(*) FROM app.items") == 7
+
+
+async def test_relay_log_is_replaceable_if_the_appliers_file_is_missing(series_cluster):
+    """After a power loss, the server's start deletes the files that have no complete transaction."""
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    assert await primary.write_row("earlier")
+    await replica.wait_until_applied(primary)
+    await replica.execute_as_root(
+        "STOP REPLICA; SET GLOBAL super_read_only = OFF; SET sql_log_bin = OFF; "
+        "UPDATE mysql.slave_relay_log_info SET relay_log_name = './relay.000099'"
+    )
+    await replica.restart_process()
+    with pytest.raises(EngineError, match="1872"):
+        await replica.attach_to(primary)
+    assert (await replica.engine.read_status()).is_relay_log_damaged
+    await replica.engine.discard_relay_log(lambda lost_set: asyncio.sleep(0))
+    await replica.attach_to(primary)
+    assert await primary.write_row("later")
+    await replica.wait_until_applied(primary)
+    assert await replica.execute_as_root("SELECT COUNT(*) FROM app.items") == 2

@@ -15,6 +15,8 @@ from ackctl.protocol.gtid import GtidSet
 
 COPY_DIRECTORY_NAME = ".ackctl-damaged-relay-logs"
 _READ_FAILURE_ERROR = 13121
+_INITIALIZATION_ERROR = 13124
+"""The start has not found the file that the applier had reached. START REPLICA then fails with error 1872."""
 _DAMAGE_MESSAGES = (
     "Binlog has bad magic number",
     "binlog truncated",
@@ -35,7 +37,9 @@ def is_replaceable(channel: Row | None) -> bool:
     if not channel or channel["Replica_SQL_Running"] != "No":
         return False
     error_code, message = channel["Last_SQL_Errno"], channel["Last_SQL_Error"]
-    if error_code != _READ_FAILURE_ERROR and not message.startswith(_DAMAGE_MESSAGES):
+    if error_code not in (_READ_FAILURE_ERROR, _INITIALIZATION_ERROR) and not message.startswith(
+        _DAMAGE_MESSAGES
+    ):
         return False
     return is_backlog_newest(channel)
 
