@@ -65,7 +65,6 @@ def test_xa_transaction_cannot_commit_on_the_former_primary(start_scenario):
                 await session.execute(
                     "XA START 'a'; INSERT INTO app.single_write VALUES ('xa'); XA END 'a'; XA PREPARE 'a'"
                 )
-            # After 1 s the preparing session would count as a long write, for which a switchover waits.
             with contextlib.closing(await open_application_session(scenario)) as session:
                 await asyncio.to_thread(
                     scenario.fleet.run_command, "switchover", CLUSTER, "--to", target, "--wait"
@@ -82,22 +81,23 @@ def test_xa_transaction_cannot_commit_on_the_former_primary(start_scenario):
 
 @pytest.mark.mysql
 @pytest.mark.parametrize("engine", ["mysql"])
-def test_preparing_session_delays_a_switchover_only_until_its_xa_transaction_commits(start_scenario):
+def test_xa_transaction_delays_a_switchover_only_until_it_is_prepared(start_scenario):
     with start_scenario(replicas=2, ack_floor=1, host_count=3, drain_timeout="10m") as scenario:
         target = scenario.replicas[0]
 
-        async def commit_during_switchover():
+        async def prepare_during_switchover():
             with contextlib.closing(await open_application_session(scenario)) as session:
                 await session.execute(
-                    "XA START 'a'; INSERT INTO app.single_write VALUES ('xa'); DO SLEEP(1.1); "
-                    "XA END 'a'; XA PREPARE 'a'"
+                    "XA START 'a'; INSERT INTO app.single_write VALUES ('xa'); DO SLEEP(1.1); XA END 'a'"
                 )
                 await asyncio.to_thread(scenario.fleet.run_command, "switchover", CLUSTER, "--to", target)
                 await asyncio.to_thread(scenario.wait_for_status, lambda item: "of user app" in item.reason)
-                await asyncio.to_thread(scenario.run_as_root, scenario.primary, "XA COMMIT 'a'")
+                await session.execute("XA PREPARE 'a'")
                 await asyncio.to_thread(scenario.wait_for_status, lambda item: item.primary == target)
 
-        asyncio.run(commit_during_switchover())
+        asyncio.run(prepare_during_switchover())
+        wait_until(lambda: scenario.write(target) == SUCCESS, "the promotion")
+        scenario.run_as_root(target, "XA COMMIT 'a'")
         assert scenario.run_as_root(target, "SELECT 1 FROM app.single_write WHERE id = 'xa'")
 
 
