@@ -4,6 +4,7 @@ import pytest
 
 from ackctl.agent.storage.log_tail import truncate_log
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.xa import list_running_statements
 from ackctl.engines.mysql.primary.skipped_commits import parse_owners
 from ackctl.protocol.log.tail import CutTail
 from tests.support.engine_cluster import get_result, wait_until
@@ -171,3 +172,14 @@ async def test_restart_completes_only_an_omitted_statement(series_cluster):
 def test_session_id_ends_where_the_next_uuid_begins():
     own, other = "11111111-1111-1111-1111-111111111111", "22222222-2222-2222-2222-222222222222"
     assert parse_owners(f"{own}:5#12:6#13{own}:job:7#14{other}:8#15", own) == {5: 12, 6: 13}
+
+
+@pytest.mark.parametrize("text", ["xa ", "x", "1"])
+async def test_search_for_xa_statements_tolerates_a_long_statement(mysql_cluster, text):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    async with primary.open_root_session() as session:
+        await session.execute("DO GET_LOCK('end', 0)")
+        task = primary.start_task(primary.execute_as_root(f"DO GET_LOCK('end', -1), '{text * 70000}'"))
+        await wait_until(lambda: session.list_threads("state = 'User lock'"))
+        assert await list_running_statements(session) == set()
+    await get_result(task)

@@ -31,7 +31,9 @@ async def list_running_statements(session: Session) -> set[int]:
     """Return the threads of clients that may still log an XA statement, which KILL does not prevent."""
     return await session.list_threads(
         "id != CONNECTION_ID() AND user != 'system user' "
-        "AND CONVERT(info USING utf8mb4) REGEXP '(?is)(?<![a-z_])XA[^a-z_].*(PREPARE|COMMIT|ROLLBACK)'"
+        # The atomic group tries only the first XA. Trying each can exceed regexp_time_limit.
+        "AND CONVERT(info USING utf8mb4) "
+        "REGEXP '(?is)^(?>.*?(?<![a-z_])XA[^a-z_]).*(PREPARE|COMMIT|ROLLBACK)'"
     )
 
 
