@@ -1,10 +1,13 @@
-"""MySQL 9 starts on the files of a crashed 8.4 replica."""
+"""MySQL 9 starts on the files of a crashed 8.4 server."""
 
 import asyncio
 from dataclasses import replace
 
 import pytest
 
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.server.upgrade import PROGRAM_RECORD_NAME
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster, get_result, wait_until
 
@@ -61,3 +64,88 @@ async def test_interrupted_upgrade_is_recovered_before_it_is_repeated(tmp_path, 
         await engine.stop()
         await member.start_process()
         assert (await engine.read_status()).engine_version.startswith("9.")
+
+
+@pytest.fixture
+async def old_member(tmp_path, template_directory):
+    old_program = install_package("mysql-8.4") / "bin" / "mysqld"
+    async with EngineCluster(tmp_path, old_program, template_directory / "mysql-8.4") as cluster:
+        (member,) = await cluster.start_members(0, ack_count=None)
+        yield member
+
+
+def install_new_release(member, **options):
+    settings = MysqlSettings({**member.context.settings.options, **options})
+    program = install_package("mysql-9") / "bin" / "mysqld"
+    member.engine = member.engine_class(replace(member.context, mysqld_path=str(program), settings=settings))
+
+
+async def recover_and_upgrade(member):
+    await member.engine.start()
+    await get_result(member.engine.wait_for_exit())
+    await member.start_process()
+    assert (await member.engine.read_status()).engine_version.startswith("9.")
+
+
+async def crash_with_prepared_ddl(member):
+    await member.engine.set_ack_count(1)
+    member.start_task(member.execute_as_root("CREATE TABLE app.created (id INT PRIMARY KEY)"))
+    await member.wait_for_status(lambda status: status.has_waiting_commits)
+    await member.engine.stop()
+
+
+async def test_prepared_ddl_is_recovered_by_the_release_that_crashed(old_member):
+    await crash_with_prepared_ddl(old_member)
+    install_new_release(old_member)
+
+    await recover_and_upgrade(old_member)
+
+    assert await old_member.execute_as_root("SELECT COUNT(*) FROM app.created") == 0
+
+
+async def test_crashed_files_are_kept_until_their_release_is_available(old_member):
+    await crash_with_prepared_ddl(old_member)
+    install_new_release(old_member)
+    # A package manager replaces the program at its path.
+    record_path = old_member.context.runtime_directory / PROGRAM_RECORD_NAME
+    record_path.write_text(old_member.engine.context.mysqld_path)
+
+    for _ in range(2):
+        with pytest.raises(EngineError, match=rf"install MySQL 8\.4 .*{PROGRAM_RECORD_NAME}"):
+            await old_member.engine.start()
+
+    record_path.write_text(f"{old_member.context.mysqld_path}\n")
+    await recover_and_upgrade(old_member)
+    assert await old_member.execute_as_root("SELECT COUNT(*) FROM app.created") == 0
+
+
+async def test_recovery_leaves_no_open_transaction_for_the_upgrade(old_member):
+    """A fast shutdown waits only for the transaction whose rollback has begun."""
+    async with old_member.open_root_session() as first, old_member.open_root_session() as second:
+        for name, session in (("first", first), ("second", second)):
+            await session.execute(
+                "SET cte_max_recursion_depth = 200000; BEGIN;"
+                "INSERT INTO app.items WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL "
+                f"SELECT n + 1 FROM numbers WHERE n < 200000) SELECT CONCAT('{name}', n), '' FROM numbers"
+            )
+        assert await old_member.write_row("key", "kept")
+        await old_member.engine.stop()
+    install_new_release(old_member)
+
+    await recover_and_upgrade(old_member)
+
+    assert await old_member.execute_as_root("SELECT GROUP_CONCAT(value) FROM app.items") == "kept"
+    assert "must be rolled back" not in (old_member.context.runtime_directory / "error.log").read_text()
+
+
+async def test_rejected_option_after_a_clean_shutdown_needs_no_old_release(old_member):
+    old_member.engine.begin_shutdown()
+    await get_result(old_member.engine.wait_for_exit())
+    await old_member.engine.stop()
+    (old_member.context.runtime_directory / PROGRAM_RECORD_NAME).unlink()
+    install_new_release(old_member, sql_mode="UNKNOWN")
+    with pytest.raises(EngineError, match="is not running"):
+        await old_member.start_process()
+
+    install_new_release(old_member)
+    await recover_and_upgrade(old_member)

@@ -171,7 +171,12 @@ class Supervisor:
         self._deferral_deadline = None
         await instance.prepare_engine()
         await fetch_donor_keys(instance)
-        await instance.engine.start()
+        try:
+            await instance.engine.start()
+        except OPERATION_ERRORS as error:
+            # The cause stays visible between two attempts.
+            instance.start_tracker.exit_error = describe_error(error)
+            raise
         instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)
         await self._monitor_process()
 

@@ -57,7 +57,7 @@ from ackctl.engines.mysql.server.imported import find_server_process, load_impor
 from ackctl.engines.mysql.server.maintenance import Maintenance
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.read_only import remove_statement_channel
-from ackctl.engines.mysql.server.upgrade import finish_upgrade
+from ackctl.engines.mysql.server.upgrade import finish_upgrade, record_program
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
@@ -127,14 +127,17 @@ class MysqlEngine(Engine):
         if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
             return
         try:
-            await self._process.prepare_keyring()
+            recovery_run = await self._process.prepare_recovery_run()
+            await self._process.prepare_keyring(recovery_run.program if recovery_run else None)
             cloned_keys.mark_first_recovery(self.context)
             files.renew_server_uuid(self.context)
             files.link_imported_socket(self.context, is_starting=True)
             is_empty_recipient = initialization.write_start_options(self.context)
-            arguments = await self._process.prepare_recovery_run()
-            # An empty recipient has no clients, and shuts itself down after its clone.
-            self._process.spawn(*arguments, is_guarded=not (is_empty_recipient or arguments))
+            if recovery_run:
+                self._process.spawn(*recovery_run.arguments, program=recovery_run.program)
+            else:
+                # An empty recipient has no clients, and shuts itself down after its clone.
+                self._process.spawn(is_guarded=not is_empty_recipient)
         except OSError as error:
             raise EngineError(f"cannot start mysqld: {error}") from error
 
@@ -193,6 +196,7 @@ class MysqlEngine(Engine):
                 )
             )
             await finish_upgrade(session, self.context)
+            await asyncio.to_thread(record_program, self.context, self.find_process())
             await remove_statement_channel(session)
             await cloned_keys.wait_for_checkpoint(session, self.context)
             if self.context.keyring_path.exists():

@@ -27,7 +27,7 @@ from ackctl.engines.mysql.encryption.keyring import get_linked_program, prepare_
 from ackctl.engines.mysql.redaction import redact_applier_error
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
-from ackctl.engines.mysql.server.upgrade import prepare_recovery_run
+from ackctl.engines.mysql.server.upgrade import RecoveryRun, prepare_recovery_run
 from ackctl.engines.process_exit import has_process_exited
 from ackctl.engines.process_identity import read_start_time
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -89,15 +89,18 @@ class ServerProcess:
             return self._imported_server.program
         return resolve_program(self._context.mysqld_path)
 
-    async def prepare_keyring(self) -> None:
+    async def prepare_keyring(self, program: str | None = None) -> None:
         options = get_server_options(self._context)
-        await asyncio.to_thread(prepare_keyring, self._context, self.find_program(), options)
+        await asyncio.to_thread(prepare_keyring, self._context, program or self.find_program(), options)
 
-    def get_command(self) -> list[str]:
-        return [get_linked_program(self._context) or self.find_program(), self._option_file_argument]
+    def get_command(self, program: str | None = None) -> list[str]:
+        program = get_linked_program(self._context) or program or self.find_program()
+        return [program, self._option_file_argument]
 
-    def spawn(self, *arguments: str, is_guarded: bool = False) -> "subprocess.Popen[bytes]":
-        command = [*self.get_command(), *arguments]
+    def spawn(
+        self, *arguments: str, program: str | None = None, is_guarded: bool = False
+    ) -> "subprocess.Popen[bytes]":
+        command = [*self.get_command(program), *arguments]
         if is_guarded:
             command = self.guard.wrap_command(command)
         with contextlib.suppress(FileNotFoundError):
@@ -130,7 +133,7 @@ class ServerProcess:
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
-    async def prepare_recovery_run(self) -> list[str]:
+    async def prepare_recovery_run(self) -> RecoveryRun | None:
         was_shut_down = self._read_shutdown_flag() and self._has_completed_shutdown and not self._has_aborted
         return await asyncio.to_thread(
             prepare_recovery_run, self._context, self.find_program(), was_shut_down=was_shut_down
