@@ -1,12 +1,16 @@
 """A clone whose GTID set lacks transactions that precede others in it."""
 
+import signal
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.agent.transfer import clone_gaps
+from ackctl.protocol.configuration import Manifest, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA
 
 
@@ -65,6 +69,49 @@ async def test_missing_last_transaction_of_the_previous_primary_is_found(
     )
     instance.engine.read_status.return_value = SimpleNamespace(applied_set=cloned_set)
     donor_set = cloned_set | checkpoint_set | surplus_set
-    monkeypatch.setattr(clone_gaps, "_read_donor_set", mock.AsyncMock(return_value=donor_set))
+    donor = SimpleNamespace(observation=SimpleNamespace(applied_set=donor_set))
+    monkeypatch.setattr(clone_gaps, "_read_donor", mock.AsyncMock(return_value=donor))
     assert bool(await clone_gaps.close_clone_gaps(instance)) == is_discarded
     assert not instance.engine.add_purged_set.called
+
+
+@pytest.mark.parametrize(
+    ("case", "is_discarded"), [("missing", True), ("complete", False), ("replayed", False), ("silent", True)]
+)
+async def test_promotion_that_only_the_donor_knows_is_considered(agent, monkeypatch, case, is_discarded):
+    """The primary resumes after a crash, which changes nothing in the recipient's configuration."""
+    await agent.create_cluster(REPLICA)
+    old_origin = agent.observations[PRIMARY].incarnation
+    for _ in range(3):
+        assert await agent.write_key() == "OK"
+    agent.signal_process(PRIMARY, signal.SIGKILL)
+    donor = await agent.wait_until(
+        PRIMARY, lambda seen: seen.state is InstanceState.RUNNING and seen.incarnation != old_origin
+    )
+    old_set, new_origin = donor.applied_set.exclude_uuid(donor.incarnation), donor.incarnation
+    own_manifest = Manifest(
+        cluster_id=agent.configurations[PRIMARY].cluster_id,
+        version=Version(1, 1),
+        primary=(PRIMARY, old_origin),
+        checkpoint=GtidSet.parse(f"{old_origin}:1"),
+        ack_count=1,
+        replica_count=1,
+        last_instance_number=2,
+        members=(),
+    )
+    donor_manifest = replace(
+        own_manifest,
+        version=Version(1, 2),
+        primary=(PRIMARY, old_origin if case == "replayed" else new_origin),
+        checkpoint=old_set,
+    )
+    await agent.confirm_configuration(PRIMARY, incarnation=new_origin, manifest=donor_manifest)
+    await agent.wait_until(PRIMARY, lambda seen: (new_origin, 1) in seen.applied_set)
+    cloned_set = GtidSet.parse(f"{new_origin}:1,{old_origin}:1-2")
+    cloned_set |= old_set if case == "complete" else EMPTY_GTID_SET
+    instance = mock.Mock(host=agent.host.instances[REPLICA].host, engine=mock.AsyncMock())
+    instance.configuration = SimpleNamespace(manifest=own_manifest, provisioning=agent.create_clone_order())
+    instance.engine.read_status.return_value = SimpleNamespace(applied_set=cloned_set)
+    monkeypatch.setattr(clone_gaps, "DONOR_TIMEOUT", 0 if case == "silent" else 60)
+
+    assert bool(await clone_gaps.close_clone_gaps(instance)) == is_discarded

@@ -13,7 +13,7 @@ import msgspec
 
 from ackctl.protocol.configuration import CloneOrder, Manifest
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.observation import Observation
+from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.client import get_base_url
 
 if TYPE_CHECKING:
@@ -47,13 +47,24 @@ def _find_overtaken_set(applied_set: GtidSet, manifest: Manifest | None) -> Gtid
 async def close_clone_gaps(instance: "Instance") -> str | None:
     """Call before the clone first gets a source. Return why it must be discarded, or None."""
     applied_set, manifest = (await instance.engine.read_status()).applied_set, instance.configuration.manifest
+    donor = None
+    if manifest and manifest.primary:
+        # A promotion need not reconfigure the recipient, but precedes the donor's first transaction from it.
+        known_set = manifest.checkpoint | manifest.no_op_set
+        if unknown_set := applied_set.exclude_uuid(manifest.primary[1]) - known_set:
+            if (donor := await _read_donor(instance, applied_set)) is None:
+                return f"the clone has {unknown_set}, maybe of a later primary, and its donor does not answer"
+            donor_manifest = donor.configuration.manifest or manifest
+            if donor_manifest.version > manifest.version and donor_manifest.primary != manifest.primary:
+                manifest = donor_manifest
     # An imported history can have gaps of its own.
     gap_set = _find_gaps(applied_set) - _find_gaps(manifest.checkpoint if manifest else EMPTY_GTID_SET)
     overtaken_set = _find_overtaken_set(applied_set, manifest)
     if not (missing_set := gap_set | overtaken_set):
         return None
-    if (donor_set := await _read_donor_set(instance, applied_set)) is None:
+    if (donor := donor or await _read_donor(instance, applied_set)) is None:
         return f"the clone lacks {missing_set} before transactions that it has, and its donor does not answer"
+    donor_set = donor.observation.applied_set
     gap_set &= donor_set
     # Only the numbers that a primary assigns show the order of commits, of which a clone has a prefix.
     unordered_set = gap_set.exclude_uuid(manifest.primary[1]) if manifest and manifest.primary else gap_set
@@ -68,8 +79,8 @@ async def close_clone_gaps(instance: "Instance") -> str | None:
     return None
 
 
-async def _read_donor_set(instance: "Instance", cloned_set: GtidSet) -> GtidSet | None:
-    """Return the donor's applied set, from a moment after the end of the clone."""
+async def _read_donor(instance: "Instance", cloned_set: GtidSet) -> InventoryEntry | None:
+    """Return the donor's state, from a moment after the end of the clone."""
     host, order = instance.host, instance.configuration.provisioning
     if not isinstance(order, CloneOrder):
         return None
@@ -78,13 +89,13 @@ async def _read_donor_set(instance: "Instance", cloned_set: GtidSet) -> GtidSet 
         async with asyncio.timeout(DONOR_TIMEOUT):
             while True:
                 with contextlib.suppress(aiohttp.ClientError):
-                    async with host.http_session.get(f"{url}/v1/instances", raise_for_status=True) as reply:
-                        observations = msgspec.json.decode(await reply.read(), type=list[Observation])
-                    for observation in observations:
+                    async with host.http_session.post(f"{url}/v1/inventory", raise_for_status=True) as reply:
+                        entries = msgspec.json.decode(await reply.read(), type=list[InventoryEntry])
+                    for entry in entries:
                         if (
-                            observation.instance == order.donor.instance
-                            and cloned_set <= observation.applied_set
+                            entry.observation.instance == order.donor.instance
+                            and cloned_set <= entry.observation.applied_set
                         ):
-                            return observation.applied_set
+                            return entry
                 await asyncio.sleep(DONOR_POLL_INTERVAL)
     return None
