@@ -15,6 +15,7 @@ from ackctl.transport.files import sync_directory, write_private_file
 
 LISTING_NAME = "retained-files.json"
 MARKER_RECORD_NAME = "directory-marker"
+_UNVERIFIED_FLAG_NAME = "directory-unverified"
 _AGENT_FILE_PREFIX = ".ackctl-"
 
 _Listing = dict[bytes, tuple[int, int, int]]
@@ -37,6 +38,11 @@ class RetainedDirectory:
 
     def lacks_marker(self) -> bool:
         return self.marker_path is not None and not os.path.exists(self.marker_path)
+
+    def _may_be_foreign(self) -> bool:
+        if self.marker_path:
+            return self.lacks_marker()
+        return self._link.with_name(_UNVERIFIED_FLAG_NAME).exists()
 
     def needs_marker(self) -> bool:
         return self.lacks_marker() if self.marker_path else self._link.is_symlink()
@@ -64,7 +70,7 @@ class RetainedDirectory:
         try:
             listing = self._list_files()
             # The marker is checked last, in case the directory is replaced meanwhile.
-            content = msgspec.json.encode({} if self.lacks_marker() else listing)
+            content = msgspec.json.encode({} if self._may_be_foreign() else listing)
             write_private_file(self._listing_path, content, is_durable=True)
             self.is_recorded = True
         except OSError as error:
@@ -82,12 +88,15 @@ class RetainedDirectory:
             sync_directory(self._listing_path.parent)
 
     def reclaim_directory(self) -> None:
+        """After an empty listing, only a marker shows that the files are the instance's."""
+        if self.is_recorded and self.marker_path is None and not self._read_listing():
+            write_private_file(self._link.with_name(_UNVERIFIED_FLAG_NAME), "", is_durable=True)
         self.delete_listing()
         self.is_recorded = False
 
     def list_foreign_files(self) -> set[Path]:
         """Return the resolved paths that are not listed. An interrupted deletion only shrinks a file."""
-        if not ((self.is_recorded or self.lacks_marker()) and self._link.is_symlink()):
+        if not ((self.is_recorded or self._may_be_foreign()) and self._link.is_symlink()):
             return set()
         listing = self._read_listing()
 
