@@ -84,7 +84,7 @@ def prepare_recovery_run(
     if was_shut_down:
         write_private_file(marker_path, "", is_durable=True)
         return None
-    arguments = ("--upgrade=MINIMAL", f"--init-file={script_path}")
+    arguments: tuple[str, ...] = ("--upgrade=MINIMAL", f"--init-file={script_path}")
     if data_version and not marker_path.exists() and _get_series(data_version) != _get_series(version):
         program = _find_crashed_program(context, program, _get_series(data_version))
         # The basedir of an imported server can be a link to the new release.
