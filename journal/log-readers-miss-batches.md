@@ -11,7 +11,7 @@ member could serve a reader that had paused before it.
 of its source's log catches up with MySQL's applier. In a restart that is the former primary.
 
 **Cost.** That catch-up is slower. If its lag has not fallen in a minute, it uses batches after all, since a copy that acks matters more than a reader's position.
-A reader can then still get error 1236 from every member. One that resumes by file position gets no error for a gap.
+A reader can then still get error 1236 from every member.
 
 **Tests.** `test_mysql_batch_ends.py` and `test_batch_permission.py`.
 

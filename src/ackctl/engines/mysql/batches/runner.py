@@ -16,7 +16,7 @@ import structlog
 from msgspec.structs import replace
 
 from ackctl.engines.interface import InstanceContext, get_wall_time
-from ackctl.engines.mysql.batches import commit_fence, gtid_table
+from ackctl.engines.mysql.batches import commit_fence, gtid_table, log_gap
 from ackctl.engines.mysql.batches.commit import complete_branches
 from ackctl.engines.mysql.batches.messages import Order, Report
 from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS, get_authority_path
@@ -26,7 +26,6 @@ from ackctl.engines.mysql.connection.credentials import (
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Row, Session
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.replica import replication, unsynced
 from ackctl.engines.mysql.replica.skipped_transactions import may_have_skipped_transactions
 from ackctl.engines.mysql.server.events import stop_scheduler
@@ -113,9 +112,7 @@ async def finish_batches(session: Session, context: InstanceContext) -> None:
     await complete_branches(session, context)
     await commit_fence.restore_super_read_only(session, context)
     await gtid_table.publish_gtids(session)
-    # A dump thread compares its reader's set with gtid_purged only when it starts.
-    is_log_reader = f"{IS_DUMP_THREAD} AND NOT @@global.rpl_semi_sync_source_enabled"
-    await session.kill_threads(await session.list_threads(is_log_reader))
+    await log_gap.mark_log_gap(session, context)
     await unsynced.restore_stop_timeout(session)
 
 
@@ -190,7 +187,8 @@ class BatchRunner:
             worker.kill()
             return
         channel = await replication.read_channel(session)
-        if channel and not await _is_channel_removable(session, channel):
+        is_removable = not channel or await _is_channel_removable(session, channel)
+        if not (is_removable and await log_gap.try_record_run_start(session, self._context)):
             worker.kill()
             await session.execute("START REPLICA SQL_THREAD")
             return
