@@ -75,6 +75,20 @@ def lacks_cross_zone_replicas(view: ClusterView, candidate: InstanceRecord) -> b
     return view.record.spec.cross_zone_acks and not meets_floor(view, candidate, view.instances)
 
 
+def may_primary_replace_candidate(view: ClusterView) -> bool:
+    """Return whether the restarted primary may resume instead of a replica that still has a backlog."""
+    failover = view.record.failover
+    return (
+        failover is not None
+        and not (failover.is_ordered or failover.target)
+        and view.now >= failover.started_at + TIMEOUTS.failover
+    )
+
+
+def has_long_backlog(evidence: Observation) -> bool:
+    return _estimate_apply_time(evidence, TIMEOUTS.failover) >= TIMEOUTS.failover
+
+
 def _estimate_apply_time(evidence: Observation, elapsed: float) -> float:
     """The rest of a backlog is expected to take as long as the wait so far, unless its rate promises less."""
     backlog_count = len(evidence.held_set - evidence.applied_set)

@@ -4,7 +4,11 @@ from msgspec.structs import replace
 
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.planner.candidates import choose_candidate, lacks_cross_zone_replicas
+from ackctl.protocol.planner.candidates import (
+    choose_candidate,
+    lacks_cross_zone_replicas,
+    may_primary_replace_candidate,
+)
 from ackctl.protocol.reasons import (
     AwaitingApply,
     AwaitingConfirmation,
@@ -146,6 +150,8 @@ class _Election:
         if not candidates:
             return None
         member, evidence = self._choose_candidate(candidates)
+        if self._await_apply(evidence) and may_primary_replace_candidate(self.view):
+            member, evidence = self._choose_candidate(candidates + self._get_primary_candidates(required_set))
         is_proved = not (self.durability.is_exposed or self.failover.accepts_data_loss)
         unacknowledged_set = evidence.held_set - required_set if is_proved else EMPTY_GTID_SET
         return self._await_apply(evidence) or Promote(

@@ -4,6 +4,7 @@ from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import CutTail, FindMarkers, KeepTail
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.candidates import has_long_backlog, may_primary_replace_candidate
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.failure_detection import can_failover_restore_writes
 from ackctl.protocol.reasons import (
@@ -44,9 +45,12 @@ def plan_primary_recovery(view: ClusterView, primary: InstanceRecord, election: 
     if not isinstance(election, Wait | Blocked) or not view.is_recovery_deferred(primary):
         return
     reason = election.reason
-    is_promotion_expected = isinstance(reason, AwaitingConfirmation) or (
-        isinstance(reason, AwaitingApply) and not view.observations[reason.instance].is_applier_failed
-    )
+    is_promotion_expected = isinstance(reason, AwaitingConfirmation)
+    if isinstance(reason, AwaitingApply):
+        candidate = view.observations[reason.instance]
+        # The recovery commits the tail, which costs a clone if the candidate still finishes first.
+        is_slow = may_primary_replace_candidate(view) and has_long_backlog(candidate)
+        is_promotion_expected = not (candidate.is_applier_failed or is_slow)
     if not is_promotion_expected and primary.configuration.tail_order != KeepTail():
         yield RecoverPrimary(primary.name)
 
