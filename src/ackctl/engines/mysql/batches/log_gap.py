@@ -61,4 +61,4 @@ async def _truncate_rotate_event(session: Session) -> None:
     # A reader gets the same error for a file that was purged meanwhile.
     with contextlib.suppress(FileNotFoundError):
         path = Path(server["base_path"]).with_name(log["File"])
-        os.truncate(path, path.stat().st_size - 1)
+        await asyncio.to_thread(lambda: os.truncate(path, path.stat().st_size - 1))
