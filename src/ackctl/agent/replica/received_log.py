@@ -3,6 +3,7 @@
 MySQL deletes the relay log on RESET REPLICA, and on a change of the source while the applier is stopped.
 """
 
+import asyncio
 import contextlib
 
 import aiohttp
@@ -40,7 +41,8 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
         previous = replace(previous, logged_set=previous.logged_set | backlog)
     if previous is None or previous.incarnation != status.incarnation:
         token_paths = list_instance_files(context, load_layout(context.runtime_directory), TOKEN_FILE_NAME)
-        previous = continue_log(
+        previous = await asyncio.to_thread(
+            continue_log,
             previous,
             status.incarnation,
             context.data_directory,
