@@ -2,7 +2,8 @@
 
 **Found by** an independent test of the clients (a model). **It is open.**
 
-**Symptoms.** After `SET div_precision_increment = 8`, a stored `DECIMAL(20, 10) AS (a / 3)` was 0.33333333 on the primary and 0.3333 on its replica.
+**Symptoms.** After `SET div_precision_increment = 8`, a stored `DECIMAL(20, 10) AS (a / 3)` was 0.33333333 on the primary and 0.3333 on its replica, on 9.6.0.
+On 8.4.2 that value gave equal copies, but 0 and 12 did not.
 
 **Cause.** MySQL's applier computes the column again, as for [a time zone](generated-column-depends-on-time-zone.md), and no event has this variable.
 The precision is that of the session which opened the cached table, so a later write with the default value differs too.

@@ -7,12 +7,12 @@ from tests.support.known_issues import mark_known_issue
 
 @pytest.mark.mysql
 @mark_known_issue("the log lacks the div_precision_increment with which a generated column was computed")
-async def test_stored_generated_column_with_a_division_is_equal_on_all_copies(mysql_cluster):
-    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+async def test_stored_generated_column_with_a_division_is_equal_on_all_copies(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)
     async with primary.open_app_session() as session:
         await session.execute(
-            "SET div_precision_increment = 8; "
+            "SET div_precision_increment = 12; "
             "CREATE TABLE payments (amount INT PRIMARY KEY, share DECIMAL(20, 10) AS (amount / 3) STORED); "
             "INSERT INTO payments (amount) VALUES (1)"
         )
