@@ -2,10 +2,12 @@
 
 import asyncio
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from ackctl.engines.interface import ApplierMode
+from ackctl.engines.mysql.batches import log_gap
 from ackctl.transport.addresses import parse_address
 from tests.support.batches import (
     advance_batches,
@@ -52,7 +54,7 @@ async def read_log(replica, arguments):
     return output.decode("latin1"), errors.decode() if process.returncode else ""
 
 
-@pytest.mark.parametrize("interrupted_process", [None, "agent", "server"])
+@pytest.mark.parametrize("interrupted_process", [None, "agent", "server", "host"])
 async def test_reader_that_resumes_before_batches_gets_an_error(series_cluster, interrupted_process):
     primary, replica = await attach_replica(series_cluster)
     earlier_arguments = await get_resume_arguments(replica)
@@ -62,6 +64,16 @@ async def test_reader_that_resumes_before_batches_gets_an_error(series_cluster, 
     await commit_in_batches(primary, replica, [WRITE])
     if interrupted_process == "server":
         await replica.restart_process()
+    elif interrupted_process == "host":
+        with (
+            mock.patch.object(log_gap, "mark_log_gap", side_effect=InterruptedError),
+            pytest.raises(InterruptedError),
+        ):
+            await replica.engine.set_applier_mode(ApplierMode.ORDERED)
+        await replica.engine.stop()
+        replica.context.unsynced_marker_path.unlink()
+        await replica.start_process()
+        assert not log_gap.get_run_marker_path(replica.context).exists()
     elif interrupted_process == "agent":
         await replica.engine.connect()
     await replica.attach_to(primary, acking=False)

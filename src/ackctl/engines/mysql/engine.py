@@ -29,6 +29,7 @@ from ackctl.engines.interface import (
 )
 from ackctl.engines.log_volumes import find_volume_error
 from ackctl.engines.mysql.batches.commit import needs_branch_recovery
+from ackctl.engines.mysql.batches.log_gap import get_run_marker_path
 from ackctl.engines.mysql.batches.runner import BatchRunner, RetrySchedule, finish_batches
 from ackctl.engines.mysql.clients import client_sessions, locks, procedure_calls
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
@@ -203,7 +204,8 @@ class MysqlEngine(Engine):
                 # Each start creates a key for the binary log. The keyring monitor repeats a failed copy.
                 with contextlib.suppress(OSError):
                     await asyncio.to_thread(keyring_file.save_copy, self.context.keyring_path)
-            if self.context.unsynced_marker_path.exists() or await needs_branch_recovery(session):
+            marker_paths = (self.context.unsynced_marker_path, get_run_marker_path(self.context))
+            if any(path.exists() for path in marker_paths) or await needs_branch_recovery(session):
                 await finish_batches(session, self.context)
             await replication.discard_cloned_channel(session, self.context)
             if self._imported_server and self._imported_server.is_managed:
