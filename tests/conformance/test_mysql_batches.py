@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from ackctl.engines.interface import ApplierMode, EngineError
-from ackctl.engines.mysql.batches import commit, runner
+from ackctl.engines.mysql.batches import commit, commit_fence, runner
 from ackctl.engines.mysql.batches.builder import MAX_TRANSACTION_SIZE
 from ackctl.engines.mysql.batches.commit import BRANCH_TABLE, LOCK_NAMES
 from ackctl.engines.mysql.batches.partition import is_table_independent
@@ -302,7 +302,8 @@ async def test_failed_batch_changes_nothing_and_mysql_reports_the_error(mysql_cl
     assert not status.unsafe_settings
 
 
-async def test_relay_log_stays_if_the_source_has_purged_it(mysql_cluster):
+@pytest.mark.parametrize("is_check_slow", [False, True])
+async def test_relay_log_stays_if_the_source_has_purged_it(mysql_cluster, monkeypatch, is_check_slow):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await start_backlog(primary, replica)
     assert await primary.write_row("key")
@@ -315,7 +316,18 @@ async def test_relay_log_stays_if_the_source_has_purged_it(mysql_cluster):
     await wait_until(purge_logs, lambda purged_set: held_set <= purged_set)
     await replica.engine.set_applier_mode(ApplierMode.BATCHES)
     (worker,) = list_workers()
-    await advance_batches(replica, lambda _: list_workers() not in ([worker], []))
+    has_fenced_commits = commit_fence.has_fenced_commits
+
+    async def check_until_the_worker_fails(session):
+        if replica.engine._connection.batch_runner._worker:
+            await wait_until(lambda: read_worker_report(replica))
+        return await has_fenced_commits(session)
+
+    if is_check_slow:
+        monkeypatch.setattr(commit_fence, "has_fenced_commits", check_until_the_worker_fails)
+    await advance_batches(
+        replica, lambda status: status.held_set != held_set or list_workers() not in ([worker], [])
+    )
     assert (await replica.engine.read_status()).held_set == held_set
 
 

@@ -135,8 +135,9 @@ class BatchRunner:
                 await self._start_worker(session)
         elif (
             worker is None
-            or (worker.report and worker.report.end_cause)
             or await commit_fence.has_fenced_commits(session)
+            # No await may separate this check from the next, which takes any report for readiness.
+            or (worker.report and worker.report.end_cause)
         ):
             self._schedule_retry()
             cause = worker and worker.report and worker.report.end_cause
