@@ -9,6 +9,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.agent.transfer import catch_up, window_proxy
 from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
@@ -192,6 +193,34 @@ def test_back_offs_apply_unless_the_receiver_is_measured_to_be_too_slow(monkeypa
         shares.append(throttle.get_share())
     assert shares[round(0.9 / POLL_INTERVAL)] < catch_up.START_SHARE
     assert (shares[-1] > catch_up.START_SHARE) == is_raised
+
+
+@pytest.mark.parametrize(
+    ("receive_rate", "state", "expected_factor"),
+    [
+        (1300, LatencyState.SLOW, 0.8),
+        (1200, LatencyState.SLOW, 1),
+        (1100, LatencyState.SLOW, 1),
+        (1040, LatencyState.SLOW, 1.15),
+        (1100, LatencyState.NORMAL, 1.15),
+    ],
+)
+def test_step_of_a_receiver_near_the_commit_rate(monkeypatch, receive_rate, state, expected_factor):
+    """The law has a capacity below its share, so only the rule for a slow receiver can give these steps."""
+    host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
+    throttle = catch_up.CatchUpThrottle(instance := SimpleNamespace(cluster="orders", host=host))
+    monkeypatch.setattr(catch_up, "time", clock := mock.Mock())
+    for step in range(30):
+        clock.monotonic.return_value = step * POLL_INTERVAL
+        instance.last_held_set = range(round(step * POLL_INTERVAL * receive_rate))
+        feedback = LatencyFeedback(
+            state=LatencyState.SLOW, back_off_count=step, transaction_count=10**6, commit_rate=1000
+        )
+        if step == 29:
+            throttle._controller.law.rate = 0.5
+            feedback = replace(feedback, state=state, back_off_count=step - (state is LatencyState.NORMAL))
+        throttle._apply_feedback({"orders": feedback})
+    assert throttle.get_share() == pytest.approx(0.5 * expected_factor)
 
 
 async def test_an_unreachable_upstream_closes_the_connection():

@@ -7,14 +7,16 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from ackctl.agent.transfer.latency import AckWaitHistory, LatencyFeedback
+from ackctl.agent.transfer.latency import AckWaitHistory, LatencyFeedback, LatencyState
 from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
-from ackctl.agent.transfer.throttle import CLONE_START_SHARE, POLL_INTERVAL
+from ackctl.agent.transfer.relay.source import SourceRelay
+from ackctl.agent.transfer.throttle import CLONE_START_SHARE, POLL_INTERVAL, Throttle
 from ackctl.protocol.commit_statistics import CommitTotals, create_histogram
 
 BASE_LATENCY = 0.004
 COMMITS_PER_POLL = 20
 MAX_QUEUE_DELAY = 0.05
+LARGE_COPY_SIZE = 10**12
 
 
 def simulate_shared_disk(
@@ -23,9 +25,13 @@ def simulate_shared_disk(
     get_base_latency=lambda now: BASE_LATENCY,
     duration=1800,
     baseline_duration=30,
+    copy_size=0,
+    polls_per_histogram=1,
 ):
     """Return the share and the commit latency of each poll. `capacity` is a share of the cap."""
     history, controller = AckWaitHistory(), LatencyController(CLONE_START_SHARE)
+    controller.set_copy_size(copy_size)
+    histogram = ()
     totals, backlog_seconds, shares, latencies = CommitTotals(), 0.0, [], []
     for index in range(round(-baseline_duration / POLL_INTERVAL), round(duration / POLL_INTERVAL)):
         latency = get_base_latency(now := index * POLL_INTERVAL)
@@ -38,11 +44,13 @@ def simulate_shared_disk(
             latencies.append(latency := latency + max(0.0, backlog_seconds - burst_seconds))
         totals = totals.add_totals(CommitTotals(histogram=create_histogram([(latency, COMMITS_PER_POLL)])))
         commit_count = sum(totals.histogram)
+        if index % polls_per_histogram == 0:
+            histogram = totals.histogram
         status = SimpleNamespace(
             applied_set=range(commit_count),
             ack_wait_count=commit_count,
             ack_wait_seconds=commit_count * 0.001,
-            commit_histogram=totals.histogram,
+            commit_histogram=histogram,
             has_waiting_commits=False,
             is_gate_open=True,
         )
@@ -66,13 +74,43 @@ def test_transfer_without_a_baseline_measures_one_after_a_minute():
     assert get_slow_fraction(latencies[round(120 / POLL_INTERVAL) :]) < 0.01
 
 
+@pytest.mark.parametrize("capacity", [0.05, 0.1, 0.25])
+def test_large_copy_never_demands_twice_the_capacity_of_a_disk(capacity):
+    """MySQL's histogram is read about every 3 s."""
+    shares, _ = simulate_shared_disk(capacity, copy_size=LARGE_COPY_SIZE, polls_per_histogram=30)
+    assert max(shares) < 2 * capacity
+    assert statistics.fmean(shares) > 0.6 * capacity
+
+
+def test_large_copy_starts_slowly_once_and_not_beside_idle_clusters():
+    controller = LatencyController(CLONE_START_SHARE)
+    controller.set_copy_size(LARGE_COPY_SIZE)
+    controller.update_share({"orders": LatencyFeedback()})
+    controller.set_copy_size(LARGE_COPY_SIZE)
+    assert controller.law.rate == 1
+
+
+def test_clone_keeps_yielding_while_commits_stay_slow():
+    host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
+    throttle = Throttle(SimpleNamespace(cluster="db", host=host), CLONE_START_SHARE)
+    for count in range(1000):
+        throttle._apply_feedback({"db": LatencyFeedback(state=LatencyState.SLOW, back_off_count=count)})
+    assert throttle.get_share() < 1 / 64
+    limits = SimpleNamespace(max_rate=200 * 10**6)
+    relay = SimpleNamespace(_limits=limits, _share=throttle.get_share(), _member_share=1.0)
+    assert SourceRelay.get_max_rate(relay) == limits.max_rate / 256
+
+
+@pytest.mark.parametrize("copy_size", [0, LARGE_COPY_SIZE])
 @pytest.mark.parametrize("cause", ["load", "spikes", "noise"])
-def test_latency_with_another_cause_does_not_starve_the_transfer(cause):
+def test_latency_with_another_cause_does_not_starve_the_transfer(cause, copy_size):
     generator = random.Random(0)
     get_factor = {
         "load": lambda now: 20 if now > 5 else 1,
         "spikes": lambda now: 20 if now > 0 and now % 5 < 0.15 else 1,
         "noise": lambda now: generator.lognormvariate(0, 0.3),
     }[cause]
-    shares, _ = simulate_shared_disk(2.0, get_base_latency=lambda now: BASE_LATENCY * get_factor(now))
+    shares, _ = simulate_shared_disk(
+        2.0, get_base_latency=lambda now: BASE_LATENCY * get_factor(now), copy_size=copy_size
+    )
     assert statistics.fmean(shares) > 0.6
