@@ -64,7 +64,7 @@ Halving it again needs rarer polls of idle replicas, which would delay the detec
 
 ## Results at 400 clusters
 
-[Performance](../docs/performance.md#fleets) has the runs. Release 0.3.0 grew all 400 clusters in 1.33 times the bound (`--grow-all --other-rate 500`), while the hot
+[Performance](earlier-measurements.md#fleets) has the runs. Release 0.3.0 grew all 400 clusters in 1.33 times the bound (`--grow-all --other-rate 500`), while the hot
 cluster's p99 rose from 7.5 to 17.9 ms, with a worst 5 s p99 of 149 ms and a stall of 137 ms. That case was not repeated.
 
 Before the fork server, one run with the control plane's faults took 1.30 times its bound, with a median clone of 11.4 s, 2.46 cores of relays, a hot p99 ratio of 1.11

@@ -684,3 +684,209 @@ in the manual confirmed only for the backlog of 8 s. I did not find the cause of
 | `six-catch-ups` | 10, 3.4, 3.6 | 1.10, 4.35, 1.54 |
 | With a backlog of 8 s | 7.0, 3.4, 9.6 | 1.53, 3.50, 1.31 |
 | With a backlog of 12 s | 15, 4.3, 57 | 0.86, 2.40, 0.12 |
+
+## Growths of 0.4.0
+
+These precede the check of a clone's pages and the pacing by p99, which both slow a resize. The one table with a Tail controller is from a build of 0.5.0.
+
+### Scale-up on a full link
+
+```sh
+python -m benchmarks.relay full-link --laws product runbook
+python -m benchmarks.relay standing-queue --set write_rate=1000 link_bandwidth=6291456
+unshare -rn python -m benchmarks.relay full-link --set engine=mysql write_rate=500
+unshare -rn python -m benchmarks.relay.pacer --link 40 --cap 40
+```
+
+The cap equals the link, and every donor is on the commit path. All processes, the load included, shared 32 cores in the first case, 8 or 10 in the second, and an 8-core
+virtual machine with tmpfs in the third. The first two use the simulator. Each case alternated with release 0.3.0. T is 20 s, and no write failed.
+
+| Case | Version | p99 before, ms | Ratio | Worst 5 s, ms | Longest stall, ms | Time / T |
+|---|---|---|---|---|---|---|
+| 2 to 4 replicas at K=2, 40 MiB/s, 2,000 writes/s, incompressible | 0.4.0 | 4.0, 4.6, 3.8 | **1.32**, 1.22, **1.33** | 5.5, 5.9, 5.6 | 6, 12, 6 | 1.15, 1.19, 1.15 |
+| | 0.3.0 | 4.6, 4.1, 4.3 | 2.02, 1.13, 1.25 | 11, 5.0, 7.1 | 13, 6, 13 | 1.23, 1.19, 1.21 |
+| | Manual runbook | 4.0, 3.6, 3.7 | 3.22, 3.76, 4.97 | 14, 15, 20 | 7, 6, 7 | 2.06, 2.07, 2.06 |
+| 3 to 6 replicas at K=3, 6 MiB/s, 1,000 writes/s | 0.4.0 | 4.4, 4.5, 4.2 | **1.64**, **1.93**, **1.55** | 12, **32**, 7.1 | 39, 58, 8 | 0.54, 0.48, 0.46 |
+| | 0.3.0 | 6.8, 6.6, 8.1 | 0.93, 0.86, 0.65 | 8.4, 8.7, 7.9 | 11, 13, 13 | 1.20, 1.21, 1.20 |
+| MySQL, 2 to 4 replicas at K=2, 40 MiB/s, 500 writes/s, random rows | 0.4.0 | 7.1, 6.0, 5.3 | **3.66**, **2.37**, **3.47** | **44**, 25, **36** | 26, 26, 25 | 1.82, 1.51, 1.55 |
+| | 0.3.0 | 9.0, 7.2, 5.3 | 2.40, 2.58, 3.43 | 27, 27, 26 | 21, 30, 28 | 2.06, 2.25, 2.11 |
+
+The first case used 91 to 93% of the link. The second ran as a lab scenario whose data compresses three times. Its p99 was 6.5 to 8.7 ms during the growth, against 5.3 to 6.3 ms in 0.3.0, whose baselines
+included stalls. With six replicas it stays at 6.1 ms afterwards. The five MySQL servers compete for the cores, and the worst seconds of 0.4.0 come after the copy,
+while the new replicas start and catch up. [Separate machines](#mysql-growth-on-separate-machines) have their own figures.
+
+With all simulator instances on one disk of 150 MiB/s (`full-link --set write_rate=200 compression_ratio=3`), p99 rose from 4 or 5 ms to **14 to 18 times** that in three runs,
+and no write failed. With a cap at which the recipients use 70% of that disk, the ratio was 1.29 in one run.
+
+Those runs precede the [Tail controller](../docs/clones.md#pacing), whose effect on a saturated disk is not measured. The same command shows its cost on a 32-core machine with a faster disk.
+The two builds of 0.5.0 alternated, p99 was 3.7 to 4.3 ms beforehand, and no write failed.
+
+| Tail controller | Time / T | Ratio | Worst 5 s ratio | Longest stall, ms |
+|---|---|---|---|---|
+| Without | 0.52, 0.46, 0.46 | **1.86**, **1.46**, **1.52** | 1.98, 1.56, 1.63 | 14, 10, 9 |
+| With | **5.18**, 0.63, 0.65 | **1.85**, 1.25, **1.46** | **3.49**, 1.34, 1.85 | 17, 8, 14 |
+
+The slow run had 5.6 s of steal, and the others at most 0.3 s.
+
+### MySQL growth on separate machines
+
+```sh
+python -m benchmarks.start_host agent DIR --host db-01 --controller-host ctl-01    # on each machine
+python -m benchmarks.mysql_hosts db-0{1..5}:7400 --config DIR/client.toml --workload production --rate 200 --connections 100 \
+    --ack-counts 2 2 --preload 2200 --clone-rate 7 --max-log-size 1024 --server-option innodb_buffer_pool_size 256M \
+    --warm-up-duration 5 --baseline-duration 25 --control-duration 180 --timeout 700 --cases grow regrow
+```
+
+MySQL 8.4.2 grows from 2 replicas at K=2, with TLS and one 3- or 4-core machine for each instance. Each link carries 7 MiB/s, which is the cap. The data is 1.8 to 3.3 GiB, so T is
+260 to 480 s, and the buffer pool holds about a tenth of it. The load writes to its own tables. A regrowth follows 10% new rows, updates of old ones, and a purge of the log.
+Times run from the command to `ready`. No write failed, and all copies had equal checksums. Release 0.3.0 ran first, not in alternation, on the machines of the fourth growth.
+
+| Case | Target | Time / T | Link bytes / data | p99 before, ms | Ratio | Worst 5 s, ms | Control's worst 5 s, ms |
+|---|---|---|---|---|---|---|---|
+| 2 to 4, release 0.3.0 | | 1.33, 1.36, 1.30 | 1.04 | 17, 15, 18 | 1.16, 1.18, 0.93 | 41, 50, 37 | |
+| 2 to 4 | 0.5 | **0.54**, 0.49, 0.45, 0.43 | 0.33 | 15, 14, 19, 16 | **1.28**, **3.01**\*, 1.18, **2.24**\* | 40, **82**\*, 29, **60**\* | 29, 16, 20, 20 |
+| 2 to 8 | 0.5 | 0.49, 0.46, 0.48 | 0.33 | 45, 28, 23 | 0.62, 1.03, **1.26** | 44, 46, 45 | 28 to 254, in earlier runs |
+| Regrowth | 0.25 | 0.24, **0.31** | 0.13 | 34, 31 | **1.48**, **1.28** | 80, 55 | 80, 59 |
+| `--schema orders`, to which nothing was tuned | 0.5 | **0.60**, **0.64**, **0.75**\* | 0.39 | 18, 16, 14 | **1.32**, **1.32**, **3.29**\* | 44, 41, 79\* | |
+| Its regrowth | 0.25 | **0.32**, **0.35** | 0.15 | 17, 20 | 1.14, 1.17 | 31, 52 | |
+| `--schema random --encryption` | 1.3 | **1.46**, **1.56**, **1.54** | 1.01 | 21, 25, 19 | 1.25, 1.05, **1.40** | 54, 63, 55 | 31 (one run) |
+| The donor's disk reads and writes 14 MiB/s | | 0.57, 1.08\* | 0.33 | 81, 77 | 0.28, 1.18\* | 298, 316\* | |
+
+\* The primary or an acker lost 1 to 2 cores to steal for much of the run.
+
+On other machines, one growth to 4 took 0.47 T at a ratio of 0.95 (31 ms before, 73 ms in the worst 5 s). One encrypted growth with a T of 235 s took 1.21 T, at a ratio of **2.28** (61 ms and **336 ms**).
+
+A growth used **55 to 84%** of the link and a regrowth about half, because pacing yields to jitter too. The donor's relay took 0.5 cores. No stall exceeded 76 ms, except 302 ms on the capped disk, whose baseline stalled as long.
+The worst 5 s should stay under twice the control's. Only the growths to 8 ran with the [present start of a catch-up](growth-time.md#the-start-of-the-catch-up), which lowers that window.
+`plan` was **-39 to +41%** off for a growth, and **-14 to +292%** for a regrowth, which closely followed its bulk insert.
+
+With `--cases fault`, a machine loses power and its unsynced writes at 80% of a growth to 4. These machines have 2 cores, links of 5 MiB/s, 1.4 GiB of data and 100 writes/s.
+Their two undisturbed growths took 0.49 and **0.62** T. The target is at most 15% more link bytes than those, for the same data size.
+
+| Power loss of | More bytes to one recipient, % | More bytes from all donors, % | Ratio | Failed writes |
+|---|---|---|---|---|
+| The donor | 0, -1, 0 | The same | **7.5**, **2.4**, **1.28** | **100**, **100**, **87** |
+| The first recipient, which relays | 0, 0, 0 | 11, 12, 11 | **1.44**, 1.10, **1.50** | 0 |
+| The last recipient (two runs) | 1, 1 | 12, **15.4** | 1.08, **1.45** | 0 |
+
+The donor is one of the two ackers, so writes stop for about 2 s until K is lowered. A recipient that retries alone needs a second stream for the rest.
+
+| Phase | Growth of the payments, s | Projected to 2 TB at 200 MB/s, where T is 2.8 h |
+|---|---|---|
+| Initialization, until the first byte | 5 to 9 | The same |
+| Copy | 128 to 189 | 1.1 to 1.4 h, or 3.2 to 4.3 h for encrypted tables. A regrowth needs **1.0 to 2.1 h**, because the [copy's own rate](../docs/performance.md#the-copy-alone) limits it. Pages that are written meanwhile are sent again. |
+| Recovery | 2 to 4 | 11 to 23 min, if the redo grows with the data as in [copies of 16 GB](fast-catch-up.md#a-resize-with-15-gb) |
+| Catch-up | 2 to 7 | It [depends on the load](../docs/performance.md#mysql-catch-up). |
+| Warm-up, after the catch-up | Under 2 | At most `warm_up_timeout`, 10 min. InnoDB loads about 75 MB/s, so a pool above 45 GB can stay partly cold. |
+| Barriers | Under 0.5 | The same |
+
+### Growing to 8 replicas
+
+`python -m benchmarks.relay 2-to-8 --set workload=single_row write_rate=20000` runs the simulator with incompressible data on 12 reserved cores, with a cap of
+20 MiB/s on links of 40 MiB/s. In `six-catch-ups`, six replicas catch up at once on a full link, on 32 cores. The versions alternated, and no write failed.
+
+| Case | Version | Time / T | p99 before, ms | Ratio | Worst 5 s ratio | Longest stall, ms |
+|---|---|---|---|---|---|---|
+| `2-to-8`, where the target is 1.1 T | 0.4.0 | 1.06, 1.06, 1.07 | 4.3, 3.5, 4.9 | 1.24, **1.61**, 1.25 | 1.38, 1.94, 1.35 | 3, 5, 4 |
+| | 0.3.0 | 1.79, 2.27, 1.08 | 5.2, 3.5, 4.7 | 1.73, 2.46, 1.72 | 2.18, 2.78, 2.10 | 6, 7, 7 |
+| `six-catch-ups` | 0.4.0 | 1.40, 1.22, 1.29 | 4.3, 3.9, 3.9 | **1.65**, **1.42**, **1.54** | **2.20**, 1.53, 1.65 | 10, 8, 7 |
+| | 0.3.0 | 1.25, 1.36, 1.29 | 4.5, 4.1, 4.3 | 1.90, 1.76, 1.50 | 2.32, 2.10, 1.91 | 20, 8, 12 |
+| With `--set recovery_duration=8 clone_duration=3 baseline_duration=6` | 0.4.0 | 7.1, 5.7, 6.8 | 4.2, 4.1, 4.1 | **1.78**, **1.62**, **2.07** | **2.09**, 1.78, **2.51** | 7, 9, 8 |
+| | 0.3.0 | 5.8, 5.6, 5.8 | 4.6, 4.2, 4.0 | 1.34, 1.53, 1.50 | 1.54, 1.76, 1.73 | 10, 12, 9 |
+
+T is 3 s in the last case, and 20 s in the others. With its backlog of 8 s, **0.4.0 is worse than 0.3.0**.
+
+### MySQL near saturation
+
+```sh
+python -m benchmarks.mysql_hosts db-0{1..5}:7400 --config DIR/client.toml --rate 10000 --connections 800 --preload 300 \
+    --control-duration 0 --warm-up-duration 0 --baseline-duration 15 --lag-duration 30 --max-log-size 2048
+```
+
+A cluster of up to 2 GiB grows from 2 replicas at K=1 to 4 at K=2, with an 8-core machine for each instance. The primary is on a machine without steal.
+These runs had batches on one session. No write failed, and all checksums were equal. The target is a raise of K within 60 s of the new replicas' start, and these times include their warm-up.
+
+| Writes/s | Until K rose, s | Largest lag 30 s later, old; new replicas, s | p99 before, ms | p99, ms | Worst 5 s, ms | Longest stall, ms |
+|---|---|---|---|---|---|---|
+| 10,000 inserts | 16, 15, 18 | 46, 28, 28; 14, 8, 17 | 58, 144, 56 | **2,502**, **242**, **83** | **2,593**, **297**, 109 | 72 |
+| 11,533 inserts, 90% of saturation | 15, 15, 18 | 45, 39, 44; 9, 9, 9 | 73, 54, 38 | 49, **686**, **113** | 103, **756**, **165** | 59 |
+| 3,551 production, 90% of saturation on 200 connections | 18, 20, 21 | Under 1 within 3 s | 474, 698, 122 | 366, 841, **170** | 417, 899, 238 | 86 |
+
+So near saturation, two more replicas and K=2 can cost the primary its headroom. Four further runs overloaded the primary before their resize,
+and **36 to 41% of their writes failed**, although K rose as fast.
+
+### Resizing amid maintenance in 0.4.0
+
+`python -m benchmarks.mysql_maintenance DIR` resizes MySQL for 30 minutes beside backups, checksums, schema changes and 500 MB transactions. In one
+run on tmpfs and 8 cores, none of 360,331 writes failed and no replica was rebuilt. The growth coincided with such a transaction, so **p99 rose
+from 8.9 ms to 2.3 s**. The longest stall was 2.6 s.
+
+### Fleets
+
+Every cluster grows, shrinks, replaces a replica or changes K at once. A simulator's clone takes 10 s at its cap, and the *bound* is the
+time in which `clones_per_fleet = 24` permits all clones.
+
+#### One machine
+
+```sh
+python -m benchmarks.fleet.resize --workload single_row --omit-faults    # 400 clusters; the hot one has reserved cores
+python -m benchmarks.fleet.resize --workload single_row --omit-faults --share-cores --other-rate 9000
+```
+
+Each command ran twice on 32 cores. The hot cluster takes 20,000 writes/s. A busy cluster takes 50 or more. No write failed in a finished run.
+
+| Measure | Target | 13 or 14 cores busy beforehand | 23 or 24 busy, none reserved |
+|---|---|---|---|
+| Time / bound | 1.2, in the first column | **1.28, 1.29** | 4.0, 4.3 |
+| Longest `status` request, s | 2 | 1.6, **2.2** | **3.1, 2.2** |
+| Hot cluster's p99 before, ms; its ratio | 1.5 | 3.5, 3.3; 1.01, 1.06 | **Not measured** |
+| Its worst 5 s p99; longest stall, ms | | 4.5, 4.4; 10, 10 | |
+| Highest p99 ratio of a busy cluster | 2, in the second column | 1.32, 1.27 | **Not measured** |
+
+On the busy machine [CPU admission](../docs/placement.md#hosts-that-are-short-of-cpu) ran about 8 clones at a time, and the resize added 0.7 to 1.1 cores.
+Both runs there reached their time limit in the final check, which precedes the latencies.
+
+One checked run with `--clusters 150 --other-rate 15000` had 23.6 cores busy. None of 6.7 million writes failed, the longest request took 0.5 s, and the median p99 ratio
+of its 59 busy clusters was 1.10. **The hot cluster's p99 rose from 31 to 377 ms, a ratio of 12.** Its worst 5 s p99 was 514 ms, and its longest stall 27 ms.
+
+#### CPU time
+
+`python -m benchmarks.fleet.resize --clusters 60 --hosts 10 --clone-budget 6 --hot-rate 200 --other-rate 300 --baseline-duration 10 --share-cores --omit-faults`
+ran alternately with release 0.3.0 on 8 cores. The idle agents had the same fleet without load. The target is half for both.
+
+| Measure | 0.3.0 | Now | Ratio of the medians |
+|---|---|---|---|
+| Ten idle agents, cores | 0.52, 0.51, 0.53 | 0.43, 0.42, 0.44 | **0.82** |
+| The same under load, before the resize | 1.05, 1.07, 1.13 | 0.77, 0.73, 0.73 | 0.68 |
+| Agents, controllers and etcd for each clone, s | 2.5, 2.3, 1.9 | 1.3, 1.6, 1.3 | **0.59** |
+| The same with the relays, which copy | 4.5, 4.2, 3.7 | 2.7, 3.2, 2.7 | 0.65 |
+| Hot cluster's p99 before, ms | 8.5, 8.9, 8.7 | 4.4, 3.6, 3.8 | |
+| During the resize | 12.7, 12.0, 12.0 | 6.4, **7.4**, 6.6 | |
+
+The second of these runs missed the p99 ratio of 2.
+
+#### Three zones
+
+[This benchmark](../docs/development/multi-zone.md) has 400 simulator and 8 MySQL clusters on 47 database hosts with 2 or 3 cores, and 7 other machines.
+Round trips are 4 to 8 ms, and a machine can send 100 Mbit/s to each other zone. The hot cluster takes 2,000 writes/s on hosts of its own, the other simulators
+2,000 in all, and each MySQL cluster 50. The faults last 86 s in all: one zone is partitioned, and another loses power twice. Each case ran once.
+
+| Measure | Without faults | With faults |
+|---|---|---|
+| Time until all 408 were ready; target, s | **138**; 133, or 1.3 times the bound | **228**; 219 |
+| Clones | 246 | 342 |
+| Acknowledged writes checked, all without a violation | 745,627 | 1,148,811 |
+| Failed writes | 0 | 3,645 |
+| Hot cluster's p99 before and during the resize, ms | 22.3, 29.6 | 15.4, 16.8 until the partition |
+| Its worst 5 s p99; longest stall | 33 ms; 24 ms | 44 ms; 33 ms, outside its failover of 5.5 s |
+| Longest stall of any cluster | Under 1 s | 28.5 s |
+
+### Regrowth from retained copies in 0.4.0
+
+`python -m benchmarks.regrowth` goes from 5 replicas to 2 and, 20 s later, back, at 200 writes/s on one 32-core machine. The copies apply the log, and need no clone.
+The target is 5 s, and no write failed.
+
+| Engine | Data | T, s | Regrowth, s | p99 before, ms | p99, ms |
+|---|---|---|---|---|---|
+| MySQL 8.4, six servers on one disk | 0.6 GB | 30 | 3.4, 4.2, 3.1 | 8.2 | **14**, **55**, **77** |
+| Simulator | 0.4 GB | 20 | 1.4, 1.0, 1.0 | 5.0 | **6.9**, 3.4, 3.2 |

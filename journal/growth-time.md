@@ -2,7 +2,7 @@
 
 **Problem.** Release 0.3.0 needed about 2.4 T to grow on separate machines. The relay now sends a third of the bytes, but the first
 run with it still took 0.87 T, against a target of 0.5. All runs here used `benchmarks.mysql_hosts` on virtual machines behind a
-user-space tunnel, with a link equal to the cap. [Performance](../docs/performance.md#mysql-growth-on-separate-machines) has the final figures.
+user-space tunnel, with a link equal to the cap. [Performance](earlier-measurements.md#mysql-growth-on-separate-machines) has the final figures.
 
 ## Exploratory runs
 
@@ -62,7 +62,7 @@ its maximum after 1.2 s. MySQL needs longer to start its receiver, so six replic
 |---|---|---|---|---|---|
 | Before | 0.46, 0.45, 0.49 | 99 (steal), 22, 26 | 0.89, 1.50, 1.38 | 193, 108, 120 | 254, 59, 28 |
 
-[Performance](../docs/performance.md#mysql-growth-on-separate-machines) has the runs after the change.
+[Performance](earlier-measurements.md#mysql-growth-on-separate-machines) has the runs after the change.
 
 ## What remains
 

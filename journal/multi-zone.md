@@ -260,7 +260,7 @@ against a cap of 10 MiB/s. All three donors were on one host, which was 96% busy
 
 ## 400 clusters at e863cba
 
-[Performance](../docs/performance.md#fleets) has the figures. Three things differ from the abandoned runs, so none is shown to be the cause alone:
+[Performance](earlier-measurements.md#fleets) has the figures. Three things differ from the abandoned runs, so none is shown to be the cause alone:
 database hosts have 3 cores instead of 2, the MySQL clusters are placed first so that no host gets more than two of their servers, and
 [resizes use less CPU time](cpu-pressure.md). The 40 hosts used 1.27 cores each before the resize and 1.42 during it, of which the agent had 0.22 and 0.28.
 Each controller used 0.3 to 0.46 cores.

@@ -66,7 +66,7 @@ and only the ack wait limits such a clone. With that rule, a relay that was mere
 
 ## Whole growths
 
-[Performance](../docs/performance.md#scale-up-on-a-full-link) has the runs against 0.3.0. The target of 1.25 is missed.
+[Performance](earlier-measurements.md#scale-up-on-a-full-link) has the runs against 0.3.0. The target of 1.25 is missed.
 
 - **From 3 to 6 replicas on links of 6 MiB/s,** p99 was 1.39, 1.36 and 1.48 times its baseline *after* the growth, when the primary's link feeds six replicas.
   In `standing-queue --timeline` it was 4 ms in each second of the copy, against 3.4 before, and 10 ms in the last second, when three replicas attach.

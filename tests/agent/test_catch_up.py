@@ -206,7 +206,7 @@ def test_back_offs_apply_unless_the_receiver_is_measured_to_be_too_slow(monkeypa
     ],
 )
 def test_step_of_a_receiver_near_the_commit_rate(monkeypatch, receive_rate, state, expected_factor):
-    """The law has a capacity below its share, so only the rule for a slow receiver can give these steps."""
+    """The commit rate is 1000/s. `expected_factor` is the change of the share in the last poll."""
     host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
     throttle = catch_up.CatchUpThrottle(instance := SimpleNamespace(cluster="orders", host=host))
     monkeypatch.setattr(catch_up, "time", clock := mock.Mock())

@@ -12,11 +12,11 @@ from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
 from ackctl.agent.transfer.relay.source import SourceRelay
 from ackctl.agent.transfer.throttle import CLONE_START_SHARE, POLL_INTERVAL, Throttle
 from ackctl.protocol.commit_statistics import CommitTotals, create_histogram
+from tests.support.known_issues import mark_known_issue
 
 BASE_LATENCY = 0.004
 COMMITS_PER_POLL = 20
 MAX_QUEUE_DELAY = 0.05
-LARGE_COPY_SIZE = 10**12
 
 
 def simulate_shared_disk(
@@ -25,12 +25,10 @@ def simulate_shared_disk(
     get_base_latency=lambda now: BASE_LATENCY,
     duration=1800,
     baseline_duration=30,
-    copy_size=0,
     polls_per_histogram=1,
 ):
     """Return the share and the commit latency of each poll. `capacity` is a share of the cap."""
     history, controller = AckWaitHistory(), LatencyController(CLONE_START_SHARE)
-    controller.set_copy_size(copy_size)
     histogram = ()
     totals, backlog_seconds, shares, latencies = CommitTotals(), 0.0, [], []
     for index in range(round(-baseline_duration / POLL_INTERVAL), round(duration / POLL_INTERVAL)):
@@ -74,22 +72,6 @@ def test_transfer_without_a_baseline_measures_one_after_a_minute():
     assert get_slow_fraction(latencies[round(120 / POLL_INTERVAL) :]) < 0.01
 
 
-@pytest.mark.parametrize("capacity", [0.05, 0.1, 0.25])
-def test_large_copy_never_demands_twice_the_capacity_of_a_disk(capacity):
-    """MySQL's histogram is read about every 3 s."""
-    shares, _ = simulate_shared_disk(capacity, copy_size=LARGE_COPY_SIZE, polls_per_histogram=30)
-    assert max(shares) < 2 * capacity
-    assert statistics.fmean(shares) > 0.6 * capacity
-
-
-def test_large_copy_starts_slowly_once_and_not_beside_idle_clusters():
-    controller = LatencyController(CLONE_START_SHARE)
-    controller.set_copy_size(LARGE_COPY_SIZE)
-    controller.update_share({"orders": LatencyFeedback()})
-    controller.set_copy_size(LARGE_COPY_SIZE)
-    assert controller.law.rate == 1
-
-
 def test_clone_keeps_yielding_while_commits_stay_slow():
     host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
     throttle = Throttle(SimpleNamespace(cluster="db", host=host), CLONE_START_SHARE)
@@ -101,16 +83,26 @@ def test_clone_keeps_yielding_while_commits_stay_slow():
     assert SourceRelay.get_max_rate(relay) == limits.max_rate / 256
 
 
-@pytest.mark.parametrize("copy_size", [0, LARGE_COPY_SIZE])
 @pytest.mark.parametrize("cause", ["load", "spikes", "noise"])
-def test_latency_with_another_cause_does_not_starve_the_transfer(cause, copy_size):
+def test_latency_with_another_cause_does_not_starve_the_transfer(cause):
     generator = random.Random(0)
     get_factor = {
         "load": lambda now: 20 if now > 5 else 1,
         "spikes": lambda now: 20 if now > 0 and now % 5 < 0.15 else 1,
         "noise": lambda now: generator.lognormvariate(0, 0.3),
     }[cause]
-    shares, _ = simulate_shared_disk(
-        2.0, get_base_latency=lambda now: BASE_LATENCY * get_factor(now), copy_size=copy_size
-    )
+    shares, _ = simulate_shared_disk(2.0, get_base_latency=lambda now: BASE_LATENCY * get_factor(now))
     assert statistics.fmean(shares) > 0.6
+
+
+@mark_known_issue("pacing takes erratic latency for congestion, although no transfer causes it")
+def test_erratic_latency_leaves_a_transfer_a_quarter_of_its_cap():
+    """MySQL's histogram is read about every 3 s."""
+    generator = random.Random(0)
+    shares, _ = simulate_shared_disk(
+        2.0,
+        get_base_latency=lambda now: BASE_LATENCY * generator.lognormvariate(0, 2),
+        duration=3600,
+        polls_per_histogram=30,
+    )
+    assert statistics.fmean(shares) > 0.25

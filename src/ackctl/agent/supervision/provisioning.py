@@ -206,7 +206,6 @@ class CloneAttempt:
                 self._publish_progress(self._create_unanswered_sample(error))
                 timeout = min(CLONE_POLL_INTERVAL, get_wait_poll_interval(time.monotonic() - started_at))
             else:
-                self._throttle.set_copy_size(status.total_bytes)
                 if status.error:
                     # The engine reports only a closed connection, and its relay knows the cause.
                     await self._chain.update_relay(self._throttle.get_share())

@@ -100,8 +100,6 @@ class CloneSources:
     async def _apply_throttle(self, throttle: Throttle) -> None:
         while relays := self._list_running_relays():
             self._needs_update.clear()
-            if observation := self._instance.observation:
-                throttle.set_copy_size(observation.data_size)
             for relay in relays:
                 await relay.exchange_update(RelayUpdate(share=throttle.get_share()))
             await wait_for_event(self._needs_update, align_poll_interval(RELAY_POLL_INTERVAL))

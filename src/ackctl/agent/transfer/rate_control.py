@@ -12,9 +12,6 @@ MIN_SHARE = 1 / 256
 """A clone never stops, so it finishes and does not reach its stall timeout."""
 RETRY_POLL_COUNT = 3
 TAIL_RETRY_WINDOW_COUNT = 10
-SLOW_START_SHARE = 1 / 32
-MIN_SLOW_START_SIZE = 1024**3
-"""Bytes. A smaller copy can saturate a disk only for seconds."""
 
 
 def _is_congested(law: RateLaw, previous: LatencyFeedback, current: LatencyFeedback) -> bool:
@@ -79,18 +76,7 @@ class LatencyController:
         self.is_paused = False
         self._tail = TailController(can_pause=can_pause_for_tail)
         self._start_share = start_share
-        self._has_started_slowly = False
         self._feedback_by_cluster: Mapping[str, LatencyFeedback] = {}
-
-    def set_copy_size(self, copy_size: int) -> None:
-        """Let a large copy approach a disk's capacity from below, by one step for each window of the p99.
-
-        A window takes seconds on MySQL, so back-offs from the cap would leave the disk saturated for 20 s.
-        """
-        if copy_size >= MIN_SLOW_START_SIZE and not self._has_started_slowly:
-            self._has_started_slowly = True
-            for law in (self.law, self._tail.law):
-                law.rate = min(law.rate, SLOW_START_SHARE)
 
     def update_share(self, feedback_by_cluster: Mapping[str, LatencyFeedback]) -> None:
         """Take one step for each poll. `feedback_by_cluster` omits unreachable primaries."""

@@ -56,9 +56,6 @@ class Throttle:
             return 1.0
         return MIN_SHARE if self._controller.is_paused else self._controller.law.rate
 
-    def set_copy_size(self, copy_size: int) -> None:
-        self._controller.set_copy_size(copy_size)
-
     async def run(self, notify_share_change: Callable[[], None] = lambda: None) -> None:
         while True:
             share = self.get_share()
