@@ -37,6 +37,14 @@ def write_log(scenario, size):
                 client.set("filler", os.urandom(ROW_SIZE))
 
 
+def preallocate_tables(scenario):
+    """InnoDB extends a table of 1 MiB by 8 MiB, which is all the free space of a test's small disk."""
+    if scenario.engine == "mysql":
+        write_log(scenario, 0)
+        for table in ("ackctl_entry", "filler"):
+            scenario.run_as_root(scenario.primary, f"ALTER TABLE app.{table} AUTOEXTEND_SIZE 16M, FORCE")
+
+
 def list_log_sizes(scenario, name):
     pattern = "binlog.[0-9]*" if scenario.engine == "mysql" else "log/*.log"
     sizes = []
@@ -144,9 +152,7 @@ def test_scarce_disk_space_costs_retained_copies_logs_and_placements_but_no_writ
             assert status.reason_code == "no_disk_space" and removed.host in status.reason
         scenario.wait_until_ready()
 
-        if engine == "mysql":
-            # InnoDB extends a table of 1 MiB by 8 MiB, which is all the free space of this small disk.
-            scenario.run_as_root(scenario.primary, "ALTER TABLE app.ackctl_entry AUTOEXTEND_SIZE 16M, FORCE")
+        preallocate_tables(scenario)
         host = scenario.fleet.get_instance(scenario.primary).host
         log_size = max(4 * MIB, measure_host(scenario, host) // 10)
         write_log(scenario, log_size)
@@ -164,9 +170,7 @@ def test_scarce_disk_space_costs_retained_copies_logs_and_placements_but_no_writ
 def test_bursts_that_skip_a_level_of_disk_pressure_end_no_hold(start_scenario, engine):
     settings = {"max_log_size": "1GiB", **SMALL_LOG_FILES[engine]}
     with start_scenario(host_count=3, rate=20, **settings) as scenario:
-        if engine == "mysql":
-            # InnoDB extends a table of 1 MiB by 8 MiB, which is all the free space of this small disk.
-            scenario.run_as_root(scenario.primary, "ALTER TABLE app.ackctl_entry AUTOEXTEND_SIZE 16M, FORCE")
+        preallocate_tables(scenario)
         host = scenario.fleet.get_instance(scenario.primary).host
         log_size = max(4 * MIB, measure_host(scenario, host) // 10)
         write_log(scenario, log_size)
