@@ -3,13 +3,14 @@
 import re
 
 from ackctl.engines.mysql.connection.sessions import Row
+from ackctl.engines.mysql.sql_tokens import COMMENT
 
 MAX_STATEMENT_LENGTH = 160
 
 _TOKEN_PATTERN = re.compile(
-    r"""
+    rf"""
     (?P<identifier>`[^`]*+`)
-    | (?P<comment>/\*.*?(?:\*/|\Z) | (?:\#|--\s)[^\n]*+)
+    | (?P<comment>/\*!(?:(?!\*/)[^'"])*+['"].* | {COMMENT})
     | (?P<quote>['"])(?:\\(?P=quote).*|\\.|(?!(?P=quote)).)*+(?P=quote)?
     | (?<![\w$])\d[\w$]*+(?:\.\d\w*+)?
     """,
@@ -17,7 +18,8 @@ _TOKEN_PATTERN = re.compile(
 )
 """Identifiers and comments are tokens, because a quote in them begins no string.
 
-Whether a quote after a backslash ends its string depends on `sql_mode`, so that string takes the rest."""
+Whether a quote after a backslash ends its string depends on `sql_mode`, so that string takes the rest.
+So does a versioned comment with a string, which can contain the comment's delimiter."""
 
 _APPLIER_ERROR_PATTERN = re.compile(
     r"(Could not execute \w+ event on table [^;]*+; ?|row application failed\. "

@@ -1,5 +1,6 @@
 """The layouts of the binary log events that a batch can contain. Nothing here does I/O."""
 
+import contextlib
 import functools
 import struct
 from collections.abc import Iterator
@@ -34,6 +35,16 @@ KNOWN_ROW_FLAGS = 0b1111
 _QUERY_PREFIX = struct.Struct("<BHH")
 """The size of the database name, the error code, and the size of the status variables."""
 _SQL_MODE, _AUTO_INCREMENT, _TIME_ZONE, _CATALOG, _LOCALE, _INVOKER, _DATABASES = 1, 3, 5, 6, 7, 11, 12
+_CHARACTER_SETS = 4
+_COLLATION_IDS_BY_ENCODING = {
+    "cp1252": (5, 8, 15, 31, 47, 48, 49, 94),
+    "big5": (1, 84),
+    "shift_jis": (13, 88),
+    "cp932": (95, 96),
+    "gbk": (28, 87),
+    "gb18030": (248, 249, 250),
+}
+"""latin1, and each character set in which a character's second byte can equal a backslash or a backtick."""
 _VARIABLE_SIZES = {0: 4, 1: 8, 3: 4, 4: 6, 7: 2, 8: 2, 9: 8, 10: 4, 13: 3, 16: 1, 17: 8, 18: 2, 19: 1, 20: 1}
 _UNLISTED_DATABASE_COUNT = 254
 _PAYLOAD_COMPRESSION_FIELD, _PAYLOAD_UNCOMPRESSED_SIZE_FIELD = 2, 3
@@ -57,6 +68,18 @@ def split_query(body: bytes) -> tuple[bytes, bytes]:
     name_size, _, variables_size = _QUERY_PREFIX.unpack_from(body)
     start = _QUERY_PREFIX.size + variables_size
     return body[start : start + name_size], body[start + name_size + 1 :]
+
+
+def read_syntax_settings(body: bytes) -> tuple[int, str]:
+    """Return the statement's sql_mode and Python encoding. `body` starts at `QUERY_BODY_OFFSET`."""
+    end, variables = _QUERY_PREFIX.size + _QUERY_PREFIX.unpack_from(body)[2], {}
+    # Both precede any variable that a later version adds.
+    with contextlib.suppress(UnbatchableError):
+        for code, value in _iterate_status_variables(body[_QUERY_PREFIX.size : end]):
+            variables[code] = value
+    collation_id = int.from_bytes(variables.get(_CHARACTER_SETS, b"")[:2], "little")
+    encodings = (name for name, ids in _COLLATION_IDS_BY_ENCODING.items() if collation_id in ids)
+    return int.from_bytes(variables.get(_SQL_MODE, b""), "little"), next(encodings, "utf-8")
 
 
 @functools.lru_cache(256)

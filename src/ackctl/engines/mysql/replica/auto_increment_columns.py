@@ -21,7 +21,7 @@ _COUNTERS_QUERY = """
 """These count a statement at its start, also one for a temporary table."""
 _IS_COUNTED_THREAD = (
     "id != CONNECTION_ID() AND CONVERT(info USING utf8mb4) "
-    "REGEXP '(?i)(CREATE|DROP|RENAME)[[:space:]]+(TABLE|DATABASE|SCHEMA|/)'"
+    "REGEXP '(?i)(CREATE|DROP|RENAME)[[:space:]]*(TABLE|DATABASE|SCHEMA|--|#|/[*]|[*]/)'"
 )
 
 TableName = tuple[str, str]

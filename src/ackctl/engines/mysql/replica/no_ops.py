@@ -13,6 +13,7 @@ from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Row, Session
 from ackctl.engines.mysql.encryption.log_files import open_log
+from ackctl.engines.mysql.sql_tokens import COMMENT, QUOTED_NAME, UNQUOTED_NAME
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.transport.files import write_private_file
 
@@ -22,8 +23,8 @@ CACHE_FILE_NAME = "no-ops"
 
 _READ_ATTEMPT_COUNT, _READ_RETRY_DELAY = 5, 0.1
 """A rotation or a purge briefly removes the index, or a file that it has named."""
-_SEPARATOR = r"(?>\s|/\*![0-9]*|\*/|/\*.*?\*/|(?:--(?=\s)|#)[^\n]*)*+"
-_NAME = rf"""(?:`(?:[^`]|``)*+`|"(?:[^"]|"")*+"|(?:[\w$]|[^\0-\x7f])++){_SEPARATOR}"""
+_SEPARATOR = rf"(?>\s|/\*![0-9]*|\*/|{COMMENT})*+"
+_NAME = rf"""(?:{QUOTED_NAME}|"(?:[^"]|"")*+"|{UNQUOTED_NAME}){_SEPARATOR}"""
 _NO_OP_PATTERN = re.compile(
     rf"(?:use `(?:[^`]|``)*+`; )?{_SEPARATOR}"
     r"(?:(?:FLUSH|ANALYZE|OPTIMIZE|REPAIR)\b"

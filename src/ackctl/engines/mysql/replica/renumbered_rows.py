@@ -36,6 +36,7 @@ from ackctl.engines.mysql.replica.auto_increment_columns import (
     read_columns,
     refresh_snapshot,
 )
+from ackctl.engines.mysql.replica.column_definitions import is_added_column_primary_key
 from ackctl.transport.files import write_private_file
 
 FILE_NAME = "examined-log-position"
@@ -43,17 +44,19 @@ GTID_TAG = "renumbered_rows"
 
 _MAX_READ_ATTEMPTS = 3
 _KEY_PATTERN = re.compile(
-    r"`(?:[^`]|``)*+`|\b(?:ADD|DROP|RENAME|UNIQUE|FOREIGN|FULLTEXT|SPATIAL)\s+KEY\b|\b(KEY)\b", re.IGNORECASE
+    r"\b(?:ADD|DROP|RENAME|UNIQUE|FOREIGN|FULLTEXT|SPATIAL)\s+KEY\b|\b(KEY)\b", re.IGNORECASE
 )
 """The group matches for a primary key, which a column's definition can declare without PRIMARY."""
-_MODIFICATION_PATTERN = re.compile(r"`(?:[^`]|``)*+`|\b(MODIFY|CHANGE)\b", re.IGNORECASE)
+_MODIFICATION_PATTERN = re.compile(r"\b(MODIFY|CHANGE)\b", re.IGNORECASE)
 _COUNTER_PATTERN = re.compile(r"\bAUTO_INCREMENT\b\s*[=\d]", re.IGNORECASE)
 _PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
-_DROP_PATTERN = re.compile(r"\bDROP\b(?!`|\s+(?:FOREIGN|DEFAULT|CHECK)\b)", re.IGNORECASE)
-_COPY_PATTERN = re.compile(r"\bALGORITHM[\s=]+COPY\b", re.IGNORECASE)
-_UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b(?!`)", re.IGNORECASE)
+_DROP_PATTERN = re.compile(r"\bDROP\b(?!\s+(?:FOREIGN|DEFAULT|CHECK)\b)", re.IGNORECASE)
+_COPY_PATTERN = re.compile(r"(?:^|, )ALGORITHM[\s=]+COPY\b(?!.*, ALGORITHM\b)", re.IGNORECASE)
+_UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b", re.IGNORECASE)
 _NULLABILITY_CHANGE_PATTERN = re.compile(
-    r"\b(?:MODIFY|CHANGE)\b(?:[^,(]|\([^)]*\))*\bNOT\s+NULL\b|\bPRIMARY\s+KEY\s*\([^)]*,", re.IGNORECASE
+    r"\b(?:MODIFY|CHANGE)\b(?:[^,(]|\([^)]*\))*\bNOT\s+NULL\b"
+    r"|\bPRIMARY\s+KEY[^,(]*\((?:[^()]|\([^)]*\))*,",
+    re.IGNORECASE,
 )
 _SERVER_QUERY = """
     SELECT @@server_uuid AS server_uuid, @@server_id AS server_id, @@log_bin_index AS index_path,
@@ -128,6 +131,11 @@ def _may_differ_in_order(
     )
 
 
+def _may_change_key(clauses: str) -> bool:
+    """A dropped column or unique key can be a part of the clustered key."""
+    return any(_KEY_PATTERN.findall(clauses)) or _DROP_PATTERN.search(clauses) is not None
+
+
 def _may_number_in_parallel(history: list[Alteration], keys: list[Row]) -> bool:
     """InnoDB scans with several threads, which share the counter, if it must sort by a new clustered key.
 
@@ -136,10 +144,11 @@ def _may_number_in_parallel(history: list[Alteration], keys: list[Row]) -> bool:
     alteration, clauses = history[0], history[0].clauses
     if not alteration.has_added_column or _COPY_PATTERN.search(clauses):
         return False
-    # A dropped column or unique key can be a part of the clustered key.
-    may_change_key = any(_KEY_PATTERN.findall(clauses)) or _DROP_PATTERN.search(clauses) is not None
-    is_key_replaced_later = any(_PRIMARY_KEY_PATTERN.search(item.clauses) for item in history[1:])
-    return may_change_key and (is_key_replaced_later or any(key["may_need_sort"] for key in keys))
+    later_clauses = " , ".join(item.clauses for item in history[1:])
+    is_key_replaced_later = _PRIMARY_KEY_PATTERN.search(later_clauses) is not None or (
+        _may_change_key(later_clauses) and not is_added_column_primary_key(alteration.tokens)
+    )
+    return _may_change_key(clauses) and (is_key_replaced_later or any(key["may_need_sort"] for key in keys))
 
 
 def _may_inherit_counter(alteration: Alteration, previous_column: str | None, keys: list[Row]) -> bool:
@@ -159,6 +168,8 @@ def _may_inherit_counter(alteration: Alteration, previous_column: str | None, ke
 def _may_number_rows(history: list[Alteration], previous_column: Column | None, table: _Table) -> bool:
     """Return whether the first statement of a table's `history` may have given a replica other numbers."""
     alteration, keys = history[0], list(table.keys)
+    if any(item.has_undecodable_name for item in history):
+        return True
     if _may_number_nulls(alteration, previous_column) and table.column.name and not table.column.is_nullable:
         return table.row_count > 0
     if not alteration.has_auto_increment_column:
@@ -166,7 +177,7 @@ def _may_number_rows(history: list[Alteration], previous_column: Column | None, 
     column_name = previous_column.name if previous_column else None
     if _may_inherit_counter(alteration, column_name, keys):
         return table.row_count > 0
-    clauses = ",".join(item.clauses for item in history)
+    clauses = " , ".join(item.clauses for item in history)
     return table.row_count > 1 and (
         _may_differ_in_order(alteration, column_name, keys, clauses) or _may_number_in_parallel(history, keys)
     )

@@ -1,0 +1,67 @@
+"""Finds the column that the clauses of an ALTER TABLE declare as AUTO_INCREMENT. Tokens are in lowercase."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from ackctl.engines.mysql.sql_tokens import omit_parentheses, split_list, unquote_name
+
+_NON_COLUMN_KEYWORDS = frozenset(
+    (
+        "key",
+        "index",
+        "unique",
+        "primary",
+        "foreign",
+        "fulltext",
+        "spatial",
+        "constraint",
+        "check",
+        "partition",
+    )
+)
+
+
+def _has_auto_increment(definition: list[str]) -> bool:
+    """`definition` starts at the column's type."""
+    return definition[:1] == ["serial"] or any(
+        (previous, word) == ("serial", "default") or (word == "auto_increment" and previous != "after")
+        for previous, word in pairwise(omit_parentheses(definition))
+    )
+
+
+def _iterate_operands(tokens: list[str], keyword: str) -> Iterator[list[str]]:
+    for clause in split_list(tokens):
+        if clause[:1] == [keyword]:
+            yield clause[2:] if clause[1:2] == ["column"] else clause[1:]
+
+
+def _iterate_added_elements(tokens: list[str]) -> Iterator[list[str]]:
+    for operand in _iterate_operands(tokens, "add"):
+        yield from split_list(operand[1:]) if operand[:1] == ["("] else [operand]
+
+
+def find_added_column(tokens: list[str]) -> list[str] | None:
+    """Return its name and its definition."""
+    for element in _iterate_added_elements(tokens):
+        if _has_auto_increment(element[1:]) and element[0] not in _NON_COLUMN_KEYWORDS:
+            return element
+    return None
+
+
+def find_modified_column(tokens: list[str]) -> str | None:
+    """Return its previous name."""
+    for keyword, name_count in (("modify", 1), ("change", 2)):
+        for operand in _iterate_operands(tokens, keyword):
+            if _has_auto_increment(operand[name_count:]):
+                return unquote_name(operand[0])
+    return None
+
+
+def is_added_column_primary_key(tokens: list[str]) -> bool:
+    """Return whether the clauses declare that column alone, in ascending order, as the primary key."""
+    if (column := find_added_column(tokens)) is None:
+        return False
+    key = ["primary", "key", "(", unquote_name(column[0]), ")"]
+    return any(word == "key" and previous != "unique" for previous, word in pairwise(column[1:])) or any(
+        list(map(unquote_name, element[-len(key) :])) == key for element in _iterate_added_elements(tokens)
+    )
