@@ -7,7 +7,7 @@ import pytest
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
-from tests.support.engine_cluster import EngineCluster, get_result
+from tests.support.engine_cluster import EngineCluster
 
 pytestmark = pytest.mark.mysql
 
@@ -39,8 +39,7 @@ async def test_error_log_omits_a_row_that_failed_to_replicate(mysql_cluster, wor
         lambda status: status.replication_error and not status.is_applier_running
     )
     assert "1062" in status.replication_error
-    replica.engine.begin_shutdown()
-    await get_result(replica.engine.wait_for_exit())
+    await replica.shut_down_process()
     text = (replica.context.runtime_directory / ERROR_LOG_NAME).read_text()
     assert CARD_NUMBER not in text
     assert "[ERROR] [MY-010584]" in text and "Shutdown complete" in text

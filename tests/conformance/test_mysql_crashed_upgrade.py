@@ -60,8 +60,7 @@ async def test_interrupted_upgrade_is_recovered_before_it_is_repeated(
     async with EngineCluster(tmp_path, old_program, template_directory / "mysql-8.4") as cluster:
         (member,) = await cluster.start_members(0, ack_count=None)
         assert await member.write_row("key", "kept")
-        member.engine.begin_shutdown()
-        await get_result(member.engine.wait_for_exit())
+        await member.shut_down_process()
         await member.engine.stop()
         member.engine = engine = member.engine_class(replace(member.context, mysqld_path=str(new_program)))
         watched_path = member.context.data_directory.parent / file_name
@@ -157,8 +156,7 @@ async def test_recovery_leaves_no_open_transaction_for_the_upgrade(old_member):
 
 
 async def test_rejected_option_after_a_clean_shutdown_needs_no_old_release(old_member):
-    old_member.engine.begin_shutdown()
-    await get_result(old_member.engine.wait_for_exit())
+    await old_member.shut_down_process()
     await old_member.engine.stop()
     (old_member.context.runtime_directory / PROGRAM_RECORD_NAME).unlink()
     install_new_release(old_member, sql_mode="UNKNOWN")

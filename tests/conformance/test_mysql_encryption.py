@@ -107,8 +107,7 @@ async def test_servers_that_shared_a_keyring_keep_their_keys(mysql_cluster, mysq
     # Each server has erased the keys of the previous one, which now has them only in memory.
     stopped, *running = servers
     assert len(keyring_file.read_entries(shared_path)) == 1
-    stopped.engine.begin_shutdown()
-    await get_result(stopped.engine.wait_for_exit())
+    await stopped.shut_down_process()
 
     async def restart_with_own_keyring(server):
         query = "SELECT key_id FROM performance_schema.keyring_keys"

@@ -119,6 +119,7 @@ async def start_replica_with_partial_transaction(mysql_cluster):
 async def test_shutdown_does_not_wait_for_a_partly_received_transaction(mysql_cluster):
     _, replica = await start_replica_with_partial_transaction(mysql_cluster)
     await replica.engine.prepare_shutdown()
+    await replica.engine.disconnect()
     assert replica.engine.begin_shutdown()
     await get_result(replica.engine.wait_for_exit())
     error_log = (replica.context.runtime_directory / "error.log").read_text()

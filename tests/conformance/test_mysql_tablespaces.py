@@ -11,7 +11,6 @@ from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
 from ackctl.engines.mysql.engine import MysqlEngine
 from tests.conformance.test_mysql_encryption import start_encrypted_primary
-from tests.support.engine_cluster import get_result
 
 pytestmark = pytest.mark.mysql
 
@@ -30,8 +29,7 @@ async def read_checked_status(server):
 @pytest.mark.parametrize("validation", ["ON", "OFF"])
 async def test_missing_file_is_found_without_the_error_log(mysql_cluster, validation):
     (server,) = await mysql_cluster.start_copies(1)
-    server.engine.begin_shutdown()
-    await get_result(server.engine.wait_for_exit())
+    await server.shut_down_process()
     (server.context.data_directory / "app/items.ibd").unlink()
     with mock.patch.dict(files.DEFAULT_OPTIONS, {VALIDATION: validation}):
         await server.start_process()

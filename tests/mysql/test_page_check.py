@@ -51,8 +51,7 @@ async def test_check_accepts_each_format_and_finds_its_damage(tmp_path, mysqld_p
             "SPATIAL (shape), FULLTEXT (body)); "
             "INSERT INTO app.others VALUES (POINT(1, 2), REPEAT('word ', 10000))"
         )
-        donor.engine.begin_shutdown()
-        await get_result(donor.engine.wait_for_exit())
+        await donor.shut_down_process()
         await donor.start_process()
         await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
         await get_result(recipient.engine.wait_for_exit())
@@ -101,8 +100,7 @@ async def stopped_server(tmp_path, mysqld_path):
             "CREATE TABLE app.documents (id INT PRIMARY KEY, body LONGBLOB); "
             "INSERT INTO app.documents VALUES (1, REPEAT('x', 200000))"
         )
-        server.engine.begin_shutdown()
-        await get_result(server.engine.wait_for_exit())
+        await server.shut_down_process()
         yield server.context
 
 

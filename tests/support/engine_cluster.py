@@ -116,6 +116,12 @@ class EngineInstance(ABC):
                         raise
                 await asyncio.sleep(POLL_INTERVAL)
 
+    async def shut_down_process(self) -> None:
+        """The agent disconnects first too. mysqld can crash if it has to close the remaining sessions."""
+        await self.engine.disconnect()
+        self.engine.begin_shutdown()
+        await get_result(self.engine.wait_for_exit())
+
     async def restart_process(self) -> None:
         await self.engine.stop()
         await self.start_process()
