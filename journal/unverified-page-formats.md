@@ -12,16 +12,14 @@ free limit must not be empty, unless the first page has changed since the checkp
 
 **Cost.** The dependency `lz4`. The check of a clone of about 320 MB took 1.5 s with legacy checksums and 0.3 s with CRC-32. Four such clones under updates, on 8.4 and 9.x, had no false alarm.
 
-**Zeroed pages without a link.** If the descriptor page has changed since the checkpoint, only the redo log shows whether recovery fills such a page. The check now searches the cloned log,
-decrypted, for the bytes of the record that initializes it. That needs no parser: other data can hide a damaged page, but no record is missed. A block with a wrong checksum ends the search without a finding.
-Under inserts, rollbacks and DDL, 20 clones of 8.4 and 9.x had 1390 such pages, and the log explained all. A search of up to 8 MB took about 0.1 s.
-The first version used the key record of each file, and gave up under load: a clone re-encrypts only the first.
+**Zeroed pages without a link.** If the descriptor page has changed since the checkpoint, only the redo log shows whether recovery fills such a page.
+A search of that log was built and [undone](index-build-fails-clone.md), because it failed healthy clones.
 
 **Header version 1.** The encrypted length of such a compressed page depends on the writer's file system, so the check tries each block size. The available build of 8.0.19 wrote no compressed page.
 The test builds its pages from the layout in MySQL's source, and 8.4 read both kinds without an error.
 
-**What remains.** Zeroed pages without a link in the system, dictionary and undo tablespaces, and pages whose master key is on a key server. The checksum covers the clear text, and only the server gets that key.
+**What remains.** Those zeroed pages, any zeroed page without a link in the system tablespace, and pages whose master key is on a key server. The checksum covers the clear text, and only the server gets that key.
 `CHECK TABLE` was tried in its place, on 8.4 with one changed bit in an encrypted table. It reported `OK` for a page of a large value, and the server aborted at an index page.
 A fix would have to read every column after the first start and take a crash for its result, without telling that from other crashes. It was not built.
 
-**Test.** `tests/mysql/test_page_formats.py`, in which the key server's case is expected to fail.
+**Test.** `tests/mysql/test_page_formats.py`, in which these cases are expected to fail.

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.cloning import page_check, redo_search
+from ackctl.engines.mysql.cloning import page_check
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
@@ -17,6 +17,7 @@ pytestmark = pytest.mark.mysql
 PAGE_SIZE = 16384
 LEAF_OFFSET = LEAF_PAGE_NUMBER * PAGE_SIZE
 REDO_DIRECTORY_NAME = "#innodb_redo.#clone"
+SERVER_FILE_NAMES = ("ibdata1", "mysql.ibd", "undo_001")
 FORMATS = {
     "plain": ("crc32", "ENCRYPTION = 'N'", 17855),
     "encrypted": ("crc32", "", 15),
@@ -47,6 +48,10 @@ async def create_clone(directory, mysqld_path):
 
         await create_table("small_pages", "KEY_BLOCK_SIZE = 1", "RANDOM_BYTES(1000)", 1000)
         await create_table("large_value", "", "REPEAT('x', 200000)", 2)
+        await create_table("indexed", "", "REPEAT(UUID(), 6)", 1000)
+        await donor.execute_as_root(
+            "ALTER TABLE app.indexed ADD KEY (value(200)); FLUSH TABLES app.indexed FOR EXPORT"
+        )
         for name, (algorithm, options, _) in FORMATS.items():
             await donor.execute_as_root(f"SET GLOBAL innodb_checksum_algorithm = {algorithm}")
             await create_table(name, options, "REPEAT(UUID(), 6)", 4000)
@@ -58,16 +63,8 @@ async def create_clone(directory, mysqld_path):
         output_directory = shutil.copytree(data_directory / "app", directory / "cloned")
         shutil.copyfile(context.keyring_path, output_directory / "keys.json")
         shutil.copytree(data_directory / REDO_DIRECTORY_NAME, output_directory / REDO_DIRECTORY_NAME)
-
-        await create_table("late", "", "REPEAT('x', 3000000)", 1)
-        shutil.copy(donor.context.data_directory / "app/late.ibd", directory)
-        await donor.engine.stop()
-        shutil.copyfile(donor.context.keyring_path, directory / "donor_keys.json")
-        shutil.copytree(
-            donor.context.data_directory / "#innodb_redo",
-            directory / "donor_redo",
-            ignore=shutil.ignore_patterns("*_tmp"),
-        )
+        for name in SERVER_FILE_NAMES:
+            shutil.copyfile(data_directory / f"{name}.#clone", output_directory / f"{name}.ibd")
         return output_directory
 
 
@@ -107,38 +104,40 @@ def test_empty_descriptor_page_is_damaged_unless_recovery_can_fill_it(check_dama
     assert check_damage("small_pages", 1024 * 1024, bytes(1024), checkpoint_lsn=1) is None
 
 
-def test_empty_page_of_a_large_value_is_found_after_a_later_allocation(cloned_directory, tmp_path):
+@mark_known_issue("only the redo log shows whether recovery initializes a page")
+def test_empty_page_of_a_large_value_is_found_after_a_later_allocation(cloned_directory, check_damage):
+    content = (cloned_directory / "large_value.ibd").read_bytes()
+    page_lsn = int.from_bytes(content[LEAF_OFFSET + 16 : LEAF_OFFSET + 24])
+    assert check_damage("large_value", LEAF_OFFSET, bytes(PAGE_SIZE), page_lsn + 1) == LEAF_PAGE_NUMBER
+
+
+@mark_known_issue("only the redo log shows whether recovery initializes a page")
+@pytest.mark.parametrize("name", SERVER_FILE_NAMES)
+def test_empty_page_of_a_server_tablespace_is_found(cloned_directory, check_damage, name):
+    """Pages 1 to 4 are always allocated, and none has a neighbor."""
+    content = (cloned_directory / f"{name}.ibd").read_bytes()
+    lsns = [int.from_bytes(content[start + 16 : start + 24]) for start in range(0, 5 * PAGE_SIZE, PAGE_SIZE)]
+    number = lsns.index(min(lsns[1:]), 1)
+    if not 0 < lsns[number] < lsns[0] or check_damage(name, 0, b"", lsns[0]) is not None:
+        pytest.fail(f"the intact file is unsuitable: {lsns=}")
+    assert check_damage(name, number * PAGE_SIZE, bytes(PAGE_SIZE), lsns[0]) == number
+
+
+def test_page_that_an_index_build_has_not_written_yet_is_no_damage(cloned_directory, tmp_path):
+    """The redo log has no record that initializes such a page."""
     (tmp_path / "app").mkdir()
-    path = shutil.copyfile(cloned_directory / "large_value.ibd", tmp_path / "app/large_value.ibd")
+    path = shutil.copyfile(cloned_directory / "indexed.ibd", tmp_path / "app/indexed.ibd")
     redo_directory = shutil.copytree(cloned_directory / REDO_DIRECTORY_NAME, tmp_path / REDO_DIRECTORY_NAME)
-    page_lsn = int.from_bytes(path.read_bytes()[LEAF_OFFSET + 16 : LEAF_OFFSET + 24])
-    overwrite_bytes(redo_directory / "#ib_redo0", 520, (page_lsn + 1).to_bytes(8))
-    # A later file keeps the key under the donor's master key.
-    overwrite_bytes(
-        shutil.copyfile(redo_directory / "#ib_redo0", redo_directory / "#ib_redo9"), 1079, b"donor"
+    content = path.read_bytes()
+    last_offset = max(
+        start for start in range(0, len(content), PAGE_SIZE) if any(content[start : start + 38])
     )
+    overwrite_bytes(path, last_offset, bytes(PAGE_SIZE))
     arguments = (tmp_path, tmp_path, cloned_directory / "keys.json")
+    assert page_check.find_clone_damage(*arguments) is not None
+    # The checkpoint precedes the build.
+    overwrite_bytes(redo_directory / "#ib_redo0", 520, (1).to_bytes(8))
     assert page_check.find_clone_damage(*arguments) is None
-    overwrite_bytes(path, LEAF_OFFSET, bytes(PAGE_SIZE))
-    expected = f"page {LEAF_PAGE_NUMBER} of app/large_value.ibd is damaged"
-    assert page_check.find_clone_damage(*arguments) == expected
-
-
-def test_empty_page_that_the_redo_log_initializes_is_intact(cloned_directory, monkeypatch):
-    monkeypatch.setattr(redo_search, "_READ_SIZE", 512)
-    directory = cloned_directory.parent
-    content = (directory / "late.ibd").read_bytes()
-    space_id = int.from_bytes(content[34:38])
-    numbers = [
-        offset // PAGE_SIZE
-        for offset in range(0, len(content), PAGE_SIZE)
-        if any(content[offset : offset + 38])
-    ]
-    page_ids, unused_id = {(space_id, number) for number in numbers}, (space_id, 2**21)
-    assert max(numbers) >= 128
-    arguments = (page_ids | {unused_id}, directory / "donor_redo")
-    assert redo_search.find_uninitialized_pages(*arguments, directory / "donor_keys.json") == {unused_id}
-    assert redo_search.find_uninitialized_pages(*arguments, directory / "absent") == set()
 
 
 @pytest.mark.parametrize("block_size", [512, 4096])

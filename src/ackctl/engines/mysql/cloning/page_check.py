@@ -15,7 +15,6 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from ackctl.engines.mysql.cloning.clone import list_page_files
 from ackctl.engines.mysql.cloning.legacy_checksum import find_legacy_mismatch
-from ackctl.engines.mysql.cloning.redo_search import NUMBER_LIMIT, find_uninitialized_pages
 from ackctl.engines.mysql.encryption.key_record import KEY_RECORD_PREFIX, decrypt_key_record
 
 _HEADER = struct.Struct(">I4xIIQH")
@@ -84,8 +83,7 @@ class _Tablespace:
         self._extent_size = max(64, 1024**2 // logical_size)
         self.free_limit = int.from_bytes(first_page[50:54])
         """Each descriptor page below this page number has been initialized."""
-        self.space_id = int.from_bytes(first_page[34:38])
-        self.is_system = self.space_id == 0
+        self.is_system = first_page[34:38] == bytes(4)
         self.doublewrite_numbers = range(self._extent_size, 3 * self._extent_size if self.is_system else 0)
         """MySQL before 8.0.20 has left images of other tablespaces' pages in these."""
         self._descriptor_size = 24 + self._extent_size // 4
@@ -144,16 +142,8 @@ class _Tablespace:
         )
 
 
-def find_damaged_page(
-    path: Path,
-    keyring_path: Path,
-    checkpoint_lsn: int,
-    empty_pages: dict[tuple[int, int], Path] | None = None,
-) -> int | None:
-    """An empty page is damaged if it was linked or allocated before the checkpoint.
-
-    Recovery must initialize the other allocated ones, which `empty_pages` gets by space ID and page number.
-    """
+def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> int | None:
+    """An empty page is damaged if it was linked or allocated before the checkpoint. Recovery fills others."""
     with path.open("rb", buffering=_READ_SIZE) as file:
         first_page = os.pread(file.fileno(), _MAX_PAGE_SIZE, 0)
         if int.from_bytes(first_page[24:26]) != _SPACE_HEADER_TYPE:
@@ -193,27 +183,17 @@ def find_damaged_page(
                 for neighbor in neighbors:
                     if page_type == _INDEX_TYPE and lsn < checkpoint_lsn and neighbor < page_count:
                         are_required[neighbor] = True
-    if empty_pages is not None and 0 < tablespace.space_id < NUMBER_LIMIT:
-        empty_pages |= {
-            (tablespace.space_id, number): path for number in empty_numbers if number < NUMBER_LIMIT
-        }
     return next(
         (number for number in empty_numbers if are_required[number]), find_legacy_mismatch(legacy_pages)
     )
 
 
 def find_clone_damage(data_directory: Path, redo_directory: Path, keyring_path: Path) -> str | None:
-    log_directory = redo_directory / "#innodb_redo.#clone"
-    with (log_directory / "#ib_redo0").open("rb") as file:
+    with (redo_directory / "#innodb_redo.#clone/#ib_redo0").open("rb") as file:
         checkpoint_lsn = int.from_bytes(os.pread(file.fileno(), 8, _CHECKPOINT_LSN_OFFSET))
-    names = {path: name for name, path in list_page_files(data_directory, is_receiving=True).items()}
-    empty_pages: dict[tuple[int, int], Path] = {}
-    for path, name in names.items():
-        if (number := find_damaged_page(path, keyring_path, checkpoint_lsn, empty_pages)) is not None:
+    for name, path in list_page_files(data_directory, is_receiving=True).items():
+        if (number := find_damaged_page(path, keyring_path, checkpoint_lsn)) is not None:
             return f"page {number} of {name} is damaged"
-    if page_ids := find_uninitialized_pages(empty_pages.keys(), log_directory, keyring_path):
-        page_id = min(page_ids)
-        return f"page {page_id[1]} of {names[empty_pages[page_id]]} is damaged"
     return None
 
 

@@ -1,4 +1,4 @@
-"""The record in which a tablespace or a redo log stores its own key, encrypted with a master key."""
+"""The record in which a tablespace stores its own key, encrypted with a master key."""
 
 from pathlib import Path
 from typing import NamedTuple
