@@ -174,9 +174,8 @@ class StatusReader:
             await self._refresh_data_size()
             await self._write_volume.read_counters(session)
             self._data_size_expiry = time.monotonic() + DATA_SIZE_INTERVAL
-        counter_rows, accounts, threads, channels, (owned,), (variables,) = await session.execute_batch(
-            _STATUS_QUERIES
-        )
+        results = await session.query_processlist(_STATUS_QUERIES)
+        counter_rows, accounts, threads, channels, (owned,), (variables,) = results
         keeps_readers = keeps_readers and bool(variables["read_only"]) and not variables["super_read_only"]
         if keeps_readers:
             variables |= {"read_only": 0, "offline_mode": 1}

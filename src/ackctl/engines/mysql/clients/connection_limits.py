@@ -136,7 +136,7 @@ class ConnectionLimiter:
 
     async def _detect_promotion(self, session: Session) -> bool:
         """Return whether the server is a primary that can have sessions from its time as a replica."""
-        (row,) = await session.execute(_ROLE_QUERY)
+        ((row,),) = await session.query_processlist(_ROLE_QUERY)
         if row["is_replica"]:
             self._last_reader_id = row["last_session_id"]
             return False
@@ -158,7 +158,7 @@ class ConnectionLimiter:
         await end_idle_sessions(session, reader_ids, ends_transactions=True)
 
     async def _read_usage(self, session: Session) -> tuple[Limits, Limits, int]:
-        (usage,) = await session.execute(_USAGE_QUERY)
+        ((usage,),) = await session.query_processlist(_USAGE_QUERY)
         current = Limits(usage["max_connections"], usage["max_user_connections"])
         return current, self._find_user_limits(current), usage["client_count"]
 

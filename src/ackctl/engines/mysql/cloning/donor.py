@@ -31,7 +31,7 @@ _PRECONDITION_QUERIES = f"""
         WHERE CAST(flag AS UNSIGNED) & {ENCRYPTION_FLAG} LIMIT 1
 """
 _IMPORT_QUERY = f"""
-    SELECT processlist_id FROM performance_schema.threads
+    SELECT id AS id FROM performance_schema.threads
         JOIN performance_schema.variables_by_thread USING (thread_id)
         JOIN information_schema.processlist ON id = processlist_id
     WHERE variable_name = 'sql_log_bin' AND variable_value = 'OFF' AND NOT {IS_OWN_USER} LIMIT 1
@@ -63,8 +63,9 @@ async def find_clone_precondition_error(session: Session, *, has_shared_keyring:
 async def find_import_error(session: Session) -> str | None:
     """A dump sets its GTIDs first, so a clone during its import has those without all of their rows."""
     if await session.read_value(_HAS_IMPORTED_GTIDS_QUERY) and (
-        session_id := await session.read_value(_IMPORT_QUERY)
+        rows := (await session.query_processlist(_IMPORT_QUERY))[0]
     ):
+        session_id = rows[0]["id"]
         return f"gtid_purged was set, and session {session_id} still has sql_log_bin=OFF; let it end"
     return None
 

@@ -6,6 +6,7 @@ import configparser
 import contextlib
 import math
 import os
+import re
 import time
 from collections.abc import AsyncIterator, Collection, Iterator
 from pathlib import Path
@@ -18,6 +19,7 @@ from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration.files import ROOT_OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.connection import processlist
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
 from ackctl.engines.mysql.connection.secret_file import read_secrets
 
@@ -25,6 +27,7 @@ Row = dict[str, Any]
 
 POLL_INTERVAL = 0.002
 NO_SUCH_THREAD_ERROR = 1094
+CANNOT_CONVERT_STRING_ERROR = 3854
 _MAX_WAIT_TIMEOUT = 365 * 86400
 _SESSION_SETTINGS = (
     f"SET SESSION wait_timeout = {_MAX_WAIT_TIMEOUT}, sql_mode = 'STRICT_ALL_TABLES', sql_notes = OFF, "
@@ -158,10 +161,49 @@ class Session:
         rows = await self.execute(statements, *parameters)
         return next(iter(rows[0].values())) if rows else None
 
+    async def query_processlist(self, queries: str, *parameters: object) -> list[list[Row]]:
+        """Run a batch of reads, of which one names information_schema.processlist, whatever clients run.
+
+        It may use the columns id, user, host, command, state and info. No earlier query has `parameters`.
+        """
+        try:
+            return await self.execute_batch(queries, *parameters)
+        except StatementError as error:
+            if error.code != CANNOT_CONVERT_STRING_ERROR:
+                raise
+        return await self._query_processlist_copy(queries, *parameters)
+
+    async def _query_processlist_copy(self, queries: str, *parameters: object) -> list[list[Row]]:
+        head, tail = queries.split(processlist.TABLE_NAME)
+        # Callers rely on the order of their reads, so the threads are listed after the earlier queries.
+        earlier_queries, _, head = head.rpartition(";")
+        earlier_results = await self.execute_batch(earlier_queries) if earlier_queries else []
+        includes_info = bool(re.search(r"(?i)\binfo\b", head + tail))
+        rows = await self._show_processlist(is_full=includes_info)
+        documents = processlist.encode_rows(rows, includes_info=includes_info)
+        for name, document in documents.items():
+            # In hexadecimal, a client's text matches no condition that another session applies to this one.
+            await self.execute(f"SET {name} = _utf8mb4 0x{document.hex()}")
+        table = processlist.format_table(list(documents), includes_info=includes_info)
+        resets = ", ".join(f"{name} = NULL" for name in documents)
+        *results, _ = await self.execute_batch(f"{head}{table}{tail}; SET {resets}", *parameters)
+        return earlier_results + results
+
+    async def _show_processlist(self, *, is_full: bool) -> list[Row]:
+        """With performance_schema_show_processlist, the statement can omit threads."""
+        check = "SELECT 1 FROM DUAL WHERE @@global.performance_schema_show_processlist"
+        statement = "SHOW FULL PROCESSLIST" if is_full else "SHOW PROCESSLIST"
+        while True:
+            was_enabled, rows, is_enabled = await self.execute_batch(f"{check}; {statement}; {check}")
+            if not (was_enabled or is_enabled):
+                return rows
+            await self.execute("SET GLOBAL performance_schema_show_processlist = OFF")
+
     async def list_threads(self, condition: str, *parameters: object) -> set[int]:
         """Unlike performance_schema.threads, this table omits no thread under any setting."""
         statement = f"SELECT id AS id FROM information_schema.processlist WHERE {condition}"
-        return {row["id"] for row in await self.execute(statement, *parameters)}
+        (rows,) = await self.query_processlist(statement, *parameters)
+        return {row["id"] for row in rows}
 
     async def kill_threads(
         self, thread_ids: Collection[int], *, scope: Literal["CONNECTION", "QUERY"] = "CONNECTION"

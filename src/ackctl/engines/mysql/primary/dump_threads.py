@@ -26,7 +26,7 @@ _DUMP_THREAD_QUERY = f"""
 
 
 async def read_dump_threads(session: Session) -> dict[int, DumpThread]:
-    rows = await session.execute(_DUMP_THREAD_QUERY)
+    (rows,) = await session.query_processlist(_DUMP_THREAD_QUERY)
     # A thread that exits during the query looks uninstrumented.
     live_ids = await session.list_threads(IS_DUMP_THREAD) if rows else set()
     return {
