@@ -6,6 +6,7 @@ import pytest
 
 from ackctl.engines.mysql.replica import renumbered_rows
 from ackctl.engines.mysql.replica.renumbered_rows import GTID_TAG, RenumberingCheck
+from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
 
@@ -92,3 +93,29 @@ async def test_table_that_is_renamed_during_the_check_is_read_again(has_new_mark
 
     monkeypatch.setattr(renumbered_rows, "_read_table", rename_and_read)
     assert await has_new_mark(f"ALTER TABLE keyless {ADD_KEY}")
+
+
+@mark_known_issue("the log does not show which column had AUTO_INCREMENT, and the snapshot lacks the table")
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "CREATE TABLE other LIKE t; INSERT INTO other VALUES (), ()",
+        "RENAME TABLE t TO other",
+    ],
+    ids=["created", "renamed"],
+)
+async def test_repeated_auto_increment_on_a_table_with_a_new_name_marks_no_replica(has_new_mark, migration):
+    assert not await has_new_mark(f"{migration}; ALTER TABLE other MODIFY id BIGINT AUTO_INCREMENT")
+
+
+@mark_known_issue("the log does not show that the column was nullable, and the snapshot lacks the table")
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "CREATE TABLE other LIKE nullable; INSERT INTO other VALUES (); UPDATE other SET id = NULL",
+        "RENAME TABLE nullable TO other",
+    ],
+    ids=["created", "renamed"],
+)
+async def test_numbered_nulls_in_a_table_with_a_new_name_mark_the_replicas(has_new_mark, migration):
+    assert await has_new_mark(f"{migration}; ALTER TABLE other ADD PRIMARY KEY (id), ALGORITHM = COPY")
