@@ -5,8 +5,9 @@ MySQL's applier evaluates both again, and the log has the time zone only of some
 
 import re
 from collections import defaultdict
+from operator import itemgetter
 
-from ackctl.engines.mysql.connection.sessions import Row, SerialSession
+from ackctl.engines.mysql.connection.sessions import Row, SerialSession, Session
 
 MAX_NAMED_TABLE_COUNT = 20
 
@@ -25,10 +26,13 @@ _PARTITIONS_QUERY = f"""
     SELECT DISTINCT {_NAME}, CONCAT_WS(',', partition_expression, subpartition_expression) AS expression
     FROM information_schema.partitions WHERE partition_name IS NOT NULL
 """
-_CHECKS_QUERY = f"""
-    SELECT {_NAME}, check_clause AS expression FROM information_schema.check_constraints
-    JOIN information_schema.table_constraints USING (constraint_schema, constraint_name)
-    WHERE constraint_type = 'CHECK' AND enforced = 'YES'
+_CHECKS_QUERY = """
+    SELECT constraint_schema AS schema_name, constraint_name AS constraint_name, check_clause AS expression
+    FROM information_schema.check_constraints
+"""
+_ENFORCED_CHECKS_QUERY = f"""
+    SELECT {_NAME}, constraint_schema AS schema_name, constraint_name AS constraint_name
+    FROM information_schema.table_constraints WHERE constraint_type = 'CHECK' AND enforced = 'YES'
 """
 _COMPARISON_PATTERN = re.compile(r"\(`([^`]+)` [<=>]+ `([^`]+)`\)")
 _TOKEN_PATTERN = re.compile(
@@ -68,6 +72,15 @@ def _stores_dependent_value(columns: list[Row], key_expressions: list[str]) -> b
     return any(_uses_time_zone(text, timestamp_names, dependent_names) for text in key_expressions)
 
 
+async def _list_enforced_checks(session: Session) -> list[Row]:
+    """The server needs quadratic time to join these views."""
+    get_key = itemgetter("schema_name", "constraint_name")
+    if not (checks := {get_key(row): row for row in await session.execute(_CHECKS_QUERY)}):
+        return []
+    enforced_rows = await session.execute(_ENFORCED_CHECKS_QUERY)
+    return [row | checks[get_key(row)] for row in enforced_rows if get_key(row) in checks]
+
+
 async def list_time_zone_warnings(serial_session: SerialSession) -> list[str]:
     columns, key_expressions = defaultdict(list), defaultdict(list)
     async with serial_session.acquire() as session:
@@ -79,7 +92,7 @@ async def list_time_zone_warnings(serial_session: SerialSession) -> list[str]:
         }
         key_rows = await session.execute(_KEYS_QUERY, ("", *virtual_names))
         key_rows += await session.execute(_PARTITIONS_QUERY) if virtual_names else []
-        key_rows += await session.execute(_CHECKS_QUERY)
+        key_rows += await _list_enforced_checks(session)
     for row in column_rows:
         columns[row["name"]].append(row)
     for row in key_rows:

@@ -93,6 +93,8 @@ class Maintenance:
             await self._filter_error_log()
         # A scan of all columns can take seconds, and a change of the role waits for `_session`.
         dictionary = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
+        # A switchover loses rows if it precedes the mark of a renumbering, so no other task may delay that.
+        renumbering = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
@@ -104,7 +106,7 @@ class Maintenance:
                 ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
-                ("renumbered_rows", RenumberingCheck(self._context, dictionary).examine_log),
+                ("renumbered_rows", RenumberingCheck(self._context, renumbering).examine_log),
                 ("unmanaged_copy", self._find_copies),
                 ("passwords", lambda: password_updater.detect_replaced_accounts(self._session)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
