@@ -22,3 +22,6 @@ an earlier transaction of that log gets the error once, after that transaction.
 It misses one that also disconnects in those milliseconds.
 
 **Test.** `test_mysql_log_gap.py`.
+
+**A regression**, found by an independent test of this fix (a model): the export of errant transactions took the truncated event for a failure and retried forever, if any GTID was in no log.
+It now reports those GTIDs as missing, which keeps the copy (`test_export_passes_a_gap_and_names_the_batched_transactions`).

@@ -124,3 +124,20 @@ async def test_log_with_gaps_permits_replication_a_purge_and_a_restart(series_cl
         await replica.engine.purge_log(file)
     await replica.restart_process()
     assert (await replica.engine.read_status()).applied_set == status.applied_set
+
+
+async def test_export_passes_a_gap_and_names_the_batched_transactions(mysql_cluster, tmp_path):
+    primary, replica = await attach_replica(mysql_cluster)
+    logged_set = await commit_scripts(primary, [WRITE])
+    await replica.wait_until_applied(primary)
+    await start_backlog(primary, replica)
+    await commit_in_batches(primary, replica, [WRITE])
+    batched_set = (await finish_catch_up(primary, replica)).purged_set - (
+        await primary.engine.read_status()
+    ).purged_set
+    await replica.engine.stop()
+
+    missing_set = await replica.engine.export_transactions(logged_set | batched_set, tmp_path / "export.sql")
+
+    assert batched_set and missing_set == batched_set
+    assert f"'{logged_set}'" in (tmp_path / "export.sql").read_text()

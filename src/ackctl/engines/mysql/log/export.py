@@ -18,6 +18,8 @@ from ackctl.engines.mysql.log.log_tail import is_log_in_use
 from ackctl.protocol.gtid import GtidSet
 
 _MAGIC_SIZE = 4
+_TRUNCATION_ERROR = "truncated in the middle of event"
+"""A crash or a gap of batches ends a file so. Nothing follows that event, and no retry would find more."""
 _GTID_PATTERN = re.compile(rb"SET @@SESSION\.GTID_NEXT= '([^']+:[0-9]+)'")
 
 
@@ -86,8 +88,8 @@ def _decode_logs(
             write_line(line)
             if match := _GTID_PATTERN.match(line):
                 gtids.append(match[1].decode())
-        error = read_error.result() + (error_output.result().decode(errors="replace") if child.wait() else "")
-    return GtidSet.parse(",".join(gtids)), error
+        error = error_output.result().decode(errors="replace") if child.wait() else ""
+    return GtidSet.parse(",".join(gtids)), read_error.result() + ("" if _TRUNCATION_ERROR in error else error)
 
 
 def export_transactions(
@@ -113,7 +115,6 @@ def export_transactions(
         errors += error
         if found_set:
             parts.insert(len(parts) if batch is relay_log_paths else 0, (batch, found_set))
-    # A crash can leave a truncated last event, which matters only if a transaction is missing.
     if missing_set and errors:
         raise EngineError(f"mysqlbinlog could not export {missing_set}: {errors.strip()}")
     with create_export(output_path, keyring_path) as write_output:
