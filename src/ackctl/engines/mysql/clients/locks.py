@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.clients.transactions import query_transactions
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
@@ -129,5 +130,7 @@ async def end_deadlocked_writers(session: Session) -> None:
 
     That assignment in turn waits for their statements, and MySQL detects no cycle over both kinds of lock.
     """
-    if len(await session.execute(ROW_WAITERS_QUERY)) <= MAX_EXAMINED_WAITER_COUNT:
-        await session.kill_threads([row["id"] for row in await session.execute(_DEADLOCKED_WRITERS_QUERY)])
+    (waiters,) = await query_transactions(session, ROW_WAITERS_QUERY)
+    if len(waiters) <= MAX_EXAMINED_WAITER_COUNT:
+        (writers,) = await query_transactions(session, _DEADLOCKED_WRITERS_QUERY)
+        await session.kill_threads([row["id"] for row in writers])

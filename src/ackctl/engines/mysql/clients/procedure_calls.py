@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.locks import BLOCKED_WRITE_STATE, ROW_WAITERS_QUERY, end_deadlocked_writers
+from ackctl.engines.mysql.clients.transactions import query_transactions
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, SerialSession, Session
 
@@ -145,7 +146,7 @@ async def _end_waiting_writers(session: Session) -> None:
         if call.has_committed or thread_id in writer_ids
     }
     # The waits are read last, so none is for a write that had ended before.
-    threads, row_waits = await session.execute_batch(_LOCK_WAIT_QUERIES)
+    threads, row_waits = await query_transactions(session, _LOCK_WAIT_QUERIES)
     awaited = [row for row in threads if row["thread_id"] in awaited_ids and not row["is_blocked"]]
     waiting_ids = {row["id"] for row in row_waits} | {row["id"] for row in threads if row["is_waiting"]}
     if any(row["is_blocked"] for row in threads) and all(row["id"] in waiting_ids for row in awaited):
