@@ -4,10 +4,12 @@ import pytest
 
 from ackctl.engines.mysql.redaction import format_statement
 from tests.conformance.test_mysql_harmless_alter import has_new_mark  # noqa: F401
+from tests.support.known_issues import mark_known_issue
 
 ALTER = "ALTER TABLE keyless"
 ADD = "ADD number INT AUTO_INCREMENT PRIMARY KEY"
 ATTRIBUTES = "AUTO_INCREMENT PRIMARY KEY"
+WIDEN = "ALTER TABLE keyed DROP PRIMARY KEY, MODIFY id SERIAL, MODIFY day BIGINT, ADD PRIMARY KEY (id)"
 NATURAL_KEY = (
     "CREATE TABLE codes (code INT PRIMARY KEY, day INT NOT NULL); INSERT INTO codes VALUES (1, 1), (2, 1); "
     "ALTER TABLE codes DROP PRIMARY KEY, ADD id INT AUTO_INCREMENT"
@@ -46,8 +48,14 @@ RENUMBERING_MIGRATIONS = [
     f"{NATURAL_KEY}, ADD UNIQUE code (code), ADD UNIQUE (id); DROP INDEX code ON codes",
     f'{NATURAL_KEY}, ADD PRIMARY KEY (id, day) COMMENT "ALGORITHM = COPY"',
     f"{NATURAL_KEY}, ADD PRIMARY KEY (id, day), ALGORITHM = COPY, ALGORITHM = INPLACE",
+    f"{ALTER} ADD n INT AUTO_INCREMENT KEY, ALGORITHM = COPY; {ALTER} DROP PRIMARY KEY, ADD KEY (n)",
+    "ALTER TABLE nullable ADD CONSTRAINT pk PRIMARY KEY (id), ALGORITHM = COPY",
 ]
 HARMLESS_MIGRATIONS = [
+    f"ALTER TABLE keyed ADD note INT AFTER id; {WIDEN}",
+    f"ALTER TABLE keyed ADD note INT, ADD FOREIGN KEY (note) REFERENCES t (id); {WIDEN}",
+    f"{NATURAL_KEY} PRIMARY KEY".replace("DROP PRIMARY KEY", "DROP INDEX `PRIMARY`"),
+    f"{NATURAL_KEY}, ADD PRIMARY KEY (id, day) PARTITION BY HASH (day) PARTITIONS 2",
     f"{ALTER} ADD note INT -- , {ADD}\n/* , {ADD} */ /*!99999 , {ADD} */ # , {ADD}",
     f'{ALTER} ADD note INT COMMENT "no AUTO_INCREMENT"',
     f"{ALTER} ADD auto_increment INT, ADD serial INT AFTER auto_increment, ADD `id serial` INT",
@@ -75,6 +83,12 @@ async def test_statement_is_read_in_the_character_set_of_its_client(has_new_mark
         ("cp1251", "cp1251", "ALTER TABLE keyed MODIFY id SERIAL COMMENT 'счета'"): False,
     }
     assert {case: await has_new_mark(format_encoded_migration(*case)) for case in cases} == cases
+
+
+@pytest.mark.mysql
+@mark_known_issue("the log does not show whether the dropped column was a part of the clustered key")
+async def test_added_column_beside_a_dropped_one_marks_no_replica(has_new_mark):  # noqa: F811
+    assert not await has_new_mark(f"{NATURAL_KEY} UNIQUE".replace("DROP PRIMARY KEY", "DROP day"))
 
 
 @pytest.mark.parametrize("statement", ["DO --\n'Alice\nBob'", "DO /*!50000 'Alice */ Bob' */"])

@@ -12,7 +12,11 @@ from ackctl.engines.mysql.batches import events
 from ackctl.engines.mysql.connection.sessions import Row
 from ackctl.engines.mysql.log.log_tail import iterate_events
 from ackctl.engines.mysql.replica.auto_increment_columns import Column, TableName
-from ackctl.engines.mysql.replica.column_definitions import find_added_column, find_modified_column
+from ackctl.engines.mysql.replica.column_definitions import (
+    find_added_column,
+    find_modified_column,
+    omit_column_references,
+)
 from ackctl.engines.mysql.sql_tokens import QUOTED_NAME, UNQUOTED_NAME, split_tokens, unquote_name
 
 _CREATION_SEARCH_SIZE = 16 * 1024**2
@@ -61,7 +65,10 @@ class Alteration(msgspec.Struct, frozen=True):
     @property
     def clauses(self) -> str:
         """Without comments, strings and quoted names, whose text could pass for keywords."""
-        return " ".join("``" if token.startswith("`") else token for token in self.tokens)
+        text = " ".join(
+            "``" if token.startswith("`") and token != "`primary`" else token for token in self.tokens
+        )
+        return re.sub(r"\bdrop (?:index|key) `primary`", "drop primary key", text).replace("`primary`", "``")
 
     @property
     def has_undecodable_name(self) -> bool:
@@ -71,7 +78,8 @@ class Alteration(msgspec.Struct, frozen=True):
         """No clause changes a column without its name, or adds AUTO_INCREMENT without a keyword."""
         words = (column.name,) if column.name else ("auto_increment", "serial")
         return any(
-            unquote_name(token) in words or "\N{REPLACEMENT CHARACTER}" in token for token in self.tokens
+            unquote_name(token) in words or "\N{REPLACEMENT CHARACTER}" in token
+            for token in omit_column_references(self.tokens)
         )
 
     @property

@@ -57,6 +57,20 @@ def find_modified_column(tokens: list[str]) -> str | None:
     return None
 
 
+def omit_column_references(tokens: list[str]) -> Iterator[str]:
+    """Omit the position of an added column, and each added index or constraint except a primary key."""
+    for clause in split_list(tokens):
+        if (
+            clause[:1] == ["add"]
+            and _NON_COLUMN_KEYWORDS.intersection(clause[1:2])
+            and "primary" not in clause
+        ):
+            continue
+        # A shorter clause adds a column named `after`.
+        has_position = len(clause) > 4 and (clause[0], clause[-2]) == ("add", "after")
+        yield from clause[:-1] if has_position else clause
+
+
 def is_added_column_primary_key(tokens: list[str]) -> bool:
     """Return whether the clauses declare that column alone, in ascending order, as the primary key."""
     if (column := find_added_column(tokens)) is None:

@@ -51,7 +51,10 @@ _MODIFICATION_PATTERN = re.compile(r"\b(MODIFY|CHANGE)\b", re.IGNORECASE)
 _COUNTER_PATTERN = re.compile(r"\bAUTO_INCREMENT\b\s*[=\d]", re.IGNORECASE)
 _PRIMARY_KEY_PATTERN = re.compile(r"\b(DROP\s+)?PRIMARY\s+KEY\b", re.IGNORECASE)
 _DROP_PATTERN = re.compile(r"\bDROP\b(?!\s+(?:FOREIGN|DEFAULT|CHECK)\b)", re.IGNORECASE)
-_COPY_PATTERN = re.compile(r"(?:^|, )ALGORITHM[\s=]+COPY\b(?!.*, ALGORITHM\b)", re.IGNORECASE)
+_COPY_PATTERN = re.compile(
+    r"(?:^|, )ALGORITHM[\s=]+COPY\b(?!.*, ALGORITHM\b)|\bPARTITION BY\b", re.IGNORECASE
+)
+"""InnoDB cannot change the partitioning in place."""
 _UNIQUE_KEY_PATTERN = re.compile(r"\b(?:UNIQUE|SERIAL)\b", re.IGNORECASE)
 _NULLABILITY_CHANGE_PATTERN = re.compile(
     r"\b(?:MODIFY|CHANGE)\b(?:[^,(]|\([^)]*\))*\bNOT\s+NULL\b"
@@ -104,7 +107,8 @@ def _had_clustered_key(keys: list[Row], clauses: str) -> bool:
     """
     primary_key_change = _PRIMARY_KEY_PATTERN.search(clauses)
     if primary_key_change and primary_key_change[1]:
-        return True
+        # An earlier KEY can have added the key that is dropped.
+        return not any(_KEY_PATTERN.findall(clauses[: primary_key_change.start()]))
     candidates = [key for key in keys if key["can_cluster"] and not key["has_auto_increment"]]
     if any(key["is_primary"] for key in candidates):
         return primary_key_change is None
