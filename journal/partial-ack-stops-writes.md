@@ -11,8 +11,15 @@ The longest stall was 0.2 and 0.3 s in two runs, and no write failed.
 
 **Regression.** MySQL then ignored that replica's acks until any acker connected or left. A review (a model) delayed one ack of each replica, 10 s apart, and writes stopped for 60 s.
 After each interrupt the agent now starts and closes a semi-sync dump of its own, which makes MySQL poll every acker again. That dump sends no ack, and its start position precedes every commit.
-No further interrupt happens before it. Ending a replica's session would have the same effect, but the server does not show which socket it reads, so that could end the only working acker.
+No further interrupt happens before its login. Ending a replica's session would have the same effect, but the server does not show which socket it reads, so that could end the only working acker.
 
-**Cost.** The error log shows that dump. The agent interrupts only while it has a spare acker.
+**Second regression.** A link that delayed the end of every ack by 0.3 s blocked the thread again after each refresh. An independent test (a model) measured 25 instead of 272 writes/s.
+The agent now refreshes at most every 3 s, or as soon as commits stall. It logs in for that refresh at once, because an account statement that waits for acks would block a later login.
 
-**Tests.** `test_partial_ack_does_not_block_the_acks_of_another` and `test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs` in `tests/conformance/test_mysql_ack_receiver.py`
+**Failed attempt.** Refreshing at each stall before the next interrupt kept the loop alive in 4 of 8 runs. The dump exits only at a later commit, and that exit undid the interrupt.
+A stall in a read is now interrupted first, and only a stall that outlasts the interrupt causes a refresh.
+
+**Cost.** Such a link still stalls commits for 0.3 s once or twice every 3 s: the rate fell from 290 to 194 and from 310 to 247 writes/s. An agent that is killed during that delay omits the refresh, so MySQL ignores the replica until any acker connects or leaves.
+The error log shows the dump. The agent interrupts only while it has a spare acker.
+
+**Tests.** `test_partial_ack_does_not_block_the_acks_of_another`, `test_acker_that_blocks_reads_repeatedly_is_ignored_until_commits_need_it` and `test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs` in `tests/conformance/test_mysql_ack_receiver.py`

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import signal
+import uuid
 
 import pytest
 
 from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
+from ackctl.engines.mysql.primary import ack_receiver
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
 from tests.support.paced_proxy import PacedProxy
@@ -113,6 +115,49 @@ async def test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs(my
     await commit_row("interrupted")
     proxy.is_open.set()
 
+    other.send_signal(signal.SIGSTOP)
+    try:
+        await commit_row("last")
+    finally:
+        other.send_signal(signal.SIGCONT)
+
+
+async def test_acker_that_blocks_reads_repeatedly_is_ignored_until_commits_need_it(
+    mysql_cluster, monkeypatch
+):
+    async def commit_row(key):
+        write = primary.start_task(primary.write_row(key, uuid.uuid4().hex))
+        async with asyncio.timeout(20):
+            await primary.wait_for_status(lambda _: write.done())
+        assert write.result()
+
+    async def split_ack():
+        """Return whether a read was blocked. The proxy then holds the rest of that ack."""
+        proxy.is_open.set()
+        await commit_row("complete")
+        await interrupted.wait_until_held(primary)
+        proxy.is_open.clear()
+        for _ in range(20):
+            write = primary.start_task(primary.write_row("split", uuid.uuid4().hex))
+            if await is_blocked(write):
+                await commit_row("interrupted")
+                return True
+        return False
+
+    monkeypatch.setattr(ack_receiver, "MIN_REFRESH_INTERVAL", 600)
+    primary, interrupted, other = await mysql_cluster.start_members(2, ack_count=1)
+    await interrupted.attach_to(primary)
+    await other.attach_to(primary)
+    proxy = AckSplittingProxy(primary)
+    await interrupted.engine.set_source(await proxy.start_server(), acking=True)
+    await interrupted.wait_for_status(lambda status: status.is_source_connected)
+    await primary.wait_for_status(lambda status: status.connected_acker_count == 2)
+    await wait_until(split_ack)
+
+    # The exit of the first refresh's dump, or a commit that is slow for another reason, also refreshes.
+    assert not all([await split_ack() for _ in range(5)])
+
+    proxy.is_open.set()
     other.send_signal(signal.SIGSTOP)
     try:
         await commit_row("last")

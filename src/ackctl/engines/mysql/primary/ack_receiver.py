@@ -33,6 +33,8 @@ MIN_STUCK_SAMPLE_COUNT = 4
 """Two samples could enclose a pause of the whole server."""
 PARTIAL_ACK_TIMEOUT = 0.2
 MAX_INTERRUPT_DURATION = 0.2
+MIN_REFRESH_INTERVAL = 3.0
+"""Seconds between refreshes while commits progress. After each, a slow link can block the receiver again."""
 IS_KILLED_DUMP_THREAD = "command = 'Killed' AND state = 'Waiting to finalize termination'"
 
 _FROM_ACK_RECEIVER = "FROM performance_schema.threads WHERE name = 'thread/semisync/Ack_receiver'"
@@ -102,8 +104,12 @@ class PartialAckBreaker:
         self._connector = connector
         self._has_ignored_acker = False
         self._refresh_task: asyncio.Task[None] | None = None
+        self._refresh_request: asyncio.Event | None = None
+        """Exists while `_refresh_task` has logged in and waits."""
+        self._refreshed_at = -math.inf
         self._progress: tuple[int, float] | None = None
         """The applied count at which commits wait, and since when."""
+        self._interrupted_progress: tuple[int, float] | None = None
 
     async def interrupt_blocked_read(
         self, session: Session, status: EngineStatus, find_pid: Callable[[], int | None]
@@ -111,37 +117,49 @@ class PartialAckBreaker:
         """The receiver then ignores that replica until `_refresh_ackers`, so it needs a spare."""
         now, applied_count = time.monotonic(), len(status.applied_set)
         has_spare_acker = status.ack_count is not None and status.connected_acker_count > status.ack_count
-        if not (status.has_waiting_commits and has_spare_acker):
+        if not status.has_waiting_commits:
             self._progress = None
         elif self._progress is None or self._progress[0] != applied_count:
             self._progress = (applied_count, now)
-        elif (
-            now - self._progress[1] >= PARTIAL_ACK_TIMEOUT
-            and not self._has_ignored_acker
+        is_stalled = self._progress is not None and now - self._progress[1] >= PARTIAL_ACK_TIMEOUT
+        if (
+            is_stalled
+            and has_spare_acker
+            # One attempt for each wait, because no signal ends the reads that `StuckReadDetector` reports.
+            and self._progress != self._interrupted_progress
+            and (self._refresh_request or not self._has_ignored_acker)
             and await session.read_value(_IS_READING_QUERY)
         ):
-            self._has_ignored_acker = True
-            # One attempt for each wait, because no signal ends the reads that `StuckReadDetector` reports.
-            self._progress = (applied_count, math.inf)
+            self._interrupted_progress = self._progress
             deadline = now + MAX_INTERRUPT_DURATION
-            with interrupt_polls(find_pid(), await read_os_thread_id(session)):
-                while time.monotonic() < deadline and await session.read_value(_IS_READING_QUERY):
-                    await asyncio.sleep(POLL_INTERVAL)
+            try:
+                with interrupt_polls(find_pid(), await read_os_thread_id(session)):
+                    while time.monotonic() < deadline and await session.read_value(_IS_READING_QUERY):
+                        await asyncio.sleep(POLL_INTERVAL)
+            finally:
+                self._has_ignored_acker = True
+        elif is_stalled and self._refresh_request:
+            self._refresh_request.set()
         if self._has_ignored_acker and (self._refresh_task is None or self._refresh_task.done()):
             # An account statement that waits for acks blocks the login.
             self._refresh_task = asyncio.create_task(self._refresh_ackers())
 
     async def _refresh_ackers(self) -> None:
         """The receiver polls every acker again when one connects or leaves. This one acks nothing."""
-        with (
-            contextlib.suppress(EngineError),
-            contextlib.closing(await self._connector.open_session(ADMIN_USER)) as session,
-        ):
-            await session.execute(
-                "SET @rpl_semi_sync_replica = 1, @source_binlog_checksum = @@global.binlog_checksum"
-            )
-            await session.send_command(COMMAND.COM_BINLOG_DUMP, _FIRST_EVENT_REQUEST)
-            self._has_ignored_acker = False
+        try:
+            with contextlib.closing(await self._connector.open_session(ADMIN_USER)) as session:
+                await session.execute(
+                    "SET @rpl_semi_sync_replica = 1, @source_binlog_checksum = @@global.binlog_checksum"
+                )
+                self._refresh_request = asyncio.Event()
+                delay = max(0, self._refreshed_at + MIN_REFRESH_INTERVAL - time.monotonic())
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._refresh_request.wait(), delay)
+                self._refresh_request, self._has_ignored_acker = None, False
+                await session.send_command(COMMAND.COM_BINLOG_DUMP, _FIRST_EVENT_REQUEST)
+                self._refreshed_at = time.monotonic()
+        except EngineError:
+            self._has_ignored_acker = True
 
 
 class StuckReadDetector:
