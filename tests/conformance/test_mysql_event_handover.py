@@ -147,3 +147,24 @@ async def test_only_a_scheduler_that_the_agent_has_not_stopped_is_reported(mysql
     await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
     await server.execute_as_root("SET GLOBAL event_scheduler = OFF")
     await server.wait_for_status(lambda status: "no event runs" in str(status.warnings))
+
+
+@pytest.mark.parametrize("is_stopped_by_operator", [False, True])
+async def test_brief_read_only_changes_neither_the_scheduler_nor_its_warning(
+    mysql_cluster, is_stopped_by_operator
+):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    events = server.engine._connection.maintenance.events
+    await server.execute_as_root(
+        "CREATE EVENT app.daily ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 1 HOUR DO DO 1"
+    )
+    await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
+    if is_stopped_by_operator:
+        await server.execute_as_root("SET GLOBAL event_scheduler = OFF")
+
+    for value in ("ON", "OFF"):
+        await server.execute_as_root(f"SET GLOBAL read_only = {value}")
+        warnings = await events.reconcile_events()
+
+    assert await server.execute_as_root("SELECT @@event_scheduler = 'OFF'") == is_stopped_by_operator
+    assert ("no event runs" in str(warnings)) == is_stopped_by_operator

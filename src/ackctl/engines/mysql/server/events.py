@@ -183,7 +183,7 @@ class EventScheduler:
         self._needs_start = False
         self._may_follow_other_primary = True
         self._is_suspended = False
-        """The agent has kept the scheduler off since its last start, so no operator needs to start it."""
+        """The scheduler is off for a demotion or until a promotion, so no operator needs to start it."""
         self._skipped_runs: dict[EventVersion, _SkippedRun] = {}
         self._skipped_runs_path = runtime_directory / SKIPPED_RUNS_FILE_NAME
         with contextlib.suppress(OSError, msgspec.DecodeError):
@@ -242,8 +242,10 @@ class EventScheduler:
             (server,) = await session.execute(_SERVER_QUERY)
             is_serving = not (server["is_read_only"] or server["is_gate_closed"] or is_final)
             may_run = is_serving and self._is_declared_on
-            self._is_suspended |= not may_run
+            self._is_suspended |= not may_run and self._may_follow_other_primary
             if server["is_scheduler_on"] and not may_run:
+                # No other task may see a brief read_only on a primary, and call `request_start` after it.
+                self._needs_start |= not self._may_follow_other_primary
                 await stop_scheduler(session)
             if server["is_read_only"] or not (is_serving or is_final):
                 return []
@@ -260,7 +262,7 @@ class EventScheduler:
             statuses, warnings = await _restore_statuses(session, events, recorded or {}, server["now"])
             if may_run and self._needs_start:
                 await self._start_scheduler(session, [] if server["is_scheduler_on"] else events)
-            elif not (server["is_scheduler_on"] or self._is_suspended) and any(statuses.values()):
+            elif may_run and not (server["is_scheduler_on"] or self._is_suspended) and any(statuses.values()):
                 warnings.append("no event runs until you run SET GLOBAL event_scheduler = ON")
             warnings += self._list_skipped_runs(events, server["now"])
             if self._recording and not self._recording.done():
