@@ -3,6 +3,7 @@
 import posixpath
 import re
 
+from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS
 from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
@@ -87,6 +88,11 @@ def _get_configured_options(facts: ServerFacts) -> dict[str, str]:
     names -= {
         name for name, default in SCRIPT_VARIABLE_DEFAULTS.items() if facts.variables.get(name) == default
     }
+    written_value = _normalize_value(options.get(NATIVE_FOREIGN_KEYS, ""))
+    if written_value == "ON" and facts.variables.get(NATIVE_FOREIGN_KEYS) == "OFF":
+        # An earlier import has appended this default, which the status shows as pending until a restart.
+        del options[NATIVE_FOREIGN_KEYS]
+        names.remove(NATIVE_FOREIGN_KEYS)
     options |= {name: facts.variables[name] for name in names & facts.variables.keys()}
     if "time_zone" in options:
         options["default_time_zone"] = options.pop("time_zone")
