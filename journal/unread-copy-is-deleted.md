@@ -15,3 +15,4 @@ A `wiped` copy needs no permit, also if only its log volume is empty or older: i
 Nor does one whose gate the agent last saw closed, as on a full disk, because a closure ends every session.
 
 **Tests.** `tests/agent/test_unread_copy.py`, `tests/protocol/test_unread_copy.py`, and `test_returning_primary_that_cannot_start_is_kept` in `tests/scenarios/test_mysql_unreported_import.py`.
+`test_copy_with_intact_tables_and_an_empty_log_volume_is_unread` is the expected failure for a wiped copy.

@@ -7,6 +7,7 @@ import pytest
 from ackctl.protocol.configuration import FENCED_ROLE
 from tests.support.agent_harness import REPLICA, SECOND_REPLICA, get_notice_kinds
 from tests.support.engine_cluster import wait_until
+from tests.support.known_issues import mark_known_issue
 from tests.support.mysql_agent import open_root_session, run_mysql_agent
 
 pytestmark = pytest.mark.mysql
@@ -107,3 +108,24 @@ async def test_hold_that_begins_in_a_paced_catch_up_outlasts_it(agent):
 
     assert (await read_channel(agent))["Replica_SQL_Running"] == "No"
     assert not observation.is_hold_ended
+
+
+@mark_known_issue("an agent cannot tell a detachment from a failover, which needs the applier")
+async def test_detachment_leaves_the_applier_stopped(agent):
+    await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
+    await agent.confirm_role(REPLICA, FENCED_ROLE)
+    assert (await read_channel(agent))["Replica_SQL_Running"] == "No"
+
+
+@mark_known_issue("the check of the applier and the change of the source are not atomic")
+async def test_applier_that_stops_during_a_detachment_stays_stopped_or_ends_the_hold(agent, monkeypatch):
+    engine = agent.host.instances[REPLICA].engine
+    set_source = engine.set_source
+
+    async def stop_applier_and_set_source(*arguments, **options):
+        await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
+        await set_source(*arguments, **options)
+
+    monkeypatch.setattr(engine, "set_source", stop_applier_and_set_source)
+    observation = await agent.confirm_role(REPLICA, FENCED_ROLE)
+    assert observation.is_hold_ended or (await read_channel(agent))["Replica_SQL_Running"] == "No"

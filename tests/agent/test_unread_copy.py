@@ -5,12 +5,16 @@ import signal
 
 import pytest
 
+from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
+from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA
+from tests.support.known_issues import mark_known_issue
+from tests.support.mysql_agent import run_mysql_agent
 
 
 @pytest.fixture
@@ -66,3 +70,26 @@ async def test_absent_volume_is_unread_unlike_a_wiped_one(
         directory.symlink_to(tmp_path / "mount")
     observation = await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED, **deposition)
     assert observation.is_unread is is_mount_point
+
+
+@pytest.mark.mysql
+@mark_known_issue("a copy whose log volume is empty counts as wiped, and its deletion needs no permit")
+async def test_copy_with_intact_tables_and_an_empty_log_volume_is_unread(tmp_path, mysqld_path):
+    (volume := tmp_path / "volume").mkdir()
+    async with run_mysql_agent(tmp_path, mysqld_path) as agent:
+        agent.engine_settings = MysqlSettings({**agent.engine_settings.options, "log_bin": f"{volume}/log"})
+        await agent.create_cluster(REPLICA)
+        observation, engine = agent.observations[PRIMARY], agent.host.instances[PRIMARY].engine
+        order = CutTail.from_checkpoint(observation.incarnation, observation.held_set)
+        await agent.stop_agent()
+        await engine.stop()
+        (log_directory,) = load_layout(engine.context.runtime_directory).directories
+        shutil.rmtree(log_directory)
+        log_directory.mkdir()
+        await agent.start_agent()
+
+        observation = await agent.confirm_configuration(
+            PRIMARY, lifecycle=Lifecycle.STOPPED, role=FENCED_ROLE, tail_order=order
+        )
+
+        assert observation.is_unread
