@@ -23,4 +23,4 @@ now loses its connection.
 **What stays.** A `CALL` that polls for a lock with `SLEEP` counts as a long write. So do the transactions of an overloaded row: with 400 clients and
 about 100 commits/s each was queued for seconds, so the switchover waited and stalled nothing. `skip-wait` ends that wait.
 
-**Test.** `tests/conformance/test_mysql_demotion_deadlocks.py`.
+**Test.** `tests/conformance/test_mysql_demotion_deadlocks.py`. `tests/scenarios/test_mysql_row_queue.py` shows the overloaded row, and is expected to fail.
