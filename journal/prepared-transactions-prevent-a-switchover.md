@@ -13,4 +13,10 @@ drains took such an idle session for a busy one too.
 
 **Cost.** A client whose transaction has been prepared for over 1 s loses its connection, as all others do, and commits on the successor.
 
+**Regression.** An independent test of that fix (a model) found that no switchover began if the transactions had also read a table, even for a foreign key.
+Their `SHARED_READ` locks had outlived a statement outside an open transaction, which is how the driver recognizes `LOCK TABLES ... READ LOCAL`.
+For that purpose an `ACTIVE` row counts as a transaction again, which covers `xa_detach_on_prepare = OFF`. That alone fails once a later read replaces the row.
+A detached transaction keeps copies of its locks, and on 8.4 and 9.6 their `source` is `mdl.cc`, while `lock_duration` does not differ. The driver ignores these copies,
+so a long read after `XA PREPARE` is no long write either. A long `CALL` still is, because the demotion would wait for it.
+
 **Tests.** `tests/conformance/test_mysql_prepared_transactions.py` and `test_switchover_does_not_wait_for_the_session_of_a_prepared_branch`.

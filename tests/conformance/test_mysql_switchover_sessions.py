@@ -87,6 +87,22 @@ async def test_refused_lock_counts_as_a_failed_write(mysql_cluster, statement):
         assert (await server.engine.count_failed_writes()).get(session_id) == 1
 
 
+async def test_refusal_of_any_statement_counts_as_a_failed_write(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.engine.set_read_only(is_read_only=True)
+    statements = ["START TRANSACTION READ WRITE", "TRUNCATE items", "CREATE TABLE t (id INT PRIMARY KEY)"]
+    async with server.open_app_session() as client:
+        session_id = await client.read_value("SELECT CONNECTION_ID()")
+        for statement in ("SHOW CREATE TABLE missing", "SHOW MASTER STATUS"):
+            with pytest.raises(EngineError):
+                await client.execute(statement)
+        for expected_count, statement in enumerate(statements, 1):
+            with pytest.raises(EngineError, match="1290"):
+                await client.execute(statement)
+            await client.execute("DO 0")  # The server counts a statement after its answer.
+            assert (await server.engine.count_failed_writes()).get(session_id) == expected_count
+
+
 async def test_list_of_sessions_does_not_read_the_accounts_for_each_session(mysql_cluster):
     (server,) = await mysql_cluster.start_members(0, ack_count=None)
     account_count, session_count = 300, 100

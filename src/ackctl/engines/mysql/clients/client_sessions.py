@@ -3,7 +3,11 @@
 from collections.abc import Collection
 
 from ackctl.engines.interface import ClientSession
-from ackctl.engines.mysql.clients.locks import IS_OPEN_TRANSACTION, list_explicit_lock_holders
+from ackctl.engines.mysql.clients.locks import (
+    IS_DETACHED_LOCK,
+    IS_OPEN_TRANSACTION,
+    list_explicit_lock_holders,
+)
 from ackctl.engines.mysql.clients.operators import read_privileges
 from ackctl.engines.mysql.clients.procedure_calls import list_running_calls
 from ackctl.engines.mysql.clients.xa import has_used_xa
@@ -26,10 +30,12 @@ _QUERIES = f"""
     HAVING NOT {IS_OWN_USER};
     SELECT thread_id AS thread_id, timer_wait / 1e12 AS seconds
     FROM performance_schema.events_transactions_current WHERE {IS_OPEN_TRANSACTION};
-    SELECT DISTINCT owner_thread_id AS thread_id, object_type = 'BACKUP LOCK' AS is_backup
+    SELECT DISTINCT owner_thread_id AS thread_id, object_type = 'BACKUP LOCK' AS is_backup,
+        lock_type LIKE 'SHARED_WRITE%' AND {IS_DETACHED_LOCK} AS is_detached
     FROM performance_schema.metadata_locks
     WHERE lock_type LIKE 'SHARED_WRITE%'
-        OR (object_type, lock_type) IN (('GLOBAL', 'INTENTION_EXCLUSIVE'), ('BACKUP LOCK', 'SHARED'));
+        OR (object_type, lock_type) IN (
+            ('GLOBAL', 'INTENTION_EXCLUSIVE'), ('COMMIT', 'INTENTION_EXCLUSIVE'), ('BACKUP LOCK', 'SHARED'));
     SELECT DISTINCT thread_id AS thread_id FROM performance_schema.events_statements_history
     WHERE mysql_errno IN {_READ_ONLY_ERRORS}
 """
@@ -43,34 +49,15 @@ _IS_IDLE_QUERY = f"""
     FROM performance_schema.threads
     LEFT JOIN performance_schema.events_transactions_current USING (thread_id) WHERE processlist_id = %s
 """
-_WRITE_STATEMENTS = tuple(
-    f"statement/{name}"
-    for name in (
-        "com/Execute",
-        "sql/execute_sql",
-        "sql/call_procedure",
-        "sql/commit",
-        "sql/insert",
-        "sql/insert_select",
-        "sql/replace",
-        "sql/replace_select",
-        "sql/update",
-        "sql/update_multi",
-        "sql/delete",
-        "sql/delete_multi",
-        "sql/load",
-        # The server also refuses write locks, which these can request, and functions that write.
-        "sql/lock_tables",
-        "sql/select",
-        "sql/do",
-        "sql/set_option",
-    )
-)
+# Not only DML is refused: so are DDL, START TRANSACTION READ WRITE, write locks and functions that write.
+_MAY_BE_REFUSED = """(
+    event_name = 'statement/com/Execute' OR (event_name LIKE 'statement/sql/%'
+        AND event_name NOT LIKE 'statement/sql/show%' AND event_name != 'statement/sql/error'))"""
 _FAILED_WRITES_QUERY = f"""
     SELECT processlist_id AS id, failure_count FROM (
         SELECT thread_id, SUM(sum_errors) AS failure_count
         FROM performance_schema.events_statements_summary_by_thread_by_event_name
-        WHERE sum_errors > 0 AND event_name IN {_WRITE_STATEMENTS} GROUP BY thread_id
+        WHERE sum_errors > 0 AND {_MAY_BE_REFUSED} GROUP BY thread_id
     ) AS failures JOIN performance_schema.threads USING (thread_id)
 """
 
@@ -84,13 +71,16 @@ async def list_sessions(session: Session) -> list[ClientSession]:
     privileges = await read_privileges(session, threads)
     may_commit_read_only = bool(threads) and await has_used_xa(session)
     transaction_seconds = {row["thread_id"]: row["seconds"] or 0.0 for row in transactions}
-    writing_threads = {row["thread_id"] for row in locks if not row["is_backup"]}
+    writing_threads = {row["thread_id"] for row in locks if not (row["is_backup"] or row["is_detached"])}
+    branch_threads = {row["thread_id"] for row in locks if row["is_detached"]}
     backup_threads = {row["thread_id"] for row in locks if row["is_backup"]}
     refused_threads = {row["thread_id"] for row in refusals}
     uncertain_threads: set[int] = set()
     if threads and not await session.read_value("SELECT @@global.read_only"):
-        # A demotion waits for a CALL that has committed, as it does for a transaction.
+        # A demotion waits for a CALL that has committed, or whose session has a prepared transaction.
         for thread_id, call in (await list_running_calls(session)).items():
+            if thread_id in branch_threads:
+                writing_threads.add(thread_id)
             if call.has_committed or call.is_history_incomplete:
                 (writing_threads if call.has_committed else uncertain_threads).add(thread_id)
                 transaction_seconds[thread_id] = max(call.duration, transaction_seconds.get(thread_id, 0.0))
@@ -126,7 +116,7 @@ async def list_sessions(session: Session) -> list[ClientSession]:
             is_idle=is_idle,
             is_operator=privileges[row["user"], row["host"]].is_operator,
             is_administrator=privileges[row["user"], row["host"]].is_administrator,
-            # The locks of a prepared XA transaction still name the session that has prepared it.
+            # With xa_detach_on_prepare = OFF, a session keeps the locks of its prepared transaction.
             is_writing=thread_id in writing_threads and not is_idle,
             may_have_committed=thread_id in uncertain_threads,
             holds_backup_lock=holds_lock,

@@ -11,6 +11,11 @@ from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 BLOCKED_WRITE_STATE = "Waiting for global read lock"
 IS_OPEN_TRANSACTION = "(state <=> 'ACTIVE' AND NOT xa_state <=> 'PREPARED')"
 """In events_transactions_current, a detached XA transaction stays ACTIVE even after its commit."""
+IS_DETACHED_LOCK = "(LEFT(source, 7) <=> 'mdl.cc:')"
+"""For a SHARED_READ or SHARED_WRITE lock: whether it is the copy that a detached XA transaction keeps.
+
+The copy names the session that has run XA PREPARE. Only its source file differs from a lock of that session.
+"""
 ROW_WAITERS_QUERY = (
     "SELECT trx_mysql_thread_id AS id FROM information_schema.innodb_trx WHERE trx_state = 'LOCK WAIT'"
 )
@@ -23,16 +28,18 @@ _CLIENT_THREADS = f"""(
 """DISTINCT materializes the table. Each index lookup in performance_schema would scan all of its rows."""
 
 # The locks are read last, so a lock of an earlier statement has outlived that statement.
+# A prepared XA transaction that is not detached is ACTIVE, and its session still owns its locks.
 _EXPLICIT_LOCK_QUERIES = f"""
     SELECT thread_id AS thread_id, MIN(COALESCE(end_event_id + 1, event_id)) AS next_event_id
     FROM performance_schema.events_statements_current WHERE nesting_event_level = 0 GROUP BY thread_id;
     SELECT thread_id AS thread_id FROM performance_schema.events_transactions_current
-    WHERE {IS_OPEN_TRANSACTION} AND autocommit = 'NO';
+    WHERE state = 'ACTIVE' AND autocommit = 'NO';
     SELECT thread_id AS thread_id, processlist_id AS id, MIN(owner_event_id) AS event_id,
         MAX(lock_type != 'SHARED_READ') AS is_explicit
     FROM performance_schema.metadata_locks JOIN {_CLIENT_THREADS} ON thread_id = owner_thread_id
     WHERE lock_type IN ('SHARED_READ_ONLY', 'SHARED_NO_READ_WRITE')
-        OR (lock_type = 'SHARED_READ' AND object_schema NOT IN ('performance_schema', 'information_schema'))
+        OR (lock_type = 'SHARED_READ' AND NOT {IS_DETACHED_LOCK}
+            AND object_schema NOT IN ('performance_schema', 'information_schema'))
         OR (object_type = 'GLOBAL' AND lock_type = 'SHARED')
     GROUP BY thread_id, processlist_id
 """
