@@ -164,7 +164,8 @@ def test_primary_that_loses_its_log_volume_is_replaced(volume, start_scenario):
             lambda status: is_replaced(status) or status.reason_code == "copy_unexamined"
         )
         if is_replaced(status):
-            assert scenario.get_events("gate_closed")
+            messages = [event.message for event in scenario.get_events("gate_closed")]
+            assert any(item.startswith(f"{scenario.primary}:") for item in messages)
         else:
             assert status.primary != scenario.primary and not scenario.get_events("delete_instance")
             scenario.wait_for_writes()
