@@ -110,8 +110,9 @@ async def test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs(my
     await interrupted.wait_until_held(primary)
     await primary.wait_for_status(lambda status: status.connected_acker_count == 2)
     proxy.is_open.clear()
+    # The primary requests no ack for a commit that the other replica has acked, and logs no unchanged row.
     while not await primary.execute_as_root(IS_READING_QUERY):
-        primary.start_task(primary.write_row("split"))
+        await is_blocked(primary.start_task(primary.write_row("split", uuid.uuid4().hex)))
     await commit_row("interrupted")
     proxy.is_open.set()
 

@@ -28,7 +28,7 @@ async def test_prepared_transaction_is_not_a_running_write(mysql_cluster, detach
     async with server.open_app_session() as client:
         await client.execute(PREPARE_BRANCH)
         session = await read_app_session(server)
-        assert (session.is_writing, session.duration) == (False, 0)
+        assert (session.is_writing, session.duration, session.holds_backup_lock) == (False, 0, False)
         await get_result(server.engine.set_read_only(is_read_only=True))
     assert await server.execute_as_root("XA RECOVER")
 
@@ -57,6 +57,7 @@ async def test_next_transaction_of_the_session_is_a_running_write(mysql_cluster,
         await client.execute(f"{PREPARE_BRANCH}; {statements}")
         session = await read_app_session(server)
         assert session.is_writing and session.duration > 0 and not session.is_idle
+        assert not session.holds_backup_lock
 
 
 async def prepare_reading_branch(server, client, read_statement):

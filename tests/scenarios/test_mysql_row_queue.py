@@ -59,6 +59,6 @@ def test_switchover_completes_while_clients_are_queued_for_one_row(start_scenari
 
         result = asyncio.run(switch_over_under_load())
         output = result.stdout + result.stderr
-        if result.returncode and "(UPDATE app.account" not in output:
+        if result.returncode and "of user app" not in output:
             pytest.fail(f"the switchover failed for another reason: {output}")
         assert scenario.get_status().primary != primary, output
