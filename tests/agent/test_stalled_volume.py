@@ -3,9 +3,13 @@
 import asyncio
 import signal
 import threading
+from unittest import mock
+
+import pytest
 
 from ackctl.agent.replica import received_log
 from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.log.continuity import LogContinuity
 from tests.support.agent_harness import REPLICA
 
 MAX_BLOCKED_DURATION = 60.0
@@ -54,3 +58,27 @@ async def test_agent_answers_while_the_renewal_of_a_token_blocks(agent, monkeypa
         is_released.set()
     observation = await agent.wait_until(REPLICA, lambda seen: seen.incarnation not in (None, incarnation))
     assert incarnation in observation.continued_incarnations
+
+
+async def test_retries_await_the_renewal_that_is_blocked(monkeypatch, tmp_path):
+    is_released, calls = threading.Event(), []
+
+    def continue_log_after_release(_, incarnation, *arguments):
+        calls.append(incarnation)
+        is_released.wait(MAX_BLOCKED_DURATION)
+        return LogContinuity(incarnation, (), "token")
+
+    monkeypatch.setattr(received_log, "continue_log", continue_log_after_release)
+    monkeypatch.setattr(received_log, "list_instance_files", lambda *_: [])
+    instance, status = mock.Mock(token_renewal=None), mock.Mock(incarnation="first")
+    instance.engine.context.runtime_directory = tmp_path
+    try:
+        for _ in range(3):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(received_log._renew_tokens(instance, None, status), 0.05)
+    finally:
+        is_released.set()
+
+    continuity = await received_log._renew_tokens(instance, None, mock.Mock(incarnation="second"))
+
+    assert calls == ["first", "second"] and continuity.incarnation == "second"

@@ -40,16 +40,7 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     if (backlog := read_backlog(context)) and previous:
         previous = replace(previous, logged_set=previous.logged_set | backlog)
     if previous is None or previous.incarnation != status.incarnation:
-        token_paths = list_instance_files(context, load_layout(context.runtime_directory), TOKEN_FILE_NAME)
-        previous = await asyncio.to_thread(
-            continue_log,
-            previous,
-            status.incarnation,
-            context.data_directory,
-            status.held_set,
-            status.relay_log_set,
-            token_paths,
-        )
+        previous = await _renew_tokens(instance, previous, status)
     continuity = update_continuity(previous, status, read_uptime())
     instance.position_file.save(continuity=continuity)
     if backlog:
@@ -63,6 +54,33 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
     if needs_restart(continuity, instance.configuration.role):
         await instance.engine.stop()
         raise EngineError("the process was stopped, because it has discarded its relay log")
+
+
+async def _renew_tokens(
+    instance: Instance, previous: LogContinuity | None, status: EngineStatus
+) -> LogContinuity:
+    """A renewal outlives its caller's timeout, so that a frozen volume blocks only one thread."""
+    while True:
+        if instance.token_renewal is None:
+            context = instance.engine.context
+            token_paths = list_instance_files(
+                context, load_layout(context.runtime_directory), TOKEN_FILE_NAME
+            )
+            instance.token_renewal = asyncio.create_task(
+                asyncio.to_thread(
+                    continue_log,
+                    previous,
+                    status.incarnation,
+                    context.data_directory,
+                    status.held_set,
+                    status.relay_log_set,
+                    token_paths,
+                )
+            )
+        await asyncio.wait([renewal := instance.token_renewal])
+        instance.token_renewal = None
+        if renewal.result().incarnation == status.incarnation:
+            return renewal.result()
 
 
 def expect_relay_log_reset(instance: Instance, role: Role, unapplied_set: GtidSet = EMPTY_GTID_SET) -> None:

@@ -40,6 +40,7 @@ from ackctl.engines.process_identity import read_process_identity
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance import provisioning
+from ackctl.protocol.log.continuity import LogContinuity
 from ackctl.protocol.observation import (
     POSITION_FIELDS,
     STATISTIC_FIELDS,
@@ -137,6 +138,7 @@ class Instance:
         """A backup may have stopped the applier. An earlier agent may have confirmed the stored hold."""
         self.is_receiver_paused = False
         """The unapplied transactions would otherwise fill the disk."""
+        self.token_renewal: asyncio.Task[LogContinuity] | None = None
         self.lease_expires_at = -math.inf
         self.last_held_set = EMPTY_GTID_SET
         self.last_running_observation: Observation | None = None
