@@ -25,6 +25,7 @@ statements, XIDs, savepoints, user variables, keys, definitions or the names of 
 | 4,000 | 22 | 90 | 32 | 68 |
 
 A closure of the gate with 2,000 sessions took 1.2 to 1.3 s, against 0.8 to 1.8 s. A condition on statement text receives every running statement whole.
-In a demotion, `data_locks` scans every locked row.
+In a demotion, `data_locks` scans every locked row. An independent test of this fix (a model) showed that 4 million such rows rolled back 6 of 6 switchovers.
+The scan is now skipped unless a write waits for a row. If one does, that delay remains.
 
 **Test.** `tests/conformance/test_mysql_client_text.py` and `test_mysql_transaction_text.py`. With the `JSON_TABLE` forced for every read, 64 tests of the gate, sessions, acks and XA passed on 9.6.

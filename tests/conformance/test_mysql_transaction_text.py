@@ -1,6 +1,7 @@
 """MySQL 9 fails reads of innodb_trx while a transaction's statement is not valid utf8mb3."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -42,3 +43,20 @@ async def test_demotion_ends_only_a_deadlocked_write_with_a_4_byte_character(ser
             await holder.execute("COMMIT")
         await get_result(demotion)
         assert bool(await get_result(write)) != is_deadlocked
+
+
+async def test_locked_rows_are_not_scanned_if_no_write_waits_for_one(server):
+    async with server.open_root_session() as root:
+        await root.execute("DO GET_LOCK('a', 0)")
+        server.start_task(
+            server.execute_as_root(
+                "BEGIN; INSERT INTO app.items VALUES ('key', ''); DO GET_LOCK('a', 600), '😀'"
+            )
+        )
+        await wait_until(lambda: root.list_threads("state = 'User lock'"))
+
+        with mock.patch.object(root, "execute_batch", wraps=root.execute_batch) as execute_batch:
+            (waiters,) = await query_transactions(root, ROW_WAITERS_QUERY)
+
+        assert not waiters and execute_batch.call_count > 1
+        assert not any("data_locks" in call.args[0] for call in execute_batch.call_args_list)

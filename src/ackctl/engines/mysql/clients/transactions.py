@@ -13,13 +13,18 @@ _LOCKING_TRANSACTIONS = """(
         GROUP BY engine_transaction_id
     ) AS transactions USING (thread_id)) AS innodb_trx"""
 """A table lock precedes every row lock, and names the right thread. The read scans every locked row."""
+_NO_TRANSACTIONS = (
+    "(SELECT 0 AS trx_id, 0 AS trx_mysql_thread_id, '' AS trx_state FROM DUAL WHERE FALSE) AS innodb_trx"
+)
+_HAS_ROW_WAIT_QUERY = "SELECT 1 FROM performance_schema.data_lock_waits LIMIT 1"
 
 
 async def query_transactions(session: Session, queries: str) -> list[list[Row]]:
-    """Run a batch of reads. It may use trx_id, trx_mysql_thread_id and trx_state of lock holders."""
+    """Run a batch of reads about row waits. It may use trx_id, trx_mysql_thread_id and trx_state."""
     try:
         return await session.execute_batch(queries)
     except StatementError as error:
         if error.code != CANNOT_CONVERT_STRING_ERROR:
             raise
-    return await session.execute_batch(queries.replace(_TABLE_NAME, _LOCKING_TRANSACTIONS))
+    table = _LOCKING_TRANSACTIONS if await session.read_value(_HAS_ROW_WAIT_QUERY) else _NO_TRANSACTIONS
+    return await session.execute_batch(queries.replace(_TABLE_NAME, table))
