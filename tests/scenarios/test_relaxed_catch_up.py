@@ -1,5 +1,7 @@
 """A replica that catches up without fsyncs."""
 
+from asyncmy.errors import OperationalError
+
 from ackctl.agent.replica.replica_monitor import MIN_BATCHED_BACKLOG_COUNT
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
@@ -8,6 +10,19 @@ from ackctl.sim.faults import call_admin
 from tests.support.scenario import TIMEOUT
 
 MARKER_NAME = ".ackctl-unsynced"
+RUNNING_APPLIER_ERROR = 3085
+
+
+def try_set_delay(scenario, name):
+    """The agent can start the stopped applier between the two statements."""
+    scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
+    try:
+        scenario.run_as_root(name, "CHANGE REPLICATION SOURCE TO SOURCE_DELAY = 86400")
+    except OperationalError as error:
+        if error.args[0] != RUNNING_APPLIER_ERROR:
+            raise
+        return False
+    return True
 
 
 def assert_syncs(scenario, name, sync_binlog, flush_log):
@@ -70,8 +85,7 @@ def test_restarted_replica_applies_its_backlog_in_batches_and_counts_again(start
                 stall = scenario.inject(faults.StallApplier(name))
             else:
                 # Batches ignore this delay and end it.
-                scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
-                scenario.run_as_root(name, "CHANGE REPLICATION SOURCE TO SOURCE_DELAY = 86400")
+                wait_until(lambda: try_set_delay(scenario, name), "a delayed applier", TIMEOUT)
                 scenario.run_as_root(name, "START REPLICA SQL_THREAD")
         if scenario.engine == "sim":
             with stall:
