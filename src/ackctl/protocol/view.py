@@ -156,6 +156,18 @@ class ClusterView(ClusterEvidence):
             if self.is_acker(replica) and self.is_ack_eligible(replica) and self.is_ready(replica)
         ]
 
+    def count_connected_ackers(self, excluded: InstanceRecord | None = None) -> int:
+        """Count the ready ackers other than `excluded`, up to the number of ackers that the primary reports.
+
+        A replica reports its connection several round trips before the primary counts its acks.
+        """
+        if (primary := self.primary_observation) is None:
+            return 0
+        connected_count = primary.connected_acker_count
+        if excluded and self.is_acker(excluded) and excluded.name in primary.connected_replicas:
+            connected_count -= 1
+        return min(max(connected_count, 0), sum(acker is not excluded for acker in self.get_ready_ackers()))
+
     def count_synchronized_replicas(self) -> int:
         """Count the attached replicas that may ack and have applied all that a read-only primary holds."""
         if (primary_evidence := self.get_evidence(self.primary)) is None:

@@ -8,6 +8,7 @@ from ackctl.protocol.planner.lag import check_raise_lag
 from ackctl.protocol.reasons import (
     AckerTooSlow,
     AckRetryDelayed,
+    AwaitingConfirmation,
     AwaitingFloor,
     Blocked,
     TooFewCrossZoneReplicas,
@@ -77,7 +78,6 @@ def plan_ackers(view: ClusterView) -> Decisions:
         elif is_current:
             yield _delay_ack_retry(view, replica) or StartAcking(replica.member)
 
-    has_eligible_quorum = len(view.get_ready_ackers()) >= record.ack_count
     for replica in view.replicas:
         if not view.is_acker(replica):
             continue
@@ -87,11 +87,17 @@ def plan_ackers(view: ClusterView) -> Decisions:
         if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
             if is_urgent or not _is_held_without_source(view, replica):
                 yield _stop_failed_acker(view, replica)
-        elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
+        elif (
+            not view.is_ack_eligible(replica) and _has_quorum_without(view, replica) and not record.is_paused
+        ):
             yield StopAcking(replica.name, "it is in the primary's zone")
-        elif has_eligible_quorum and not is_urgent and view.has_lost_applier(replica):
+        elif not is_urgent and view.has_lost_applier(replica) and _has_quorum_without(view, replica):
             # A removal can wait for this acker to apply a barrier, also the one that frees a host for it.
             yield StopAcking(replica.name, "its applier makes no progress")
+
+
+def _has_quorum_without(view: ClusterView, replica: InstanceRecord) -> bool:
+    return view.count_connected_ackers(excluded=replica) >= view.record.ack_count
 
 
 def _is_held_without_source(view: ClusterView, replica: InstanceRecord) -> bool:
@@ -153,11 +159,15 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if late_ackers and max(record.ack_count, len(ready_ackers) - len(late_ackers)) < spec.ack_count:
         yield Wait(AckerTooSlow(late_ackers[0].name, late_ackers[0].placement.host))
         return
-    restored_count = min(record.established_ack_count, spec.ack_count, len(ready_ackers))
+    # A K above the primary's count closes the gate. Reaching `ack_floor` takes precedence over that.
+    usable_count = len(ready_ackers) if record.ack_count < spec.ack_floor else view.count_connected_ackers()
+    restored_count = min(record.established_ack_count, spec.ack_count, usable_count)
     if restored_count > record.ack_count:
         yield check_lag(view, ready_ackers, restored_count, spec.max_replica_lag) or RestoreAckCount(
             restored_count
         )
+    if max(record.ack_count, usable_count) < min(spec.ack_count, len(ready_ackers)):
+        yield Wait(AwaitingConfirmation((primary.name,)))
 
     retained = view.get_retained_instances()
     replicas = [instance for instance in retained if instance is not primary]
@@ -172,7 +182,7 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     is_switchover_pending = primary.replacement_cause and view.has_ack_quorum() and has_eligible_replica
     if eligible_count < spec.ack_count and not is_switchover_pending:
         yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
-    elif record.ack_count < spec.ack_count <= len(ready_ackers) and all(
+    elif record.ack_count < spec.ack_count <= usable_count and all(
         view.is_ready(replica) or awaits_repair(view, replica) for replica in replicas
     ):
         # A barrier from before the declaration says nothing about a replica that was cut off in between.

@@ -105,7 +105,7 @@ def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
     spec = view.record.spec
     required_count = max(view.record.ack_count, spec.ack_count)
     remaining_ackers = [acker for acker in view.get_ready_ackers() if acker is not replica]
-    if len(remaining_ackers) < required_count or replica.name in view.get_donor_names():
+    if view.count_connected_ackers(replica) < required_count or replica.name in view.get_donor_names():
         return Wait(RemovalHeld(replica.name))
     withheld_names = {other.name for other in view.replicas if is_withheld_from_clients(view, other)}
     if withheld_names and replica.name not in withheld_names and view.is_ready(replica):

@@ -178,7 +178,8 @@ def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
         for acker in view.get_ready_ackers()
         if acker is not replica and not view.has_acker_failed(acker)
     ]
-    if len(ackers) < record.ack_count or not (is_faulty or view.is_ready(replica)):
+    remaining_count = min(len(ackers), view.count_connected_ackers(excluded=replica))
+    if remaining_count < record.ack_count or not (is_faulty or view.is_ready(replica)):
         return Wait(RestartPending(replica.name))
     # A shutdown would roll back a schema change that the replica has applied for hours.
     return (
