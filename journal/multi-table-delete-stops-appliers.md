@@ -18,4 +18,5 @@
 
 **Tests.** `test_mysql_multi_table_delete.py`: one is expected to fail, and one checks the manual repair.
 
-The test of the repair failed once, probably because its `START REPLICA` preceded the end of the failed applier. It now waits for that end. The failure was not reproduced.
+The test of the repair failed in 7 of 60 runs, because it read the error while the applier was stopping, when MySQL can list no worker's error. It now waits for that end first.
+An earlier change, made without a reproduction, had put that wait after the read.

@@ -21,8 +21,9 @@ async def delete_parent_and_child(cluster):
             )
         await session.execute("DELETE p, c FROM p JOIN c ON c.parent = p.id WHERE p.id = 1")
     held_set = (await primary.engine.read_status()).held_set
+    # While a failed applier ends its workers, their errors are not listed, and START REPLICA does nothing.
     status = await replica.wait_for_status(
-        lambda item: item.replication_error or held_set <= item.applied_set
+        lambda item: (item.replication_error and not item.is_applier_running) or held_set <= item.applied_set
     )
     return primary, replica, status
 
@@ -36,8 +37,6 @@ async def test_applier_survives_a_multi_table_delete_with_cascades(mysql_cluster
 async def test_documented_repair_gives_the_replica_the_rows_of_the_primary(series_cluster):
     primary, replica, status = await delete_parent_and_child(series_cluster)
     assert "error 1032" in status.replication_error
-    # A failed applier runs until its last worker has exited, and START REPLICA does nothing until then.
-    await replica.wait_for_status(lambda item: not item.is_applier_running)
     await replica.execute_as_root("SET GLOBAL replica_exec_mode = IDEMPOTENT; START REPLICA SQL_THREAD")
     await replica.wait_until_applied(primary)
     for member in (primary, replica):
