@@ -19,3 +19,6 @@ It can close the gate until the login ends. A bounded wait needs the time at whi
 An acker's failure count is still cleared on its own report of a connection.
 
 **Test.** `tests/protocol/test_connecting_acker.py`
+
+**Two regressions** of this fix were found by an independent test (a model), in the planner. An acker whose agent died before its login was never removed, and a change to `cross_zone_acks` was complete
+while an acker was still in the primary's zone. Both are fixed and tested. Two ackers in that zone are still detached against one count, so the gate can close during their successor's login.

@@ -72,3 +72,20 @@ def test_raise_from_below_the_floor_awaits_a_short_login():
         cluster.run_for(0.01)
     cluster.run_for(1)
     assert cluster.record.ack_count == 1
+
+
+def test_acker_without_an_agent_is_replaced_although_the_primary_never_counted_it():
+    cluster = ClusterWithSlowLogins(replicas=1)
+    cluster.connecting_name = "db-3"
+    cluster.declare(replicas=2, ack_count=2)
+    while "start_acking" not in get_kinds(cluster.run_for(0.01)):
+        pass
+    cluster.run_for(0.1)
+    cluster.unreachable.add("db-3")
+    assert "begin_removal" in get_kinds(cluster.run_for(700, 0.5)).split()
+
+
+def test_change_to_cross_zone_acks_is_incomplete_while_an_acker_is_in_the_primarys_zone():
+    cluster = ClusterWithSlowLogins(replicas=1, zones=("a",))
+    cluster.declare(zones=(), cross_zone_acks=True, replicas=2)
+    cluster.assert_step_awaits_login("db-3", "stop_acking")

@@ -164,8 +164,9 @@ class ClusterView(ClusterEvidence):
         if (primary := self.primary_observation) is None:
             return 0
         connected_count = primary.connected_acker_count
-        if excluded and self.is_acker(excluded) and excluded.name in primary.connected_replicas:
-            connected_count -= 1
+        # One without evidence may never have begun to ack, and its removal must not wait for its agent.
+        if excluded and self.is_acker(excluded) and self.get_evidence(excluded):
+            connected_count -= excluded.name in primary.connected_replicas
         return min(max(connected_count, 0), sum(acker is not excluded for acker in self.get_ready_ackers()))
 
     def count_synchronized_replicas(self) -> int:

@@ -78,6 +78,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
         elif is_current:
             yield _delay_ack_retry(view, replica) or StartAcking(replica.member)
 
+    has_eligible_quorum = len(view.get_ready_ackers()) >= record.ack_count
     for replica in view.replicas:
         if not view.is_acker(replica):
             continue
@@ -87,10 +88,11 @@ def plan_ackers(view: ClusterView) -> Decisions:
         if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
             if is_urgent or not _is_held_without_source(view, replica):
                 yield _stop_failed_acker(view, replica)
-        elif (
-            not view.is_ack_eligible(replica) and _has_quorum_without(view, replica) and not record.is_paused
-        ):
-            yield StopAcking(replica.name, "it is in the primary's zone")
+        elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
+            if _has_quorum_without(view, replica):
+                yield StopAcking(replica.name, "it is in the primary's zone")
+            elif view.primary:
+                yield Wait(AwaitingConfirmation((view.primary.name,)))
         elif not is_urgent and view.has_lost_applier(replica) and _has_quorum_without(view, replica):
             # A removal can wait for this acker to apply a barrier, also the one that frees a host for it.
             yield StopAcking(replica.name, "its applier makes no progress")
