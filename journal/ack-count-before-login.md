@@ -22,3 +22,4 @@ An acker's failure count is still cleared on its own report of a connection.
 
 **Two regressions** of this fix were found by an independent test (a model), in the planner. An acker whose agent died before its login was never removed, and a change to `cross_zone_acks` was complete
 while an acker was still in the primary's zone. Both are fixed and tested. Two ackers in that zone are still detached against one count, so the gate can close during their successor's login.
+At a round trip of 400 ms the login takes about 6 s, and a restarted acker counted as failed before its end for the 62 s observed. That is open too, and has no test.

@@ -89,3 +89,11 @@ def test_change_to_cross_zone_acks_is_incomplete_while_an_acker_is_in_the_primar
     cluster = ClusterWithSlowLogins(replicas=1, zones=("a",))
     cluster.declare(zones=(), cross_zone_acks=True, replicas=2)
     cluster.assert_step_awaits_login("db-3", "stop_acking")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each detachment subtracts only its own acker")
+def test_one_of_two_ackers_in_the_primarys_zone_stays_until_the_successor_is_counted():
+    cluster = ClusterWithSlowLogins(replicas=2, zones=("a",))
+    cluster.connecting_name = "db-4"
+    cluster.declare(zones=(), cross_zone_acks=True, replicas=3)
+    assert get_kinds(cluster.run_for(10)).split().count("stop_acking") < 2
