@@ -67,15 +67,31 @@ async def has_new_mark(series_cluster, monkeypatch):
     check = RenumberingCheck(context, primary.engine._connection.control)
 
     async def run_migration(statements):
+        previous_marks = await primary.execute_as_root("SELECT @@global.gtid_purged")
         await primary.execute_as_root(SCHEMA)
         await check.examine_log()
-        previous_marks = await primary.execute_as_root("SELECT @@global.gtid_purged")
+        if await primary.execute_as_root("SELECT @@global.gtid_purged") != previous_marks:
+            pytest.fail("SCHEMA has caused a mark")
         await primary.execute_as_root(f"USE test; {statements}")
         await check.examine_log()
         marks = await primary.execute_as_root("SELECT @@global.gtid_purged")
         return marks.count(GTID_TAG) > previous_marks.count(GTID_TAG)
 
     return run_migration
+
+
+async def test_harmless_migrations_leave_no_mark_at_the_default_scan_interval(series_cluster):
+    (primary,) = await series_cluster.start_members(0, ack_count=None)
+    primary.engine._connection.maintenance.cancel_tasks()
+    context = replace(primary.context, runtime_directory=primary.context.runtime_directory.parent)
+    for statements in HARMLESS_MIGRATIONS:
+        check = RenumberingCheck(context, primary.engine._connection.control)
+        async with primary.open_root_session() as session:
+            await session.execute(SCHEMA)
+            await check.examine_log()
+            await session.execute(statements)
+            await check.examine_log()
+        assert GTID_TAG not in str((await primary.engine.read_status()).purged_set), statements
 
 
 async def test_only_a_migration_that_numbers_rows_marks_the_replicas(has_new_mark):

@@ -46,12 +46,18 @@ async def start_waiting_commit(primary, replica, session, *, is_first_in_file=Fa
 
 
 @pytest.mark.parametrize(
-    ("is_polled", "gtid_next"),
-    [*((True, gtid_next) for gtid_next in GTID_CHOICES), pytest.param(False, "AUTOMATIC", marks=UNOBSERVED)],
+    ("user", "is_polled", "gtid_next"),
+    [
+        ("app", True, "AUTOMATIC"),
+        *(("root", True, gtid_next) for gtid_next in GTID_CHOICES),
+        *(pytest.param(user, False, "AUTOMATIC", marks=UNOBSERVED) for user in ("app", "root")),
+    ],
 )
-async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(mysql_cluster, is_polled, gtid_next):
+async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(
+    mysql_cluster, user, is_polled, gtid_next
+):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
-    async with primary.open_root_session() as session:
+    async with primary.open_root_session() if user == "root" else primary.open_app_session() as session:
         await session.execute("USE app")
         commit = await start_waiting_commit(primary, replica, session, gtid_next=gtid_next)
         await primary.execute_as_root(ROTATION)
