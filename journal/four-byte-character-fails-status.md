@@ -24,7 +24,8 @@ statements, XIDs, savepoints, user variables, keys, definitions or the names of 
 | 1,000 | 5.6 | 19 | 14 | 27 |
 | 4,000 | 22 | 90 | 32 | 68 |
 
-A closure of the gate with 2,000 sessions took 1.2 to 1.3 s, against 0.8 to 1.8 s. A condition on statement text receives every running statement whole.
+A closure of the gate with 2,000 sessions took 1.2 to 1.3 s, against 0.8 to 1.8 s. A condition on statement text receives every running statement whole, but
+[keeps only its start](comment-hides-a-running-statement.md).
 In a demotion, `data_locks` scans every locked row. An independent test of this fix (a model) showed that 4 million such rows rolled back 6 of 6 switchovers.
 The scan is now skipped unless a write waits for a row. If one does, that delay remains.
 

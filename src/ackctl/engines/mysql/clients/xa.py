@@ -29,11 +29,12 @@ async def has_used_xa(session: Session) -> bool:
 
 async def list_running_statements(session: Session) -> set[int]:
     """Return the threads of clients that may still log an XA statement, which KILL does not prevent."""
-    return await session.list_threads(
+    return await session.list_statement_threads(
         "id != CONNECTION_ID() AND user != 'system user' "
         # The atomic group tries only the first XA. Trying each can exceed regexp_time_limit.
         "AND CONVERT(info USING utf8mb4) "
-        "REGEXP '(?is)^(?>.*?(?<![a-z_])XA[^a-z_]).*(PREPARE|COMMIT|ROLLBACK)'"
+        "REGEXP '(?is)^(?>.*?(?<![a-z_])XA[^a-z_]).*(PREPARE|COMMIT|ROLLBACK)'",
+        ("xa_prepare", "xa_commit", "xa_rollback"),
     )
 
 

@@ -14,7 +14,7 @@ from typing import Any, Literal
 
 import asyncmy
 from asyncmy.constants import ER
-from asyncmy.cursors import DictCursor
+from asyncmy.cursors import DictCursor, SSDictCursor
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError, InstanceContext
@@ -36,6 +36,12 @@ _SESSION_SETTINGS = (
     "sql_safe_updates = OFF, sql_auto_is_null = OFF, sql_buffer_result = OFF, sql_quote_show_create = ON"
 )
 """The server's global defaults, which belong to the user, must not change what a statement does."""
+_STATEMENT_THREADS_QUERY = """
+    SELECT processlist_id AS id FROM performance_schema.threads STRAIGHT_JOIN (
+        SELECT DISTINCT thread_id FROM performance_schema.events_statements_current
+        WHERE event_name IN %s AND end_event_id IS NULL
+    ) AS statements USING (thread_id) WHERE connection_type IS NOT NULL
+"""
 
 _TEXT_CODEC = codecs.CodecInfo(
     codecs.utf_8_encode, lambda data, _="": codecs.utf_8_decode(data, "replace", True), name="ackctl_utf8"
@@ -128,20 +134,25 @@ class Session:
     def close(self) -> None:
         self._connection.close()
 
-    async def execute_batch(self, statements: str, *parameters: object) -> list[list[Row]]:
-        """Run semicolon-separated statements in order, in one round trip, and return the rows of each."""
-        cursor = self._connection.cursor(_QuietCursor)
+    @contextlib.contextmanager
+    def _handle_errors(self, statements: str) -> Iterator[None]:
         try:
-            await cursor.execute(statements, parameters or None)
-            results = [list(await cursor.fetchall() or ())]
-            while await cursor.nextset():
-                results.append(list(await cursor.fetchall() or ()))
+            yield
         except (MySQLError, OSError) as error:
             # Passwords are always parameters, so the statement text holds none.
             raise StatementError(" ".join(statements.split()[:4]), error) from None
         except BaseException:
             self.close()
             raise
+
+    async def execute_batch(self, statements: str, *parameters: object) -> list[list[Row]]:
+        """Run semicolon-separated statements in order, in one round trip, and return the rows of each."""
+        cursor = self._connection.cursor(_QuietCursor)
+        with self._handle_errors(statements):
+            await cursor.execute(statements, parameters or None)
+            results = [list(await cursor.fetchall() or ())]
+            while await cursor.nextset():
+                results.append(list(await cursor.fetchall() or ()))
         return results
 
     async def execute(self, statements: str, *parameters: object) -> list[Row]:
@@ -192,18 +203,46 @@ class Session:
     async def _show_processlist(self, *, is_full: bool) -> list[Row]:
         """With performance_schema_show_processlist, the statement can omit threads."""
         check = "SELECT 1 FROM DUAL WHERE @@global.performance_schema_show_processlist"
-        statement = "SHOW FULL PROCESSLIST" if is_full else "SHOW PROCESSLIST"
         while True:
-            was_enabled, rows, is_enabled = await self.execute_batch(f"{check}; {statement}; {check}")
+            if is_full:
+                was_enabled = await self.execute(check)
+                rows = await self._stream_full_processlist()
+                is_enabled = await self.execute(check)
+            else:
+                was_enabled, rows, is_enabled = await self.execute_batch(
+                    f"{check}; SHOW PROCESSLIST; {check}"
+                )
             if not (was_enabled or is_enabled):
                 return rows
             await self.execute("SET GLOBAL performance_schema_show_processlist = OFF")
+
+    async def _stream_full_processlist(self) -> list[Row]:
+        """Each statement can be as large as max_allowed_packet, so only its start stays in memory."""
+        statement, cursor, rows = "SHOW FULL PROCESSLIST", self._connection.cursor(SSDictCursor), []
+        try:
+            with self._handle_errors(statement):
+                await cursor.execute(statement)
+                while row := await cursor.fetchone():
+                    rows.append(row | {"Info": row["Info"] and row["Info"][: processlist.MAX_INFO_SIZE]})
+        except StatementError:
+            self.close()  # The next statement would wait for the rest of this result.
+            raise
+        return rows
 
     async def list_threads(self, condition: str, *parameters: object) -> set[int]:
         """Unlike performance_schema.threads, this table omits no thread under any setting."""
         statement = f"SELECT id AS id FROM information_schema.processlist WHERE {condition}"
         (rows,) = await self.query_processlist(statement, *parameters)
         return {row["id"] for row in rows}
+
+    async def list_statement_threads(self, condition: str, statement_types: Collection[str]) -> set[int]:
+        """Return the threads that meet `condition`, and the clients that run one of `statement_types`.
+
+        A comment can hide keywords from `info`, which ends after 64 KiB, and in SHOW PROCESSLIST at a NUL.
+        """
+        event_names = tuple(f"statement/sql/{name}" for name in statement_types)
+        rows = await self.execute(_STATEMENT_THREADS_QUERY, event_names)
+        return {row["id"] for row in rows} | await self.list_threads(condition)
 
     async def kill_threads(
         self, thread_ids: Collection[int], *, scope: Literal["CONNECTION", "QUERY"] = "CONNECTION"

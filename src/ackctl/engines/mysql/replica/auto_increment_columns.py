@@ -14,10 +14,10 @@ _COLUMNS_QUERY = """
         MAX(LEFT(extra, 14) = 'auto_increment' AND is_nullable = 'YES') AS is_nullable
     FROM information_schema.columns {} GROUP BY table_schema, table_name
 """
-_COUNTERS_QUERY = """
-    SHOW GLOBAL STATUS
-    WHERE variable_name IN ('Com_create_table', 'Com_drop_db', 'Com_drop_table', 'Com_rename_table')
-"""
+_COUNTED_TYPES = ("create_table", "drop_db", "drop_table", "rename_table")
+_COUNTERS_QUERY = (
+    f"SHOW GLOBAL STATUS WHERE variable_name IN {tuple('Com_' + name for name in _COUNTED_TYPES)}"
+)
 """These count a statement at its start, also one for a temporary table."""
 _IS_COUNTED_THREAD = (
     "id != CONNECTION_ID() AND CONVERT(info USING utf8mb4) "
@@ -66,7 +66,7 @@ async def refresh_snapshot(session: Session, snapshot: ColumnSnapshot, log_end: 
     if snapshot.is_complete and counters == snapshot.counters:
         return replace(snapshot, start=log_end)
     # A statement is logged before the dictionary shows it.
-    is_changing = bool(await session.list_threads(_IS_COUNTED_THREAD))
+    is_changing = bool(await session.list_statement_threads(_IS_COUNTED_THREAD, _COUNTED_TYPES))
     columns = await read_columns(session)
     interval = min((time.monotonic() - started_at) / MAX_SCAN_SHARE, MAX_SCAN_INTERVAL)
     start = snapshot.start if is_changing else log_end

@@ -280,7 +280,9 @@ class RenumberingCheck:
             snapshot = await refresh_snapshot(session, previous_snapshot, log_end)
             (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_alter_table'")
             needs_scan = previous.is_alter_pending or int(counter["Value"]) != previous.alter_count
-            is_pending = needs_scan and bool(await session.list_threads(_IS_ALTER_THREAD))
+            is_pending = needs_scan and bool(
+                await session.list_statement_threads(_IS_ALTER_THREAD, ["alter_table"])
+            )
         if needs_scan:
             alterations = await asyncio.to_thread(self._find_alterations, start, server, ALTER_BYTES_PATTERN)
             await self._mark_renumberings(alterations, previous_snapshot, server)
