@@ -49,3 +49,28 @@ def test_second_acker_reconnects_only_after_the_first_has_received_a_barrier(run
     cluster.last_version = None
     cluster.run_for(1)
     assert cluster.record.instances["db-3"].configuration.version > version
+
+
+class UnackedBarrierCluster(PlannedCluster):
+    """While `is_stalled`, no barrier commits once every replica has reconnected for the release."""
+
+    is_stalled = False
+
+    def get_observations(self):
+        observations = super().get_observations()
+        if not self.is_stalled:
+            return observations
+        primary, *replicas = (item.configuration for item in self.record.instances.values())
+        if all(item.disposition and item.version < primary.version for item in replicas):
+            observations["db-1"] = replace(observations["db-1"], barrier_set=None)
+        return observations
+
+
+def test_release_is_final_only_after_a_commit_that_follows_the_last_reconnection():
+    cluster = UnackedBarrierCluster()
+    cluster.record, cluster.is_stalled = request_release(cluster.record), True
+    cluster.run_for(1)
+    assert not cluster.record.decommission.is_final
+    cluster.is_stalled = False
+    cluster.run_for(1)
+    assert cluster.record.decommission.is_final

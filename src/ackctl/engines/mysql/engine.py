@@ -77,6 +77,7 @@ class _Connection:
     read_only: SerialSession
     account_lock_watchdog: account_lock.AccountLockWatchdog
     partial_ack_breaker: ack_receiver.PartialAckBreaker
+    poll_interrupter: ack_receiver.PollInterrupter
     status: SerialSession
     logs: SerialSession
     status_reader: StatusReader
@@ -234,6 +235,7 @@ class MysqlEngine(Engine):
                 read_only=await open_serial_session(),
                 account_lock_watchdog=await account_lock.open_watchdog(connector, self._kill_server),
                 partial_ack_breaker=ack_receiver.PartialAckBreaker(connector),
+                poll_interrupter=ack_receiver.PollInterrupter(),
                 status=await open_serial_session(),
                 logs=await open_serial_session(),
                 status_reader=StatusReader(self.context),
@@ -340,6 +342,7 @@ class MysqlEngine(Engine):
             settings = await connection.maintenance.read_settings(session)
             status = await connection.status_reader.read_status(session, keeps_readers=self._keeps_readers)
             status = await connection.batch_runner.amend_status(session, status)
+            await connection.poll_interrupter.interrupt_outdated_poll(session, status, self._find_pid)
             await connection.partial_ack_breaker.interrupt_blocked_read(session, status, self._find_pid)
         commit_reader = connection.maintenance.commit_reader
         commit_reader.is_primary = not status.is_read_only

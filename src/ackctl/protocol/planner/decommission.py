@@ -152,7 +152,8 @@ def plan_release(view: ClusterView) -> Decisions:
             return
     if disposition:
         yield (
-            check_lag(view, view.replicas, len(view.replicas), record.spec.max_replica_lag)
+            plan_reconnection(view, view.replicas)
+            or check_lag(view, view.replicas, len(view.replicas), record.spec.max_replica_lag)
             or ReleaseCluster()
         )
 

@@ -50,13 +50,21 @@ async def read_os_thread_id(session: Session) -> int | None:
     return thread_id
 
 
-async def interrupt_thread(pid: int | None, thread_id: int | None) -> None:
-    """Repeat until cancelled. mysqld interrupts its own threads with SIGALRM, whose handler is empty."""
+def _can_interrupt(pid: int | None, thread_id: int | None) -> bool:
+    """mysqld interrupts its own threads with SIGALRM, whose handler is empty."""
     if pid is None or thread_id is None or not hasattr(_LIBC, "tgkill"):
-        return
-    with contextlib.suppress(OSError):
+        return False
+    try:
         match = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{pid}/task/{thread_id}/status").read_text())
-        while match and int(match[1], 16) >> (signal.SIGALRM - 1) & 1:
+    except OSError:
+        return False
+    return bool(match and int(match[1], 16) >> (signal.SIGALRM - 1) & 1)
+
+
+async def interrupt_thread(pid: int | None, thread_id: int | None) -> None:
+    """Repeat until cancelled."""
+    if _can_interrupt(pid, thread_id):
+        while True:
             await asyncio.sleep(POLL_INTERVAL)
             _LIBC.tgkill(pid, thread_id, signal.SIGALRM)
 
@@ -95,6 +103,29 @@ async def disconnect_foreign_ackers(
     await disconnect_sessions(
         session, thread_cache.retain_foreign_ackers(), server_pid, timeout=GATE_CLOSURE_DELAY
     )
+
+
+class PollInterrupter:
+    """The ack receiver adds a new connection only after its poll, which lasts 1 s if no other acker sends."""
+
+    def __init__(self) -> None:
+        self._replica_ports: frozenset[int] = frozenset()
+        self._applied_count: int | None = None
+        """The applied count when the latest connection was first seen."""
+
+    async def interrupt_outdated_poll(
+        self, session: Session, status: EngineStatus, find_pid: Callable[[], int | None]
+    ) -> None:
+        """Interrupt it while commits wait and none has completed since a new connection appeared."""
+        has_new_connection = not status.replica_ports <= self._replica_ports
+        self._replica_ports = status.replica_ports
+        if has_new_connection:
+            self._applied_count = len(status.applied_set)
+        elif status.has_waiting_commits and self._applied_count == len(status.applied_set):
+            pid, thread_id = find_pid(), await read_os_thread_id(session)
+            # A signal during a read could make the receiver ignore that acker.
+            if _can_interrupt(pid, thread_id) and not await session.read_value(_IS_READING_QUERY):
+                _LIBC.tgkill(pid, thread_id, signal.SIGALRM)
 
 
 class PartialAckBreaker:
