@@ -23,6 +23,6 @@ void its entry, as does the agent's restart. It is renewed after DDL, in at most
 A nullable `AUTO_INCREMENT` column numbers its NULLs from the local counter when it becomes `NOT NULL`, also through `ADD PRIMARY KEY` with `ALGORITHM = COPY`. The snapshot
 now has the nullability, and that change rebuilds the replicas even if there was no NULL. Test: `test_mysql_harmless_alter.py`.
 
-**What remains.** A promotion before the agent's next check, which runs every 0.5 s. Such NULLs in a table with a primary key and no entry in the snapshot: doubt would rebuild after ordinary migrations.
+**What remains.** A [failover](switchover-precedes-the-mark.md) before the agent's next check, which runs every 0.5 s. Such NULLs in a table with a primary key and no entry in the snapshot: doubt would rebuild after ordinary migrations.
 
 **Test.** `test_mysql_diverging_statements.py`.

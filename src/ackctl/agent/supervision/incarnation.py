@@ -388,8 +388,13 @@ class IncarnationMonitor:
         self._applied_configuration = None
         self._gate.invalidate_barrier()
 
+    def _awaits_log_scan(self, status: EngineStatus) -> bool:
+        """Rule 11 takes the set of a read-only primary as final."""
+        return isinstance(self._role, PrimaryRole) and status.has_unexamined_log
+
     def _get_confirmed_version(self, status: EngineStatus) -> Version | None:
-        configuration = None if self._backup_wait.is_active else self._applied_configuration
+        is_deferred = self._backup_wait.is_active or self._awaits_log_scan(status)
+        configuration = None if is_deferred else self._applied_configuration
         if configuration and configuration.incarnation in (None, status.incarnation):
             return configuration.version
         return None
@@ -508,6 +513,7 @@ class IncarnationMonitor:
             is_pending = (
                 status.connected_replicas != role.allowed_replicas
                 or status.connected_acker_count < role.ack_count
+                or self._awaits_log_scan(status)
             )
         else:
             interval = TIMEOUTS.busy_replica_poll_interval if is_busy else TIMEOUTS.idle_replica_poll_interval

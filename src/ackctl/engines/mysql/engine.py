@@ -340,7 +340,10 @@ class MysqlEngine(Engine):
         connection = self._connection
         async with connection.status.acquire() as session:
             settings = await connection.maintenance.read_settings(session)
-            status = await connection.status_reader.read_status(session, keeps_readers=self._keeps_readers)
+            status = await connection.maintenance.read_examined_status(
+                session,
+                lambda: connection.status_reader.read_status(session, keeps_readers=self._keeps_readers),
+            )
             status = await connection.batch_runner.amend_status(session, status)
             await connection.poll_interrupter.interrupt_outdated_poll(session, status, self._find_pid)
             await connection.partial_ack_breaker.interrupt_blocked_read(session, status, self._find_pid)

@@ -17,7 +17,7 @@ import msgspec
 from asyncmy.constants import ER
 from msgspec.structs import replace
 
-from ackctl.engines.interface import InstanceContext
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.batches.keys import quote_name
 from ackctl.engines.mysql.connection.sessions import Row, SerialSession, Session, StatementError
 from ackctl.engines.mysql.encryption.log_files import get_header_size, open_log
@@ -61,9 +61,12 @@ _NULLABILITY_CHANGE_PATTERN = re.compile(
     r"|\bPRIMARY\s+KEY[^,(]*\((?:[^()]|\([^)]*\))*,",
     re.IGNORECASE,
 )
-_SERVER_QUERY = """
+_IS_REPLICA = """(@@global.read_only AND EXISTS (
+    SELECT 1 FROM performance_schema.replication_connection_status WHERE service_state != 'OFF'))"""
+_SERVER_QUERY = f"""
     SELECT @@server_uuid AS server_uuid, @@server_id AS server_id, @@log_bin_index AS index_path,
-        @@global.read_only AS read_only, @@global.binlog_checksum != 'NONE' AS has_checksums,
+        @@global.read_only AS read_only, @@global.super_read_only AS super_read_only,
+        {_IS_REPLICA} AS is_replica, @@global.binlog_checksum != 'NONE' AS has_checksums,
         @@lower_case_table_names AS has_lowercase_names
 """
 _IS_ALTER_THREAD = "id != CONNECTION_ID() AND UPPER(info) LIKE '%ALTER%TABLE%'"
@@ -89,6 +92,17 @@ class _Position(msgspec.Struct, frozen=True):
     offset: int
     is_alter_pending: bool = False
     """A counted statement may be logged after `offset`."""
+    is_writable: bool = False
+    """The server was not yet read-only, so its log needs a final scan."""
+
+
+class Progress(NamedTuple):
+    """What the marks in a later status cover."""
+
+    is_complete: bool
+    """All that the server has logged, unless it has become writable since."""
+    alter_count: int | None
+    """All that it has logged while Com_alter_table had this value."""
 
 
 class _Table(NamedTuple):
@@ -236,7 +250,12 @@ async def _read_table(session: Session, table_name: TableName | None) -> _Table:
 
 async def _add_mark(session: Session, gtid: str) -> None:
     if not await session.read_value("SELECT GTID_SUBSET(%s, @@global.gtid_executed)", gtid):
-        await session.execute("SET GLOBAL gtid_purged = IF(@@global.read_only, '+', %s)", f"+{gtid}")
+        await session.execute(f"SET GLOBAL gtid_purged = IF({_IS_REPLICA}, '+', %s)", f"+{gtid}")
+
+
+async def read_alter_count(session: Session) -> int:
+    (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_alter_table'")
+    return int(counter["Value"])
 
 
 def _locate_offset(log_name: str, offset: int) -> LogOffset:
@@ -248,7 +267,10 @@ def _list_logs(index_path: Path) -> list[Path]:
 
 
 class RenumberingCheck:
-    """Reads a writable server's log, but only around an ALTER TABLE. Its file outlives the agent."""
+    """Reads what a server has logged while it was writable, but only around an ALTER TABLE.
+
+    Its file outlives the agent.
+    """
 
     def __init__(self, context: InstanceContext, session: SerialSession) -> None:
         self._keyring_path = context.keyring_path
@@ -260,26 +282,59 @@ class RenumberingCheck:
         """It precedes each statement that no scan has found yet."""
         self._examined_gtids: set[str] = set()
         """The next scan can find these statements again, with a later snapshot."""
+        self._writable_report_count = self._examined_report_count = 0
+        self._has_failed = False
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             self._position = msgspec.json.decode(self._path.read_bytes(), type=_Position)
 
+    def report_writable(self) -> None:
+        """The server can be read-only again before the next `examine_log`."""
+        self._writable_report_count += 1
+
+    def _needs_final_scan(self) -> bool:
+        is_writable = self._position is not None and self._position.is_writable
+        return is_writable or self._writable_report_count > self._examined_report_count
+
+    def get_progress(self) -> Progress:
+        """A scan that fails is not awaited. It fails forever if the key of the log is on a key server."""
+        position = self._position
+        return Progress(
+            is_complete=self._has_failed or not self._needs_final_scan(),
+            alter_count=position.alter_count if position and not position.is_alter_pending else None,
+        )
+
     async def examine_log(self) -> list[str]:
         """There are no warnings to return."""
+        report_count = self._writable_report_count
+        try:
+            await self._advance_position()
+        except (EngineError, OSError):
+            self._has_failed = True
+            raise
+        self._has_failed, self._examined_report_count = False, report_count
+        return []
+
+    async def _advance_position(self) -> None:
         async with self._session.acquire() as session:
             (server,) = await session.execute(_SERVER_QUERY)
             last_path, previous = _list_logs(Path(server["index_path"]))[-1], self._position
             offset = last_path.stat().st_size - get_header_size(last_path)
-            if server["read_only"] or previous is None or previous.server_uuid != server["server_uuid"]:
-                previous = self._position = _Position(server["server_uuid"], 0, last_path.name, offset)
+            is_idle = server["is_replica"] or (server["read_only"] and not self._needs_final_scan())
+            if is_idle or previous is None or previous.server_uuid != server["server_uuid"]:
+                position = _Position(server["server_uuid"], 0, last_path.name, offset)
+                if previous and previous.is_writable:
+                    await self._store_position(position)
+                previous = self._position = position
                 self._is_position_stored, self._snapshot = False, None
-            if server["read_only"]:
-                return []
+            if is_idle:
+                return
             start = _locate_offset(previous.log_name, previous.offset)
-            previous_snapshot = self._snapshot or ColumnSnapshot(start)
-            log_end = _locate_offset(last_path.name, offset)
-            snapshot = await refresh_snapshot(session, previous_snapshot, log_end)
-            (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_alter_table'")
-            needs_scan = previous.is_alter_pending or int(counter["Value"]) != previous.alter_count
+            snapshot = previous_snapshot = self._snapshot or ColumnSnapshot(start)
+            # A switchover waits for the final scan.
+            if not server["super_read_only"]:
+                snapshot = await refresh_snapshot(session, snapshot, _locate_offset(last_path.name, offset))
+            alter_count = await read_alter_count(session)
+            needs_scan = previous.is_alter_pending or alter_count != previous.alter_count
             is_pending = needs_scan and bool(
                 await session.list_statement_threads(_IS_ALTER_THREAD, ["alter_table"])
             )
@@ -291,11 +346,16 @@ class RenumberingCheck:
             snapshot.is_complete = False
             self._examined_gtids &= alterations.keys()
         self._snapshot = snapshot
-        position = _Position(previous.server_uuid, int(counter["Value"]), last_path.name, offset, is_pending)
+        is_writable = not server["super_read_only"]
+        position = _Position(
+            previous.server_uuid, alter_count, last_path.name, offset, is_pending, is_writable
+        )
         if not self._is_position_stored or replace(position, offset=previous.offset) != previous:
-            await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
+            await self._store_position(position)
         self._position, self._is_position_stored = position, True
-        return []
+
+    async def _store_position(self, position: _Position) -> None:
+        await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
 
     async def _mark_renumberings(
         self, alterations: dict[str, Alteration], snapshot: ColumnSnapshot, server: Row

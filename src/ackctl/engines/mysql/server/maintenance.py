@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
 import msgspec
@@ -26,7 +27,7 @@ from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
-from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
+from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck, read_alter_count
 from ackctl.engines.mysql.replica.time_zone_columns import list_time_zone_warnings
 from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.foreign_keys import ForeignKeyCheck
@@ -38,7 +39,7 @@ from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.redo_log import ensure_redo_log
 from ackctl.engines.mysql.server.tablespaces import TablespaceCheck
 from ackctl.engines.mysql.server.upgrade import read_program_version
-from ackctl.protocol.node.engine_status import EngineWarning
+from ackctl.protocol.node.engine_status import EngineStatus, EngineWarning
 from ackctl.protocol.observation import SettingsReport
 
 
@@ -68,6 +69,7 @@ class Maintenance:
         self._program_identity: tuple[int, int] | None = None
         self._program_version = ""
         self._tasks: dict[str, PeriodicTask] = {}
+        self._renumbering_check: RenumberingCheck | None = None
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
@@ -93,8 +95,9 @@ class Maintenance:
             await self._filter_error_log()
         # A scan of all columns can take seconds, and a change of the role waits for `_session`.
         dictionary = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
-        # A switchover loses rows if it precedes the mark of a renumbering, so no other task may delay that.
+        # A failover loses rows if it precedes the mark of a renumbering, so no other task may delay that.
         renumbering = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
+        self._renumbering_check = RenumberingCheck(self._context, renumbering)
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
@@ -106,7 +109,7 @@ class Maintenance:
                 ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
-                ("renumbered_rows", RenumberingCheck(self._context, renumbering).examine_log),
+                ("renumbered_rows", self._renumbering_check.examine_log),
                 ("unmanaged_copy", self._find_copies),
                 ("passwords", lambda: password_updater.detect_replaced_accounts(self._session)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
@@ -144,7 +147,23 @@ class Maintenance:
     def get_data_error(self) -> str | None:
         return self.tablespaces.error or self.keyring_monitor.error
 
+    async def read_examined_status(
+        self, session: Session, read_status: Callable[[], Awaitable[EngineStatus]]
+    ) -> EngineStatus:
+        """Set `has_unexamined_log`. Unless an ALTER TABLE is new, that needs no scan."""
+        if (check := self._renumbering_check) is None:
+            return await read_status()
+        # A mark can follow the read of the GTID sets, so the progress is taken first.
+        progress, status = check.get_progress(), await read_status()
+        if not status.is_read_only:
+            check.report_writable()
+        elif not progress.is_complete and await read_alter_count(session) != progress.alter_count:
+            self._tasks["renumbered_rows"].wake_up()
+            return msgspec.structs.replace(status, has_unexamined_log=True)
+        return status
+
     def cancel_tasks(self) -> None:
+        self._renumbering_check = None
         self.events.cancel_recording()
         for task in self._tasks.values():
             task.cancel()
