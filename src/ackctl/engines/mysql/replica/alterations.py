@@ -172,7 +172,8 @@ def iterate_alterations(log: BinaryIO, start: int, server: Row) -> Iterator[tupl
             database, statement = decode_texts(*texts, encoding)
             text = " ".join(split_tokens(statement, sql_mode))
             server_id = int.from_bytes(event[events.TYPE_OFFSET + 1 : events.SIZE_OFFSET], "little")
-            if server_id == server["server_id"] and start < offset + size:
+            # A session that logs in during `mark_log_gap` keeps server_id 0.
+            if server_id in (0, server["server_id"]) and start < offset + size:
                 if alteration := parse_alteration(statement, database, sql_mode):
                     yield str(offset), replace(alteration, was_empty=alteration.table_name in empty_names)
                 for index, removal in enumerate(_parse_removals(text, database)):
