@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import GTID_TAG, RenumberingCheck
+from ackctl.engines.mysql.replica.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
 
 ADD_PRIMARY = "ADD id INT AUTO_INCREMENT PRIMARY KEY"
 ADD_UNIQUE = "ADD id INT AUTO_INCREMENT UNIQUE"
@@ -42,7 +42,7 @@ async def test_replicas_are_rebuilt_only_without_an_earlier_clustered_key(series
         )
         await check.examine_log()
         previous_count = mark_count
-        mark_count = (await primary.execute_as_root("SELECT @@global.gtid_purged")).count(GTID_TAG)
+        mark_count = (await primary.execute_as_root("SELECT @@global.gtid_purged")).count(MARK_UUID_PREFIX)
         results.append((definition, changes, mark_count > previous_count))
     assert results == CASES
 
@@ -84,7 +84,7 @@ async def test_numbering_in_a_parallel_scan_rebuilds_the_replicas(series_cluster
             f"INSERT INTO t VALUES {rows}; ALTER TABLE t {change}"
         )
         await check.examine_log()
-        if (await primary.execute_as_root("SELECT @@global.gtid_purged")).count(GTID_TAG) > len(
+        if (await primary.execute_as_root("SELECT @@global.gtid_purged")).count(MARK_UUID_PREFIX) > len(
             marked_changes
         ):
             marked_changes.append(change)

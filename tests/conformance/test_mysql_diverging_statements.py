@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from ackctl.engines.mysql.replica.alterations import parse_alteration
-from ackctl.engines.mysql.replica.renumbered_rows import FILE_NAME, GTID_TAG, RenumberingCheck
+from ackctl.engines.mysql.replica.renumbered_rows import FILE_NAME, MARK_UUID_PREFIX, RenumberingCheck
 from ackctl.engines.mysql.replica.time_zone_columns import list_time_zone_warnings
 from tests.support.known_issues import mark_known_issue
 
@@ -39,7 +39,7 @@ def test_only_an_added_auto_increment_column_renumbers_rows(statement, expected)
 
 
 def count_marks(status):
-    return str(status.purged_set).count(GTID_TAG)
+    return str(status.purged_set).count(MARK_UUID_PREFIX)
 
 
 @pytest.mark.mysql

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from ackctl.engines.mysql.replica import renumbered_rows
-from ackctl.engines.mysql.replica.renumbered_rows import GTID_TAG, RenumberingCheck
+from ackctl.engines.mysql.replica.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
 from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
@@ -75,7 +75,7 @@ async def has_new_mark(series_cluster, monkeypatch):
         await primary.execute_as_root(f"USE test; {statements}")
         await check.examine_log()
         marks = await primary.execute_as_root("SELECT @@global.gtid_purged")
-        return marks.count(GTID_TAG) > previous_marks.count(GTID_TAG)
+        return marks.count(MARK_UUID_PREFIX) > previous_marks.count(MARK_UUID_PREFIX)
 
     return run_migration
 
@@ -91,7 +91,7 @@ async def test_harmless_migrations_leave_no_mark_at_the_default_scan_interval(se
             await check.examine_log()
             await session.execute(statements)
             await check.examine_log()
-        assert GTID_TAG not in str((await primary.engine.read_status()).purged_set), statements
+        assert MARK_UUID_PREFIX not in str((await primary.engine.read_status()).purged_set), statements
 
 
 async def test_only_a_migration_that_numbers_rows_marks_the_replicas(has_new_mark):

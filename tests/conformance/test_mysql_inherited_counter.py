@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import GTID_TAG, RenumberingCheck
+from ackctl.engines.mysql.replica.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
 
 ADD_COLUMN = "ADD new_id BIGINT AUTO_INCREMENT UNIQUE"
 CHANGES = [
@@ -41,7 +41,7 @@ async def test_replicas_are_rebuilt_if_and_only_if_their_numbers_differ(series_c
             await session.execute(f"ALTER TABLE t {change}")
             await check.examine_log()
             status = await primary.engine.read_status()
-            are_marked[change] = str(status.purged_set).count(GTID_TAG) > sum(are_marked.values())
+            are_marked[change] = str(status.purged_set).count(MARK_UUID_PREFIX) > sum(are_marked.values())
             logged_set = status.applied_set - status.purged_set
             await replica.wait_for_status(lambda seen, expected=logged_set: expected <= seen.applied_set)
             query = "SELECT * FROM app.t"
@@ -74,4 +74,4 @@ async def test_numbering_from_local_counter_is_marked(series_cluster, change):
         await check.examine_log()
         await session.execute(f"ALTER TABLE t {change}")
         await check.examine_log()
-    assert GTID_TAG in str((await primary.engine.read_status()).purged_set)
+    assert MARK_UUID_PREFIX in str((await primary.engine.read_status()).purged_set)

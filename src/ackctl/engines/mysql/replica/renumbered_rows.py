@@ -40,7 +40,8 @@ from ackctl.engines.mysql.replica.column_definitions import is_added_column_prim
 from ackctl.transport.files import write_private_file
 
 FILE_NAME = "examined-log-position"
-GTID_TAG = "renumbered_rows"
+MARK_UUID_PREFIX = "acc00000-0000-"
+"""A tag would change the encoding of Previous_gtids for good, which some readers of the log cannot parse."""
 
 _MAX_READ_ATTEMPTS = 3
 _KEY_PATTERN = re.compile(
@@ -418,5 +419,7 @@ class RenumberingCheck:
                 if has_match(log, start_offset, pattern):
                     for key, alteration in iterate_alterations(log, start_offset, server):
                         origin = uuid.uuid5(uuid.UUID(server["server_uuid"]), f"{path.name}:{key}")
-                        alterations[f"{origin}:{GTID_TAG}:1"] = alteration
+                        alterations[f"{MARK_UUID_PREFIX}{str(origin)[len(MARK_UUID_PREFIX) :]}:1"] = (
+                            alteration
+                        )
         return alterations
