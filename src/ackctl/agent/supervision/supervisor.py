@@ -11,15 +11,17 @@ from msgspec.structs import replace
 from ackctl.agent.storage.errant_export import export_errant_transactions
 from ackctl.agent.storage.final_status import read_final_status
 from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
-from ackctl.agent.storage.log_tail import cut_tail, examine_tail, is_recovery_deferred
+from ackctl.agent.storage.log_tail import cut_tail, examine_tail, is_recovery_deferred, track_commits
 from ackctl.agent.supervision.incarnation import IncarnationMonitor
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.supervision.provisioning import provision_instance
+from ackctl.agent.supervision.roles import apply_role, close_gate
+from ackctl.agent.supervision.unresponsive_timer import UNRESPONSIVE_TIMEOUT
 from ackctl.agent.takeover.release import observe_released_instance
 from ackctl.agent.timing import Backoff
 from ackctl.agent.transfer.donor_keys import fetch_donor_keys
 from ackctl.engines.log_volumes import find_volume_error, load_layout, may_be_unmounted
-from ackctl.protocol.configuration import Configuration, Lifecycle
+from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningEvent
@@ -232,9 +234,11 @@ class Supervisor:
         is_read = await read_final_status(instance)
         can_fingerprint = configuration.lifecycle is Lifecycle.STOPPED and instance.has_process()
         applied_set = instance.observation.applied_set if instance.observation else EMPTY_GTID_SET
-        if (can_fingerprint and configuration.is_reusable) or (
-            configuration.disposition and not configuration.is_final
-        ):
+        may_be_revived = configuration.disposition and not configuration.is_final
+        # The decision about a tail assumes that the waiting commits are only prepared.
+        if may_be_revived and not (configuration.tail_order or configuration.is_deposed):
+            await self._demote_primary()
+        if (can_fingerprint and configuration.is_reusable) or may_be_revived:
             await self._shut_down_process(
                 lambda: not (instance.configuration.is_supervised or instance.configuration.is_final)
             )
@@ -281,6 +285,24 @@ class Supervisor:
             is_unread=not is_read,
             error=violation,
         )
+
+    async def _demote_primary(self) -> None:
+        """Permit a clean shutdown, without which no other MySQL series starts. A failure ends the process."""
+        instance = self._instance
+        if not (instance.state_file.current.semi_sync_period and instance.has_process()):
+            return
+        try:
+            # No task enforces the lease any more.
+            async with asyncio.timeout(UNRESPONSIVE_TIMEOUT):
+                status = await close_gate(instance)
+            track_commits(instance, status)
+            # No report has this status, so `read_final_status` must read the copy if it is deposed later.
+            instance.state_file.interrupt_semi_sync_period()
+            async with asyncio.timeout(OPERATION_TIMEOUT):
+                await apply_role(instance, FENCED_ROLE, status)
+        except OPERATION_ERRORS as error:
+            instance.log.warning("primary_not_demoted", error=describe_error(error))
+            await instance.stop_process()
 
     async def _end_restarted_process(self) -> None:
         instance = self._instance
