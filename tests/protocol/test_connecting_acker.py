@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.protocol import commands, steps
+from ackctl.protocol import commands, record_updates, steps
 from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.reasons import Converged
 from tests.support.planned_cluster import PlannedCluster, get_kinds
@@ -63,7 +63,6 @@ def test_raise_from_below_the_floor_does_not_wait(ack_count):
     assert cluster.record.ack_count == ack_count
 
 
-@pytest.mark.xfail(strict=True, reason="a raise from below ack_floor does not await the primary's count")
 def test_raise_from_below_the_floor_awaits_a_short_login():
     cluster = ClusterWithSlowLogins(replicas=1)
     cluster.connecting_name = "db-3"
@@ -72,6 +71,15 @@ def test_raise_from_below_the_floor_awaits_a_short_login():
         cluster.run_for(0.01)
     cluster.run_for(1)
     assert cluster.record.ack_count == 1
+
+
+def test_start_time_from_a_fast_clock_does_not_keep_k_below_the_floor():
+    cluster = ClusterWithSlowLogins()
+    cluster.connecting_name = "db-3"
+    cluster.record = record_updates.update_instance(cluster.record, "db-3", acking_started_at=3600.0)
+    cluster.declare(ack_count=2, ack_floor=2)
+    cluster.run_for(1)
+    assert cluster.record.ack_count == 2
 
 
 def test_acker_without_an_agent_is_replaced_although_the_primary_never_counted_it():
@@ -91,7 +99,6 @@ def test_change_to_cross_zone_acks_is_incomplete_while_an_acker_is_in_the_primar
     cluster.assert_step_awaits_login("db-3", "stop_acking")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each detachment subtracts only its own acker")
 def test_one_of_two_ackers_in_the_primarys_zone_stays_until_the_successor_is_counted():
     cluster = ClusterWithSlowLogins(replicas=2, zones=("a",))
     cluster.connecting_name = "db-4"

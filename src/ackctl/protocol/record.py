@@ -143,6 +143,8 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     ack_failure_count: int = 0
     """How often the configured incarnation has failed as an acker since it last confirmed that it acks."""
     ack_failed_at: float | None = None
+    acking_started_at: float | None = None
+    """When it was last ordered to ack, for which it logs in again."""
     isolation_count: int = 0
     """How often too few replicas could replicate from it as the primary, since a barrier last passed."""
     request: RequestedReplacement | RequestedRemoval | None = None

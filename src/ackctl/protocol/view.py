@@ -163,7 +163,9 @@ class ClusterView(ClusterEvidence):
         """
         if (primary := self.primary_observation) is None:
             return 0
-        connected_count = primary.connected_acker_count
+        # The report can precede the denial of another acker.
+        retiring_names = {member.instance for member in self.record.durability.retiring}
+        connected_count = primary.connected_acker_count - len(retiring_names & primary.connected_replicas)
         # One without evidence may never have begun to ack, and its removal must not wait for its agent.
         if excluded and self.is_acker(excluded) and self.get_evidence(excluded):
             connected_count -= excluded.name in primary.connected_replicas

@@ -18,6 +18,7 @@ class ReceiverProgress:
     """Valid for one incarnation."""
 
     def __init__(self) -> None:
+        self._channel_state: object = None
         self._received_state: object = None
         self._max_position = 0
         self._interruption_count = 0
@@ -30,6 +31,9 @@ class ReceiverProgress:
         is_receiving = status.is_source_connected and not is_stalled
         if not is_receiving:
             self._interrupted_at = now
+        if (channel_state := (status.source_address, status.is_acking)) != self._channel_state:
+            # The agent has restarted the receiver, and one login on a slow link can count as a stall.
+            self._channel_state, self._was_receiving = channel_state, False
         if (received_state := (status.source_address, status.held_set)) != self._received_state:
             self._received_state, self._max_position = received_state, -1
         if status.received_position > self._max_position or now - self._interrupted_at > RECOVERY_DURATION:

@@ -30,6 +30,9 @@ from ackctl.protocol.steps import (
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
+ACKER_LOGIN_TIMEOUT = 7.0
+"""Seconds for which an acker's login can delay a raise to `ack_floor`. A login takes about 15 round trips."""
+
 
 def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if view.has_barrier_passed() or (barrier := view.get_barrier()) is None:
@@ -151,6 +154,16 @@ def _plan_degradation(view: ClusterView, acker_count: int) -> Decisions:
         yield DegradeAckCount(acker_count)
 
 
+def _list_login_deadlines(view: ClusterView, ackers: list[InstanceRecord]) -> list[float]:
+    """A start time from a clock that was ahead gives no deadline."""
+    return [
+        started_at + ACKER_LOGIN_TIMEOUT
+        for acker in ackers
+        if (started_at := acker.acking_started_at) is not None
+        and started_at <= view.now < started_at + ACKER_LOGIN_TIMEOUT
+    ]
+
+
 def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     record, spec = view.record, view.record.spec
     is_degrading = record.durability.retiring and _needs_degradation(view, view.working_acker_count)
@@ -161,8 +174,12 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if late_ackers and max(record.ack_count, len(ready_ackers) - len(late_ackers)) < spec.ack_count:
         yield Wait(AckerTooSlow(late_ackers[0].name, late_ackers[0].placement.host))
         return
-    # A K above the primary's count closes the gate. Reaching `ack_floor` takes precedence over that.
-    usable_count = len(ready_ackers) if record.ack_count < spec.ack_floor else view.count_connected_ackers()
+    # A K above the primary's count closes the gate. Reaching `ack_floor` awaits only a recent login.
+    usable_count = view.count_connected_ackers()
+    if record.ack_count < spec.ack_floor and usable_count < len(ready_ackers):
+        deadlines = _list_login_deadlines(view, ready_ackers)
+        usable_count = max(usable_count, len(ready_ackers) - len(deadlines))
+        yield from map(Timer, deadlines)
     restored_count = min(record.established_ack_count, spec.ack_count, usable_count)
     if restored_count > record.ack_count:
         yield check_lag(view, ready_ackers, restored_count, spec.max_replica_lag) or RestoreAckCount(

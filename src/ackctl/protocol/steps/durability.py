@@ -27,7 +27,9 @@ class StartAcking(Step, frozen=True):
             retiring=durability.retiring - {self.member},
             degradation=degradation and replace(degradation, denied=degradation.denied - {self.member}),
         )
-        record = record_updates.update_instance(record, self.member.instance, unhealthy_since=None)
+        record = record_updates.update_instance(
+            record, self.member.instance, unhealthy_since=None, acking_started_at=now
+        )
         return record_updates.allow_replica(record, self.member.instance, now)
 
     def describe(self) -> str:

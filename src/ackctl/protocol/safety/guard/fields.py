@@ -106,6 +106,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "restart_times": STEP,  # Policy
         "ack_failure_count": STEP,  # Policy
         "ack_failed_at": STEP,  # Policy
+        "acking_started_at": STEP,  # Policy
         "isolation_count": STEP,  # Policy
         "request": STEP | COMMAND,  # Intent
         "detected_cause": STEP,  # Rule 9
