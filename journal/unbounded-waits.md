@@ -5,7 +5,6 @@
 | Symptom and cause | Why no small fix is safe |
 |---|---|
 | A hung first start without K ackers is kept, so its replacement needs a spare host. | Rule 10 keeps it, since it may be the second copy. |
-| An inventory waits 30 s for an instance without a manifest, and a crash recovery can take 80 s. | The operator's request stays open meanwhile, also for an instance that never starts. |
 | `restart` halts if the restarted replica loses power during its unsynced catch-up. | The planner sees only a wiped copy, which the new settings could have caused too. The operator can repeat `restart`. |
 | A removal waits while the primary outpaces its ackers. | Rule 10 needs K ackers that have applied a barrier. |
 | The last copy with a gap stays at `candidate_cannot_apply`, also with accepted data loss. | It has applied rows after the gap, so its data matches no moment of the primary. |

@@ -1,11 +1,8 @@
 """Open bugs of the controller and its planner. Each test asserts the correct behavior."""
 
-from types import SimpleNamespace
-
 from msgspec.structs import replace
 
 from ackctl.config.spec import MysqlSettings
-from ackctl.controller.agents import client
 from ackctl.protocol.commands import order_failover
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityState
@@ -31,21 +28,6 @@ def test_no_instance_is_placed_on_a_log_volume_of_unknown_size():
     record = create_placed_record("pay", "a1")
     spec = replace(record.spec, mysql=MysqlSettings(options={"log_bin": "/logs/binlog"}))
     assert create_fleet(8000).choose_host(replace(record, spec=spec), None) is None
-
-
-@mark_known_issue("INSTANCE_START_TIMEOUT is shorter than a crash recovery")
-async def test_inventory_awaits_a_crash_recovery_of_80_seconds(monkeypatch):
-    now = 0
-
-    async def read_inventory(*_):
-        nonlocal now
-        now += 20
-        return SimpleNamespace(has_starting_instance=lambda *_: now < 80)
-
-    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=lambda: now))
-    monkeypatch.setattr(client.AgentClient, "read_inventory", read_inventory)
-    inventory = await client.AgentClient(None, None, {}).wait_for_inventory({}, ["db"], [])
-    assert not inventory.has_starting_instance()
 
 
 @mark_known_issue("rule 10 keeps a clone that can have finished until K ackers are connected")

@@ -13,6 +13,7 @@ from ackctl.controller.http.errors import RequestError
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.schema import StoredCluster, StoredHost
 from ackctl.protocol.record import Importing, Managed, Placement, Recovering
+from ackctl.protocol.recovery.derived_manifest import needs_progressing_start
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.transport.client import get_base_url
 from ackctl.transport.headers import AGENT_ID_HEADER
@@ -22,6 +23,8 @@ MAX_FRAME_SIZE = 64 * 1024**2
 SOCKET_CLOSE_TIMEOUT = 0.1
 INVENTORY_TIMEOUT = 5.0
 INSTANCE_START_TIMEOUT = 30.0
+CRASH_RECOVERY_TIMEOUT = 240.0
+"""Below the API client's `LONG_REQUEST_TIMEOUT`."""
 INSTANCE_START_POLL_INTERVAL = 0.25
 
 ResponseT = TypeVar("ResponseT")
@@ -77,8 +80,15 @@ class FleetInventory:
         answers = {host: entries.get(host, []) for host in self.answering_hosts}
         return Inventory(self._placements, answers, lost_hosts, self._is_store_incomplete)
 
-    def has_starting_instance(self, clusters: Collection[str], lost_hosts: Collection[str]) -> bool:
-        return any(
+    def has_starting_instance(
+        self, clusters: Collection[str], lost_hosts: Collection[str], waited_seconds: float
+    ) -> bool:
+        """After `INSTANCE_START_TIMEOUT`, a start counts only if it delays no cluster that can do without."""
+        if waited_seconds >= INSTANCE_START_TIMEOUT and not all(
+            needs_progressing_start(self.get_inventory(cluster, lost_hosts)) for cluster in clusters
+        ):
+            return False
+        return waited_seconds < CRASH_RECOVERY_TIMEOUT and any(
             entry.is_starting and entry.configuration.manifest is None
             for cluster in clusters
             for host, entries in self._entries.get(cluster, {}).items()
@@ -138,10 +148,10 @@ class AgentClient:
         select_epochs: EpochSelector | None = None,
     ) -> FleetInventory:
         """Give instances without a manifest time to start, because a recovery needs their GTID sets."""
-        deadline = time.monotonic() + INSTANCE_START_TIMEOUT
+        started_at = time.monotonic()
         while True:
             inventory = await self.read_inventory(hosts, INVENTORY_TIMEOUT, select_epochs)
-            if time.monotonic() >= deadline or not inventory.has_starting_instance(clusters, lost_hosts):
+            if not inventory.has_starting_instance(clusters, lost_hosts, time.monotonic() - started_at):
                 return inventory
             await asyncio.sleep(INSTANCE_START_POLL_INTERVAL)
 

@@ -41,6 +41,11 @@ def derive_manifest(record: ClusterRecord, history: History, inventory: Inventor
                 and not instance.is_running
                 and instance.placement.host not in inventory.lost_hosts
             ):
+                if instance.is_start_progressing:
+                    raise CommandError(
+                        f"{record.name}: {instance.name} is still starting, so its transactions are unknown; "
+                        "repeat the command for this cluster alone, which then waits longer"
+                    )
                 raise CommandError(
                     f"{record.name}: {instance.name} does not run, so its transactions are unknown; "
                     f"repair it, or give it up with --lost-host {instance.placement.host}"
@@ -60,6 +65,19 @@ def derive_manifest(record: ClusterRecord, history: History, inventory: Inventor
         replica_count=min(member_count - 1, MAX_REPLICA_COUNT),
         last_instance_number=record.last_instance_number,
         members=tuple(members.items()),
+    )
+
+
+def needs_progressing_start(inventory: Inventory) -> bool:
+    """Return whether `derive_manifest` is needed, and must refuse until a crash recovery has ended."""
+    instances = inventory.list_instances()
+    return (
+        not inventory.list_manifests()
+        and not any(has_ack_quorum(instance, instances) for instance in instances)
+        and any(
+            item.has_data and item.is_start_progressing and item.placement.host not in inventory.lost_hosts
+            for item in instances
+        )
     )
 
 

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 from msgspec import Struct
 
 from ackctl.protocol.configuration import Configuration, Disposition, Manifest, ReplicaRole
+from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import CreationDeferred, Importing, Mode, Placement, Recovering
 from ackctl.protocol.recovery.summary import RecordSummary
@@ -40,6 +41,11 @@ class InventoryEntry(Struct, frozen=True):
     def is_starting(self) -> bool:
         is_expected_to_run = self.configuration.is_supervised
         return is_expected_to_run and self.observation.state is InstanceState.DOWN
+
+    @property
+    def is_start_progressing(self) -> bool:
+        start = self.observation.activities.get(ActivityKind.START)
+        return self.is_starting and start is not None and start.state is ActivityState.PROGRESSING
 
     @property
     def is_role_in_effect(self) -> bool:
