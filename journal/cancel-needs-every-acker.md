@@ -6,8 +6,12 @@
 
 **Cause.** `ReviveCluster` treats the stop as a power loss. Every process is new, so only the reports of all ackers exclude that the returning disks are old.
 
-**Considered, not built.** Storing the `held_set` of each confirmed stop would give the bound. But that set is the agent's last reading before the shutdown, and a replica can ack after it.
-It is also empty after a restart of the agent. A complete set needs a fence before the stop, a stored field and a new case of rule 9. A mistake there would lose writes, whereas blocking loses none.
+**Tried.** After a `cancel`, the planner and the guard omitted unreachable replicas from the possible holders. The test below then passed, but the model lost a write:
+the primary's host had returned to a snapshot, and only the unreachable acker held that write. Blocking keeps it, as `tests/model/test_cancelled_deletion.py` shows.
+
+**Not built.** Storing the primary's final set in the record would give the bound. The agent now [fences the primary](deletion-kills-the-primary.md) before the stop, but kills it after any failure,
+and its reported `held_set` does not tell the two apart. The fix needs a reported and a stored field, and a new case of rule 9 in the election, the guard and the model.
+A mistake there would lose writes, whereas blocking loses none.
 
 **Workaround.** Bring the host back, or run `ackctl failover --accept-data-loss`.
 
