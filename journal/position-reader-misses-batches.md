@@ -18,10 +18,15 @@ every earlier transaction and then error 1236. A reader whose GTID set has the b
 **Cost.** One more log file for each run. A tool that reads the closed file reports a truncated last event. A replica or reader that has the batches but lacks
 an earlier transaction of that log gets the error once, after that transaction.
 
-**Limit.** A reader with `CONNECTION_ADMIN` can pass between the rotation and the truncation. The agent repeats both if it then finds a new reader, up to five times.
-It misses one that also disconnects in those milliseconds.
+**A race in that fix.** A reader with `CONNECTION_ADMIN` could pass between the rotation and the truncation. The agent repeated both if it then found a new reader, which
+missed one that had also disconnected. It now sets `server_id = 0`, at which MySQL refuses every new dump, then kills the running dumps, rotates, truncates and restores the ID.
+`.ackctl-batches` also has that ID, so after a crash of the agent dumps stay refused until the next one has finished.
+Hiding or damaging the open file before the rotation was not built, because a crash would then leave a log with which MySQL cannot start.
 
-**Test.** `test_mysql_log_gap.py`.
+A reader that connects in those milliseconds gets error 1236 even if it needs no batch. The first events of the new file have server ID 0, and so have the statements of
+an administrator's session that has logged in meanwhile.
+
+**Tests.** `test_mysql_log_gap.py`. `test_reader_that_connects_before_the_truncation_gets_an_error` shows the race: without the fix `mysqlbinlog` ends with no error, on 8.4 and 9.6.
 
 **A regression**, found by an independent test of this fix (a model): the export of errant transactions took the truncated event for a failure and retried forever, if any GTID was in no log.
 It now reports those GTIDs as missing, which keeps the copy (`test_export_passes_a_gap_and_names_the_batched_transactions`).

@@ -1,6 +1,8 @@
 """A reader of a replica's log gets every transaction or an error, also if it resumes by file and position."""
 
 import asyncio
+import contextlib
+import os
 from pathlib import Path
 from unittest import mock
 
@@ -89,6 +91,32 @@ async def test_reader_that_resumes_before_batches_gets_an_error(series_cluster, 
     for arguments in (later_arguments, [*gtid_arguments, ""]):
         output, errors = await read_log(replica, arguments)
         assert not errors and f"'{later_set}'" in output
+
+
+@pytest.mark.parametrize("is_agent_killed", [False, True])
+async def test_reader_that_connects_before_the_truncation_gets_an_error(series_cluster, is_agent_killed):
+    primary, replica = await attach_replica(series_cluster)
+    server_id = await replica.execute_as_root("SELECT @@server_id")
+    arguments = await get_resume_arguments(replica)
+    await start_backlog(primary, replica)
+    await commit_in_batches(primary, replica, [WRITE])
+    loop, truncate, reader_errors = asyncio.get_running_loop(), os.truncate, []
+
+    def read_and_truncate(path, size):
+        _, errors = asyncio.run_coroutine_threadsafe(read_log(replica, arguments), loop).result()
+        reader_errors.append(errors)
+        if is_agent_killed:
+            raise InterruptedError
+        truncate(path, size)
+
+    with mock.patch.object(os, "truncate", read_and_truncate), contextlib.suppress(InterruptedError):
+        await replica.engine.set_applier_mode(ApplierMode.ORDERED)
+    assert reader_errors and all("server_id is 0" in errors for errors in reader_errors)
+
+    if is_agent_killed:
+        await replica.engine.connect()
+    assert await replica.execute_as_root("SELECT @@server_id") == server_id
+    assert GAP_ERROR in (await read_log(replica, arguments))[1]
 
 
 async def test_run_that_commits_no_batch_leaves_the_log_readable(mysql_cluster):

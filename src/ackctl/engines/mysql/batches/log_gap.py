@@ -14,23 +14,20 @@ from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
 from ackctl.transport.files import sync_directory, write_private_file
 
-MAX_ROTATION_COUNT = 5
-"""A reader that reconnects within each rotation must not delay a promotion without limit."""
-
-_EXECUTED_QUERY = "SELECT @@global.gtid_executed"
+_SERVER_QUERY = "SELECT @@global.server_id AS server_id, @@global.gtid_executed AS executed_set"
 _IS_LOG_READER = f"{IS_DUMP_THREAD} AND NOT @@global.rpl_semi_sync_source_enabled"
 
 
 def get_run_marker_path(context: InstanceContext) -> Path:
-    """The file has gtid_executed from before a run of batches, until the log's gap is marked."""
+    """The file has server_id and gtid_executed from before a run of batches, until the log's gap is marked."""
     return context.data_directory / ".ackctl-batches"
 
 
 async def try_record_run_start(session: Session, context: InstanceContext) -> bool:
     """MySQL's applier must be stopped. Return False if the file cannot be written."""
-    executed_set = await session.read_value(_EXECUTED_QUERY)
+    (server,) = await session.execute(_SERVER_QUERY)
     with contextlib.suppress(OSError):
-        write_private_file(get_run_marker_path(context), executed_set)
+        write_private_file(get_run_marker_path(context), f"{server['server_id']} {server['executed_set']}")
         return True
     return False
 
@@ -38,20 +35,24 @@ async def try_record_run_start(session: Session, context: InstanceContext) -> bo
 async def mark_log_gap(session: Session, context: InstanceContext) -> None:
     """Call after `publish_gtids`, and before logging resumes."""
     # A dump thread compares its reader's set with gtid_purged only when it starts.
-    reader_ids = await session.list_threads(_IS_LOG_READER)
-    await session.kill_threads(reader_ids)
+    await _disconnect_readers(session)
     if not (marker_path := get_run_marker_path(context)).exists():
         return
-    if await session.read_value(_EXECUTED_QUERY) != marker_path.read_text():
-        for _ in range(MAX_ROTATION_COUNT):
-            await _truncate_rotate_event(session)
-            # A reader that has connected since the kill can have read the whole event.
-            if not (new_ids := await session.list_threads(_IS_LOG_READER) - reader_ids):
-                break
-            await session.kill_threads(new_ids)
-            reader_ids |= new_ids
+    stored_server_id, _, executed_set = marker_path.read_text().partition(" ")
+    (server,) = await session.execute(_SERVER_QUERY)
+    if server["executed_set"] != executed_set:
+        # The server then refuses every new dump, so no reader gets the whole Rotate event.
+        await session.execute("SET GLOBAL server_id = 0")
+        await _disconnect_readers(session)
+        await _truncate_rotate_event(session)
+        # An interrupted call has left it at 0.
+        await session.execute("SET GLOBAL server_id = %s", server["server_id"] or int(stored_server_id))
     marker_path.unlink()
     await asyncio.to_thread(sync_directory, marker_path.parent)
+
+
+async def _disconnect_readers(session: Session) -> None:
+    await session.kill_threads(await session.list_threads(_IS_LOG_READER))
 
 
 async def _truncate_rotate_event(session: Session) -> None:
