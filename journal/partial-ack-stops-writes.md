@@ -19,7 +19,11 @@ The agent now refreshes at most every 3 s, or as soon as commits stall. It logs 
 **Failed attempt.** Refreshing at each stall before the next interrupt kept the loop alive in 4 of 8 runs. The dump exits only at a later commit, and that exit undid the interrupt.
 A stall in a read is now interrupted first, and only a stall that outlasts the interrupt causes a refresh.
 
-**Cost.** Such a link still stalls commits for 0.3 s once or twice every 3 s: the rate fell from 290 to 194 and from 310 to 247 writes/s. An agent that is killed during that delay omits the refresh, so MySQL ignores the replica until any acker connects or leaves.
+**Third regression.** An agent that was killed before its deferred refresh left MySQL ignoring the replica, so writes stopped once another acker hung. The agent now creates `ack-read-interrupted`
+in the runtime directory before an interrupt, and each later connection to that instance refreshes if semi-sync is on. If the volume refuses or delays that file, the interrupt happens anyway.
+A refresh at every connection would need no file, but its dump counts among MySQL's semi-sync clients until the next commit, which every restart of an agent would then risk.
+
+**Cost.** Such a link still stalls commits for 0.3 s once or twice every 3 s: the rate fell from 290 to 194 and from 310 to 247 writes/s.
 The error log shows the dump. The agent interrupts only while it has a spare acker.
 
 **Tests.** `test_partial_ack_does_not_block_the_acks_of_another`, `test_acker_that_blocks_reads_repeatedly_is_ignored_until_commits_need_it` and `test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs` in `tests/conformance/test_mysql_ack_receiver.py`

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 import uuid
+from unittest import mock
 
 import pytest
 
@@ -93,7 +94,10 @@ class AckSplittingProxy(PacedProxy):
                 writer.write(chunk[1:])
 
 
-async def test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs(mysql_cluster):
+@pytest.mark.parametrize("is_agent_killed", [False, True])
+async def test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs(
+    mysql_cluster, monkeypatch, is_agent_killed
+):
     async def commit_row(key):
         write = primary.start_task(primary.write_row(key))
         async with asyncio.timeout(20):
@@ -109,12 +113,19 @@ async def test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs(my
     await commit_row("first")
     await interrupted.wait_until_held(primary)
     await primary.wait_for_status(lambda status: status.connected_acker_count == 2)
+    if is_agent_killed:
+        monkeypatch.setattr(ack_receiver.PartialAckBreaker, "_refresh_ackers", mock.AsyncMock())
     proxy.is_open.clear()
     # The primary requests no ack for a commit that the other replica has acked, and logs no unchanged row.
     while not await primary.execute_as_root(IS_READING_QUERY):
         await is_blocked(primary.start_task(primary.write_row("split", uuid.uuid4().hex)))
     await commit_row("interrupted")
     proxy.is_open.set()
+    if is_agent_killed:
+        monkeypatch.undo()
+        await primary.engine.disconnect()
+        primary.engine = primary.engine_class(primary.context)
+        await primary.engine.connect()
 
     other.send_signal(signal.SIGSTOP)
     try:

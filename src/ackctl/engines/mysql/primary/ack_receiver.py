@@ -33,6 +33,8 @@ MIN_STUCK_SAMPLE_COUNT = 4
 """Two samples could enclose a pause of the whole server."""
 PARTIAL_ACK_TIMEOUT = 0.2
 MAX_INTERRUPT_DURATION = 0.2
+MARKER_WRITE_TIMEOUT = 0.05
+"""Seconds for which a stalled volume may delay an interrupt."""
 MIN_REFRESH_INTERVAL = 3.0
 """Seconds between refreshes while commits progress. After each, a slow link can block the receiver again."""
 IS_KILLED_DUMP_THREAD = "command = 'Killed' AND state = 'Waiting to finalize termination'"
@@ -131,9 +133,11 @@ class PollInterrupter:
 class PartialAckBreaker:
     """While the ack receiver waits for the rest of one replica's ack, it reads no other."""
 
-    def __init__(self, connector: Connector) -> None:
+    def __init__(self, connector: Connector, runtime_directory: Path) -> None:
         self._connector = connector
-        self._has_ignored_acker = False
+        self._marker_path = runtime_directory / "ack-read-interrupted"
+        """It exists after the first interrupt, because a connection can end before its refresh."""
+        self._has_ignored_acker = self._marker_path.exists()
         self._refresh_task: asyncio.Task[None] | None = None
         self._refresh_request: asyncio.Event | None = None
         """Exists while `_refresh_task` has logged in and waits."""
@@ -148,6 +152,9 @@ class PartialAckBreaker:
         """The receiver then ignores that replica until `_refresh_ackers`, so it needs a spare."""
         now, applied_count = time.monotonic(), len(status.applied_set)
         has_spare_acker = status.ack_count is not None and status.connected_acker_count > status.ack_count
+        if status.ack_count is None:
+            # Enabling semi-sync starts a receiver that polls every acker.
+            self._has_ignored_acker = False
         if not status.has_waiting_commits:
             self._progress = None
         elif self._progress is None or self._progress[0] != applied_count:
@@ -162,7 +169,10 @@ class PartialAckBreaker:
             and await session.read_value(_IS_READING_QUERY)
         ):
             self._interrupted_progress = self._progress
-            deadline = now + MAX_INTERRUPT_DURATION
+            with contextlib.suppress(OSError, TimeoutError):
+                async with asyncio.timeout(MARKER_WRITE_TIMEOUT):
+                    await asyncio.to_thread(self._marker_path.touch)
+            deadline = time.monotonic() + MAX_INTERRUPT_DURATION
             try:
                 with interrupt_polls(find_pid(), await read_os_thread_id(session)):
                     while time.monotonic() < deadline and await session.read_value(_IS_READING_QUERY):
