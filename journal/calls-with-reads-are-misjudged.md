@@ -20,3 +20,4 @@ binary log cache is known not to have committed. Any other such `CALL` delays a 
 is older than the preparation. The demotion ends it after 0.1 s, which can prolong the stall of writes by 0.2 s.
 
 **Tests.** `tests/conformance/test_mysql_procedure_calls.py` and `tests/agent/test_preparation.py`.
+`test_call_that_only_reads_keeps_a_session_that_has_written_earlier` shows the lost connection, and is expected to fail.

@@ -25,4 +25,4 @@ It uses a session of its own, and only statements that worked during the block o
 
 **What remains.** Without a connected agent on the donor, the wait lasts until the clone ends. By MySQL's source, an in-place `ALTER TABLE` also waits for the end of a page copy.
 
-**Test.** `tests/conformance/test_mysql_blocked_ddl.py`, on 8.4 and 9.
+**Test.** `tests/conformance/test_mysql_blocked_ddl.py`, on 8.4 and 9. `test_rename_does_not_wait_for_a_stalled_clone_without_the_agent` is expected to fail.

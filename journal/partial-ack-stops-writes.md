@@ -26,4 +26,5 @@ A refresh at every connection would need no file, but its dump counts among MySQ
 **Cost.** Such a link still stalls commits for 0.3 s once or twice every 3 s: the rate fell from 290 to 194 and from 310 to 247 writes/s.
 The error log shows the dump. The agent interrupts only while it has a spare acker.
 
-**Tests.** `test_partial_ack_does_not_block_the_acks_of_another`, `test_acker_that_blocks_reads_repeatedly_is_ignored_until_commits_need_it` and `test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs` in `tests/conformance/test_mysql_ack_receiver.py`
+**Tests.** `test_partial_ack_does_not_block_the_acks_of_another`, `test_acker_that_blocks_reads_repeatedly_is_ignored_until_commits_need_it` and `test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs` in `tests/conformance/test_mysql_ack_receiver.py`,
+which also covers the killed agent. `test_partial_ack_delays_no_commit` shows the remaining stall, and is expected to fail.

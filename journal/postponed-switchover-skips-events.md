@@ -13,4 +13,4 @@ Short events that always overlap then prevented every switchover. One that start
 
 **Cost.** Longer events that always overlap prevent a switchover until `skip-wait`.
 
-**Test.** `test_event_blocks_a_demotion_between_its_transactions`.
+**Tests.** `test_event_blocks_a_demotion_between_its_transactions`. `test_long_events_that_always_overlap_do_not_prevent_a_demotion` is expected to fail.

@@ -6,7 +6,9 @@ from unittest import mock
 from msgspec.structs import replace
 
 from ackctl.agent.replica.batch_permission import LAG_WINDOW, BatchPermission
+from ackctl.agent.supervision import clients
 from ackctl.agent.transfer.catch_up import CatchUpPacer
+from ackctl.engines.interface import ClientSession
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.gtid import GtidSet
 from tests.agent.test_gate_policy import Primary
@@ -57,3 +59,19 @@ async def test_catch_up_of_a_serving_replica_is_paced():
     role = await pacer.route_role(ReplicaRole(SOURCE, serving=True))
     pacer.close_proxy()
     assert role.source.address != SOURCE.address
+
+
+@mark_known_issue("the scheduler stays on during the preparation, so each long event has a successor")
+def test_long_events_that_always_overlap_do_not_prevent_a_demotion(monkeypatch):
+    """An event starts each second and runs for 3 s."""
+    clock = mock.Mock(**{"monotonic.return_value": 0})
+    monkeypatch.setattr(clients, "time", clock)
+    demotion_wait, blocker_counts = clients._DemotionWait(timeout=60), []
+    for now in range(60):
+        clock.monotonic.return_value = now
+        sessions = [
+            ClientSession(session_id=now + index, user="app", activity="purge", is_scheduled_event=True)
+            for index in range(3)
+        ]
+        blocker_counts.append(len(demotion_wait.find_blockers(sessions)))
+    assert 0 in blocker_counts

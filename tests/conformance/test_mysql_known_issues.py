@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.primary.ack_receiver import PARTIAL_ACK_TIMEOUT
 from tests.conformance.test_mysql_ack_receiver import IS_READING_QUERY, allow_acker
+from tests.conformance.test_mysql_blocked_ddl import RENAME, start_table_copy
 from tests.conformance.test_mysql_clone_stages import (
     CAPACITY_QUERY,
     LSN_QUERY,
@@ -17,8 +20,9 @@ from tests.conformance.test_mysql_clone_stages import (
     suspend_in_stage,
 )
 from tests.conformance.test_mysql_donor import stall_thread
+from tests.conformance.test_mysql_procedure_calls import READ
 from tests.support.batching_acker import connect_acker
-from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until
+from tests.support.engine_cluster import QUIET_PERIOD, UNLIMITED_RATE, get_result, wait_until
 from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
@@ -83,3 +87,42 @@ async def test_ack_receiver_does_not_read_a_clients_socket_after_a_kill(mysql_cl
                 for _ in range(10):
                     await get_result(exit_stack.enter_async_context(primary.open_app_session()))
                 assert get_read_socket() in (acker_socket, None)
+
+
+@pytest.mark.xfail(reason="MySQL reads no other ack until the agent interrupts the read of a partial one")
+async def test_partial_ack_delays_no_commit(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    async with connect_acker(*await allow_acker(primary, replica), sends_acks=False, first_bytes=b"\x10"):
+        await wait_until(lambda: primary.execute_as_root(IS_READING_QUERY))
+        started_at, write = time.monotonic(), primary.start_task(primary.write_row("key"))
+        await primary.wait_for_status(lambda _: write.done())
+        assert time.monotonic() - started_at < PARTIAL_ACK_TIMEOUT
+
+
+@pytest.mark.xfail(reason="only the donor's agent ends a clone that has pinned the table's file")
+async def test_rename_does_not_wait_for_a_stalled_clone_without_the_agent(mysql_cluster):
+    donor, _, proxy = await start_table_copy(mysql_cluster)
+    await donor.engine.disconnect()
+    proxy.rate = 1
+    # The donor releases its file between two blocks, until the socket buffers are full.
+    await asyncio.sleep(QUIET_PERIOD)
+    task = donor.start_task(donor.execute_as_root(RENAME))
+    await asyncio.wait([task], timeout=6 * QUIET_PERIOD)
+    assert task.done()
+
+
+@pytest.mark.xfail(reason="after 100 queries, the history no longer shows whether a CALL has committed")
+async def test_call_that_only_reads_keeps_a_session_that_has_written_earlier(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.execute_as_root(
+        f"CREATE PROCEDURE app.report() BEGIN {READ * 120} DO GET_LOCK('report', -1); END"
+    )
+    async with server.open_root_session() as root, server.open_app_session() as client:
+        await root.execute("DO GET_LOCK('report', 0)")
+        await client.execute(WRITE)
+        call = server.start_task(client.execute("CALL report()"))
+        await wait_until(lambda: root.list_threads("state = 'User lock'"))
+        await get_result(server.engine.set_read_only(is_read_only=True))
+        await root.execute("DO RELEASE_LOCK('report')")
+        assert await get_engine_error(get_result(call)) is None
