@@ -9,7 +9,6 @@ from ackctl.engines.mysql.connection.sessions import Session, StatementError
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import parse_address
-from tests.support.known_issues import mark_known_issue
 from tests.support.scenario import CLUSTER, TIMEOUT
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
@@ -28,13 +27,15 @@ async def write_until_refused(session):
             await session.execute(TRANSACTION)
 
 
-@mark_known_issue("time in the queue for a row counts as part of a long write")
+# Not strict: a stall of the host can close the gate, which ends the queue.
+@pytest.mark.xfail(raises=AssertionError, reason="time in the queue for a row counts as part of a long write")
 def test_switchover_completes_while_clients_are_queued_for_one_row(start_scenario):
     mysql = {"options": {"max_connections": "500", "innodb_deadlock_detect": "OFF"}}
     with start_scenario(replicas=2, ack_floor=1, host_count=3, drain_timeout="5s", mysql=mysql) as scenario:
         primary = scenario.primary
         scenario.run_as_root(primary, "CREATE TABLE app.account (id INT PRIMARY KEY, balance INT)")
         scenario.run_as_root(primary, "INSERT INTO app.account VALUES (1, 0)")
+        queued_ids = []
 
         def switch_over():
             wait_until(lambda: scenario.run_as_root(primary, OLD_TRANSACTION_QUERY), "a long queue", TIMEOUT)
@@ -49,6 +50,8 @@ def test_switchover_completes_while_clients_are_queued_for_one_row(start_scenari
                     )
                     for _ in range(CLIENT_COUNT)
                 ]
+                for session in sessions:
+                    queued_ids.append(await session.read_value("SELECT CONNECTION_ID()"))
                 writers = [asyncio.create_task(write_until_refused(session)) for session in sessions]
                 try:
                     return await asyncio.to_thread(switch_over)
@@ -59,6 +62,8 @@ def test_switchover_completes_while_clients_are_queued_for_one_row(start_scenari
 
         result = asyncio.run(switch_over_under_load())
         output = result.stdout + result.stderr
-        if result.returncode and "of user app" not in output:
+        # The oldest session can hold the row already, so its statement varies.
+        names_queued_session = any(f"session {thread_id} of user app" in output for thread_id in queued_ids)
+        if result.returncode and not names_queued_session:
             pytest.fail(f"the switchover failed for another reason: {output}")
         assert scenario.get_status().primary != primary, output
