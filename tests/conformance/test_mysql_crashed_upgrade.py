@@ -37,9 +37,23 @@ async def test_new_release_starts_although_the_applier_had_a_prepared_transactio
         assert await replica.execute_as_root("SELECT value FROM app.items") == "prepared"
 
 
+class UnreadableDictionaryError(Exception):
+    pass
+
+
+async def start_recovered_member(member):
+    try:
+        await member.start_process()
+    except EngineError as error:
+        error_log = (member.context.runtime_directory / "error.log").read_text()
+        if "Data Dictionary initialization failed" in error_log:
+            raise UnreadableDictionaryError from error
+        raise
+
+
 UNREADABLE_DICTIONARY = pytest.mark.xfail(
     reason="MySQL sometimes cannot recover a crash in the last transaction of its dictionary upgrade",
-    raises=EngineError,
+    raises=UnreadableDictionaryError,
     strict=False,
 )
 
@@ -74,7 +88,7 @@ async def test_interrupted_upgrade_is_recovered_before_it_is_repeated(
         # Only a recovery run exits by itself.
         await engine.start()
         await get_result(engine.wait_for_exit())
-        await member.start_process()
+        await start_recovered_member(member)
         assert await member.execute_as_root("SELECT value FROM app.items") == "kept"
 
         # The upgrade is complete, so a later crash needs no recovery run.
