@@ -19,7 +19,7 @@ _IS_LOG_READER = f"{IS_DUMP_THREAD} AND NOT @@global.rpl_semi_sync_source_enable
 
 
 def get_run_marker_path(context: InstanceContext) -> Path:
-    """The file has server_id and gtid_executed from before a run of batches, until the log's gap is marked."""
+    """The file has server_id and gtid_executed from before a run of batches, until its gap is marked."""
     return context.data_directory / ".ackctl-batches"
 
 
