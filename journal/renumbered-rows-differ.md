@@ -7,7 +7,7 @@
 **Cause.** Without a primary key, each server numbers the rows in its own order of insertion. The applier then finds a row by the new key alone. ackctl took equal GTID sets for equal rows.
 
 **Fix.** While `Com_alter_table` shows a statement, the primary's agent searches the new part of its log. If one has added such a column to a table that has several rows and
-no other primary key, it adds a GTID with the tag `renumbered_rows` to `gtid_purged`. The cluster is then exposed and its replicas are rebuilt, as after an imported dump.
+no other primary key, it adds [a GTID](mark-stops-log-readers.md) to `gtid_purged`. The cluster is then exposed and its replicas are rebuilt, as after an imported dump.
 
 `MODIFY` and `CHANGE` number each `NULL` and 0 too, but have the text of a common, harmless change. The dictionary decides: the statement is harmless if the table has a
 primary key that it did not add, or if an earlier snapshot has that column as `AUTO_INCREMENT`. [Some statements](harmless-alter-rebuilds-replicas.md) on that table
@@ -23,6 +23,6 @@ void its entry, as does the agent's restart. It is renewed after DDL, in at most
 A nullable `AUTO_INCREMENT` column numbers its NULLs from the local counter when it becomes `NOT NULL`, also through `ADD PRIMARY KEY` with `ALGORITHM = COPY`. The snapshot
 now has the nullability, and that change rebuilds the replicas even if there was no NULL. Test: `test_mysql_harmless_alter.py`.
 
-**What remains.** A [failover](switchover-precedes-the-mark.md) before the agent's next check, which runs every 0.5 s. Such NULLs in a table with a primary key and no entry in the snapshot: doubt would rebuild after ordinary migrations.
+**What remains.** A [failover](switchover-precedes-the-mark.md) before the agent's next check, which runs every 0.5 s. Such [NULLs](new-table-hides-numbered-nulls.md) if no agent has seen the column as nullable.
 
 **Test.** `test_mysql_diverging_statements.py`.

@@ -124,7 +124,6 @@ async def test_repeated_auto_increment_on_a_table_with_a_new_name_marks_no_repli
     assert not await has_new_mark(f"{migration}; ALTER TABLE other MODIFY id BIGINT AUTO_INCREMENT")
 
 
-@mark_known_issue("the log does not show that the column was nullable, and the snapshot lacks the table")
 @pytest.mark.parametrize(
     "migration",
     [

@@ -1,4 +1,4 @@
-"""Reads from a binary log the statements that alter, rename or drop a table."""
+"""Reads from a binary log the statements that create, alter, rename or drop a table."""
 
 import os
 import re
@@ -23,7 +23,7 @@ _CREATION_SEARCH_SIZE = 16 * 1024**2
 """Bytes before the start of a scan in which a CREATE TABLE can prove that an altered table had no rows."""
 _CHUNK_SIZE, _CHUNK_OVERLAP = 1024**2, 64 * 1024
 ALTER_BYTES_PATTERN = re.compile(rb"alter\s*(?:[-#/*]|table)")
-DDL_BYTES_PATTERN = re.compile(rb"(?:alter|drop|rename)\s*(?:[-#/*]|table|database|schema|index)")
+DDL_BYTES_PATTERN = re.compile(rb"(?:alter|create|drop|rename)\s*(?:[-#/*]|table|database|schema|index)")
 _NAME = rf"(?:{QUOTED_NAME}|{UNQUOTED_NAME})"
 """This and the following patterns read the result of `split_tokens`, joined by spaces."""
 _TABLE_PATTERN = re.compile(rf"\s*ALTER\s+TABLE\s*(?:({_NAME})\s*\.\s*)?({_NAME})", re.IGNORECASE)
@@ -45,6 +45,14 @@ _CREATION_PATTERN = re.compile(
     rf"\s*CREATE\s+TABLE\b\s*+(?!IF\b)(?:({_NAME})\s*\.\s*)?({_NAME})(?!.*\b(?:SELECT|TABLE|ROW)\b)",
     re.IGNORECASE | re.DOTALL,
 )
+_DEFINITION_PATTERN = re.compile(
+    rf"CREATE TABLE (?:IF NOT EXISTS )?(?:({_NAME}) \. )?({_NAME})"
+    rf"(?: (?:\( )?LIKE (?:({_NAME}) \. )?({_NAME}))?",
+    re.IGNORECASE,
+)
+_EXCHANGE_PATTERN = re.compile(
+    rf"\bEXCHANGE PARTITION {_NAME} WITH TABLE (?:({_NAME}) \. )?({_NAME})", re.IGNORECASE
+)
 _ROWLESS_STATEMENT_PATTERN = re.compile(
     r"\s*(?:BEGIN|COMMIT|XA|SAVEPOINT|DROP|ALTER\s+TABLE(?!.*\b(?:EXCHANGE|IMPORT|RENAME)\b))\b",
     re.IGNORECASE | re.DOTALL,
@@ -61,6 +69,10 @@ class Alteration(msgspec.Struct, frozen=True):
     """None after DROP."""
     was_empty: bool = False
     """The log has the table's creation, and no row for it since."""
+    exchanged_table_name: TableName | None = None
+    """The other table of EXCHANGE PARTITION."""
+    is_creation: bool = False
+    """It creates `new_table_name`, either LIKE `table_name` or with the columns that `tokens` add."""
 
     @property
     def clauses(self) -> str:
@@ -102,20 +114,33 @@ class Alteration(msgspec.Struct, frozen=True):
         return find_modified_column(self.tokens)
 
 
+def _qualify_name(database: str | None, table: str, default_database: str) -> TableName:
+    return unquote_name(database) if database else default_database, unquote_name(table)
+
+
 def parse_alteration(statement: str, default_database: str, sql_mode: int = 0) -> Alteration | None:
     text = " ".join(split_tokens(statement, sql_mode))
     if match := _INDEX_PATTERN.match(text):
         text = f"ALTER TABLE {match[2]} {'ADD UNIQUE' if match[1] else 'DROP INDEX'}"
     if not (match := _TABLE_PATTERN.match(text)):
         return None
-    database = unquote_name(match[1]) if match[1] else default_database
-    name = new_name = (database, unquote_name(match[2]))
+    name = new_name = _qualify_name(match[1], match[2], default_database)
     clauses = text[match.end() :]
     for new_database, new_table in _NEW_NAME_PATTERN.findall(clauses):
         if new_table:
-            database = unquote_name(new_database) if new_database else default_database
-            new_name = (database, unquote_name(new_table))
-    return Alteration(name, split_tokens(clauses.lower()), new_name)
+            new_name = _qualify_name(new_database, new_table, default_database)
+    exchange = _EXCHANGE_PATTERN.search(clauses)
+    exchanged_name = _qualify_name(exchange[1], exchange[2], default_database) if exchange else None
+    return Alteration(name, split_tokens(clauses.lower()), new_name, exchanged_table_name=exchanged_name)
+
+
+def _parse_definition(text: str, default_database: str) -> Alteration | None:
+    if not (match := _DEFINITION_PATTERN.match(text)):
+        return None
+    name = _qualify_name(match[1], match[2], default_database)
+    if match[4]:
+        return Alteration(_qualify_name(match[3], match[4], default_database), [], name, is_creation=True)
+    return Alteration(name, ["add", *split_tokens(text[match.end() :].lower())], name, is_creation=True)
 
 
 def _parse_removals(text: str, default_database: str) -> list[Alteration]:
@@ -123,7 +148,7 @@ def _parse_removals(text: str, default_database: str) -> list[Alteration]:
     if not (match := _REMOVAL_PATTERN.match(text)):
         return []
     names = [
-        (unquote_name(database) if database else default_database, unquote_name(table))
+        _qualify_name(database, table, default_database)
         for database, table in _QUALIFIED_NAME_PATTERN.findall(text, match.end())
     ]
     if match[1]:
@@ -145,7 +170,7 @@ def _parse_creation(text: str, default_database: str) -> TableName | None:
     """Return the name of the table if `text` is known to create an empty one."""
     if not (match := _CREATION_PATTERN.match(text)):
         return None
-    return unquote_name(match[1]) if match[1] else default_database, unquote_name(match[2])
+    return _qualify_name(match[1], match[2], default_database)
 
 
 def iterate_alterations(log: BinaryIO, start: int, server: Row) -> Iterator[tuple[str, Alteration]]:
@@ -176,6 +201,8 @@ def iterate_alterations(log: BinaryIO, start: int, server: Row) -> Iterator[tupl
             if server_id in (0, server["server_id"]) and start < offset + size:
                 if alteration := parse_alteration(statement, database, sql_mode):
                     yield str(offset), replace(alteration, was_empty=alteration.table_name in empty_names)
+                elif creation := _parse_definition(text, database):
+                    yield str(offset), creation
                 for index, removal in enumerate(_parse_removals(text, database)):
                     yield f"{offset}:{index}", removal
             if created_name := _parse_creation(text, database):

@@ -48,6 +48,8 @@ class ColumnSnapshot:
     counters: list[Row] = field(default_factory=list)
     next_scan_at: float = -math.inf
     is_complete: bool = False
+    nullable_tables: set[TableName] = field(default_factory=set)
+    """Their AUTO_INCREMENT column may accept NULL. Unlike in `columns`, doubt keeps an entry."""
 
 
 async def read_columns(session: Session, table_name: TableName | None = None) -> dict[TableName, Column]:
@@ -70,4 +72,7 @@ async def refresh_snapshot(session: Session, snapshot: ColumnSnapshot, log_end: 
     columns = await read_columns(session)
     interval = min((time.monotonic() - started_at) / MAX_SCAN_SHARE, MAX_SCAN_INTERVAL)
     start = snapshot.start if is_changing else log_end
-    return ColumnSnapshot(start, columns, counters, time.monotonic() + interval, is_complete=not is_changing)
+    nullable_tables = {name for name, column in columns.items() if column.is_nullable}
+    return ColumnSnapshot(
+        start, columns, counters, time.monotonic() + interval, not is_changing, nullable_tables
+    )

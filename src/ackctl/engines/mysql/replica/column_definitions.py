@@ -19,6 +19,8 @@ _NON_COLUMN_KEYWORDS = frozenset(
         "partition",
     )
 )
+_MODIFICATION_KEYWORDS = (("modify", 1), ("change", 2))
+"""Each with the number of names before the column's type."""
 
 
 def _has_auto_increment(definition: list[str]) -> bool:
@@ -50,11 +52,30 @@ def find_added_column(tokens: list[str]) -> list[str] | None:
 
 def find_modified_column(tokens: list[str]) -> str | None:
     """Return its previous name."""
-    for keyword, name_count in (("modify", 1), ("change", 2)):
+    for keyword, name_count in _MODIFICATION_KEYWORDS:
         for operand in _iterate_operands(tokens, keyword):
             if _has_auto_increment(operand[name_count:]):
                 return unquote_name(operand[0])
     return None
+
+
+def _is_nullable(definition: list[str]) -> bool:
+    """AUTO_INCREMENT and SERIAL imply NOT NULL, which only a later NULL undoes."""
+    is_nullable = False
+    for previous, word in pairwise(["", *omit_parentheses(definition)]):
+        if word in ("auto_increment", "serial") and previous != "after":
+            is_nullable = False
+        elif word == "null" and previous not in ("default", "set"):
+            is_nullable = previous != "not"
+    return is_nullable
+
+
+def has_nullable_column(tokens: list[str]) -> bool:
+    """Return whether the clauses declare an AUTO_INCREMENT column that accepts NULL."""
+    definitions = [element[1:] for element in _iterate_added_elements(tokens)]
+    for keyword, name_count in _MODIFICATION_KEYWORDS:
+        definitions += [operand[name_count:] for operand in _iterate_operands(tokens, keyword)]
+    return any(_has_auto_increment(definition) and _is_nullable(definition) for definition in definitions)
 
 
 def omit_column_references(tokens: list[str]) -> Iterator[str]:

@@ -37,6 +37,15 @@ from ackctl.engines.mysql.replica.auto_increment_columns import (
     refresh_snapshot,
 )
 from ackctl.engines.mysql.replica.column_definitions import is_added_column_primary_key
+from ackctl.engines.mysql.replica.table_history import (
+    add_nullable_table,
+    forget_columns,
+    list_null_numberings,
+    list_renames,
+    may_change_nullability,
+    merge_scans,
+    trace_rows,
+)
 from ackctl.transport.files import write_private_file
 
 FILE_NAME = "examined-log-position"
@@ -95,6 +104,9 @@ class _Position(msgspec.Struct, frozen=True):
     """A counted statement may be logged after `offset`."""
     is_writable: bool = False
     """The server was not yet read-only, so its log needs a final scan."""
+    nullable_tables: frozenset[TableName] = frozenset()
+    snapshot_start: LogOffset | None = None
+    """These two are the part of the snapshot that outlives the agent."""
 
 
 class Progress(NamedTuple):
@@ -184,12 +196,14 @@ def _may_inherit_counter(alteration: Alteration, previous_column: str | None, ke
     )
 
 
-def _may_number_rows(history: list[Alteration], previous_column: Column | None, table: _Table) -> bool:
+def _may_number_rows(
+    history: list[Alteration], previous_column: Column | None, table: _Table, *, may_have_nulls: bool
+) -> bool:
     """Return whether the first statement of a table's `history` may have given a replica other numbers."""
     alteration, keys = history[0], list(table.keys)
     if any(item.has_undecodable_name for item in history):
         return True
-    if _may_number_nulls(alteration, previous_column) and table.column.name and not table.column.is_nullable:
+    if may_have_nulls and table.column.name and not table.column.is_nullable:
         return table.row_count > 0
     if not alteration.has_auto_increment_column:
         return False
@@ -200,38 +214,6 @@ def _may_number_rows(history: list[Alteration], previous_column: Column | None, 
     return table.row_count > 1 and (
         _may_differ_in_order(alteration, column_name, keys, clauses) or _may_number_in_parallel(history, keys)
     )
-
-
-def _may_number_nulls(alteration: Alteration, previous_column: Column | None) -> bool:
-    """An AUTO_INCREMENT column that becomes NOT NULL numbers its NULLs from the server's own counter."""
-    return bool(
-        previous_column and previous_column.is_nullable and alteration.may_change_column(previous_column)
-    )
-
-
-def _forget_columns(columns: dict[TableName, Column], alteration: Alteration) -> None:
-    """Remove each entry that `alteration` may have outdated. `columns` may reflect it already."""
-    name, new_name = alteration.table_name, alteration.new_table_name
-    if not name[1]:
-        for table_name in [table_name for table_name in columns if table_name[0] == name[0]]:
-            del columns[table_name]
-    elif name in columns and (name != new_name or alteration.may_change_column(columns[name])):
-        del columns[name]
-    if new_name and new_name != name:
-        columns.pop(new_name, None)
-
-
-def _trace_table(alterations: dict[str, Alteration], gtid: str) -> list[Alteration]:
-    """Return the statement `gtid` and the later ones on the same table, under any of its names."""
-    history = [alterations[gtid]]
-    for alteration in list(alterations.values())[list(alterations).index(gtid) + 1 :]:
-        if alteration.table_name == history[-1].new_table_name:
-            history.append(alteration)
-    return history
-
-
-def _list_renames(history: list[Alteration]) -> list[Alteration]:
-    return [item for item in history if item.table_name != item.new_table_name]
 
 
 async def _read_table(session: Session, table_name: TableName | None) -> _Table:
@@ -247,6 +229,13 @@ async def _read_table(session: Session, table_name: TableName | None) -> _Table:
     column = (await read_columns(session, table_name)).get(table_name, Column(""))
     keys = await session.execute(_UNIQUE_KEYS_QUERY, *table_name, *table_name)
     return _Table(len(rows), column, tuple(keys))
+
+
+async def _read_traced_tables(session: Session, histories: list[list[Alteration]]) -> list[_Table]:
+    """Two rows can have been numbered together, although each is alone in its table now."""
+    tables = [await _read_table(session, history[-1].new_table_name) for history in histories]
+    row_count = min(sum(table.row_count for table in tables), 2)
+    return [table._replace(row_count=row_count) if table.row_count else table for table in tables]
 
 
 async def _add_mark(session: Session, gtid: str) -> None:
@@ -330,7 +319,9 @@ class RenumberingCheck:
             if is_idle:
                 return
             start = _locate_offset(previous.log_name, previous.offset)
-            snapshot = previous_snapshot = self._snapshot or ColumnSnapshot(start)
+            snapshot = previous_snapshot = self._snapshot or ColumnSnapshot(
+                previous.snapshot_start or start, nullable_tables=set(previous.nullable_tables)
+            )
             # A switchover waits for the final scan.
             if not server["super_read_only"]:
                 snapshot = await refresh_snapshot(session, snapshot, _locate_offset(last_path.name, offset))
@@ -343,15 +334,26 @@ class RenumberingCheck:
             alterations = await asyncio.to_thread(self._find_alterations, start, server, ALTER_BYTES_PATTERN)
             await self._mark_renumberings(alterations, previous_snapshot, server)
             for alteration in alterations.values():
-                _forget_columns(snapshot.columns, alteration)
+                forget_columns(snapshot.columns, alteration)
+                add_nullable_table(snapshot.nullable_tables, alteration)
             snapshot.is_complete = False
             self._examined_gtids &= alterations.keys()
         self._snapshot = snapshot
         is_writable = not server["super_read_only"]
         position = _Position(
-            previous.server_uuid, alter_count, last_path.name, offset, is_pending, is_writable
+            previous.server_uuid,
+            alter_count,
+            last_path.name,
+            offset,
+            is_pending,
+            is_writable,
+            frozenset(snapshot.nullable_tables),
+            snapshot.start,
         )
-        if not self._is_position_stored or replace(position, offset=previous.offset) != previous:
+        is_changed = (
+            replace(position, offset=previous.offset, snapshot_start=previous.snapshot_start) != previous
+        )
+        if is_changed or not self._is_position_stored:
             await self._store_position(position)
         self._position, self._is_position_stored = position, True
 
@@ -361,47 +363,54 @@ class RenumberingCheck:
     async def _mark_renumberings(
         self, alterations: dict[str, Alteration], snapshot: ColumnSnapshot, server: Row
     ) -> None:
-        gtids = [
-            gtid
+        candidates = {
+            gtid: item
             for gtid, item in alterations.items()
-            if gtid not in self._examined_gtids
-            and not item.was_empty
-            and (
-                item.has_auto_increment_column
-                or _may_number_nulls(item, snapshot.columns.get(item.table_name))
+            if gtid not in self._examined_gtids and not item.was_empty and not item.is_creation
+        }
+        gtids = [gtid for gtid, item in candidates.items() if item.has_auto_increment_column]
+        if other_gtids := [
+            gtid for gtid in candidates if gtid not in gtids and may_change_nullability(candidates[gtid])
+        ]:
+            logged = await asyncio.to_thread(
+                self._find_alterations, snapshot.start, server, DDL_BYTES_PATTERN
             )
-        ]
+            gtids += list_null_numberings(merge_scans(alterations, logged), snapshot).intersection(
+                other_gtids
+            )
         if not gtids:
             return
         logged, tables = await self._read_tables(alterations, gtids, snapshot.start, server)
-        columns = snapshot.columns.copy()
+        columns, null_numberings = snapshot.columns.copy(), list_null_numberings(logged, snapshot)
         for gtid, alteration in logged.items():
             if gtid in tables:
                 previous_column = columns.get(alteration.table_name)
-                if _may_number_rows(_trace_table(logged, gtid), previous_column, tables[gtid]):
+                if any(
+                    _may_number_rows(history, previous_column, table, may_have_nulls=gtid in null_numberings)
+                    for history, table in zip(trace_rows(logged, gtid), tables[gtid], strict=False)
+                ):
                     async with self._session.acquire() as session:
                         await _add_mark(session, gtid)
                 self._examined_gtids.add(gtid)
-            _forget_columns(columns, alteration)
+            forget_columns(columns, alteration)
 
     async def _read_tables(
         self, alterations: dict[str, Alteration], gtids: list[str], start: LogOffset, server: Row
-    ) -> tuple[dict[str, Alteration], dict[str, _Table]]:
-        """Return the statements since `start`, and the table of each of `gtids` under its present name."""
+    ) -> tuple[dict[str, Alteration], dict[str, list[_Table]]]:
+        """Return the statements since `start`, and the tables with the rows of each of `gtids`."""
         logged = alterations
         for _ in range(_MAX_READ_ATTEMPTS):
-            histories = {gtid: _trace_table(logged, gtid) for gtid in gtids}
+            traces = {gtid: trace_rows(logged, gtid) for gtid in gtids}
             async with self._session.acquire() as session:
                 tables = {
-                    gtid: await _read_table(session, history[-1].new_table_name)
-                    for gtid, history in histories.items()
+                    gtid: await _read_traced_tables(session, histories) for gtid, histories in traces.items()
                 }
             # Only a scan after that read has every statement that has added a key or renamed a table.
             found = await asyncio.to_thread(self._find_alterations, start, server, DDL_BYTES_PATTERN)
-            logged = {gtid: item for gtid, item in logged.items() if gtid not in found} | found
+            logged = merge_scans(logged, found)
             if all(
-                _list_renames(history) == _list_renames(_trace_table(logged, gtid))
-                for gtid, history in histories.items()
+                list_renames(histories) == list_renames(trace_rows(logged, gtid))
+                for gtid, histories in traces.items()
             ):
                 break
         return logged, tables
