@@ -12,7 +12,7 @@ statements, XIDs, savepoints, user variables, keys, definitions or the names of 
 
 - `Session.query_processlist` reads `SHOW PROCESSLIST`, sends the rows back as JSON, and runs the same query on a `JSON_TABLE` with the same collation.
   Every condition and join therefore keeps its meaning, and a batch keeps the order of its reads. With `performance_schema_show_processlist` that statement could omit threads, so the agent turns it off.
-- `query_transactions` derives the transactions that hold or wait for locks from `performance_schema.data_locks`.
+- `query_transactions` derives the transactions that wait for rows from `performance_schema.data_lock_waits`.
 
 **Rejected.** `performance_schema.threads` and `processlist` can omit threads, and the gate must see all. `DO`, `SET` and `CREATE TABLE ... IGNORE SELECT` fail like `SELECT`.
 
@@ -26,7 +26,8 @@ statements, XIDs, savepoints, user variables, keys, definitions or the names of 
 
 A closure of the gate with 2,000 sessions took 1.2 to 1.3 s, against 0.8 to 1.8 s. A condition on statement text receives every running statement whole, but
 [keeps only its start](comment-hides-a-running-statement.md).
-In a demotion, `data_locks` scans every locked row. An independent test of this fix (a model) showed that 4 million such rows rolled back 6 of 6 switchovers.
-The scan is now skipped unless a write waits for a row. If one does, that delay remains.
+The first fix read `data_locks`, which scans every locked row. An independent test (a model) showed that 4 million such rows rolled back 6 of 6 switchovers.
+With 2 million, that read took 4.4 to 5 s, and `data_lock_waits` 1 ms with one waiter, 24 ms with 200 and 0.4 s with 900. The latter does not name the thread that has inserted a row,
+so a demotion's deadlock over such a row ends only with the general check after 0.5 s.
 
 **Test.** `tests/conformance/test_mysql_client_text.py` and `test_mysql_transaction_text.py`. With the `JSON_TABLE` forced for every read, 64 tests of the gate, sessions, acks and XA passed on 9.6.

@@ -60,3 +60,17 @@ async def test_locked_rows_are_not_scanned_if_no_write_waits_for_one(server):
 
         assert not waiters and execute_batch.call_count > 1
         assert not any("data_locks" in call.args[0] for call in execute_batch.call_args_list)
+
+
+async def test_locked_rows_are_not_scanned_while_a_write_waits_for_one(server):
+    async with server.open_app_session() as holder, server.open_root_session() as root:
+        await holder.execute("BEGIN; INSERT INTO items VALUES ('balance', 'first')")
+        server.start_task(server.write_row("balance", "😀"))
+        await wait_until(lambda: root.execute("SELECT 1 FROM performance_schema.data_lock_waits"))
+        waiter_ids = await root.list_threads("user = 'app' AND info LIKE 'REPLACE%'")
+
+        with mock.patch.object(root, "execute_batch", wraps=root.execute_batch) as execute_batch:
+            (waiters,) = await query_transactions(root, ROW_WAITERS_QUERY)
+
+        assert [row["id"] for row in waiters] == list(waiter_ids) and execute_batch.call_count > 1
+        assert not any("data_locks" in call.args[0] for call in execute_batch.call_args_list)
