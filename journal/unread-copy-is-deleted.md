@@ -11,8 +11,21 @@ if its volume was absent, if an earlier start had failed, or if the agent rememb
 the stopped copy reports `is_unread`. The planner and the guard then keep it (`copy_unexamined`) until a retry succeeds or an operator permits the deletion.
 
 **Cost.** A primary that fails with an open gate and never starts again blocks all deletions of its cluster until `ackctl replace`. Writes, failovers and its rebuild continue.
-A `wiped` copy needs no permit, also if only its log volume is empty or older: it cannot start again, and counts as a destroyed disk.
-Nor does one whose gate the agent last saw closed, as on a full disk, because a closure ends every session.
+A copy with an empty data directory needs no permit.
+Nor does one with intact volumes whose gate the agent last saw closed, as on a full disk, because a closure ends every session.
 
-**Tests.** `tests/agent/test_unread_copy.py`, `tests/protocol/test_unread_copy.py`, and `test_returning_primary_that_cannot_start_is_kept` in `tests/scenarios/test_mysql_unreported_import.py`.
-`test_copy_with_intact_tables_and_an_empty_log_volume_is_unread` is the expected failure for a wiped copy.
+**A second case**, found by a review of this fix (a model). A copy whose log volume was empty or older counted as `wiped`, and so as a destroyed disk, although its tables were intact. Three paths deleted it:
+
+| Path | Fix |
+|---|---|
+| Its stop did not report `is_unread`. | It does if the data directory has any file. |
+| The report `wiped` ended the mark of [a copy that missed an accepted loss](unexamined-copy.md). | The report has `has_unreadable_data`, and the mark then stays. |
+| `wiped` at the version of the stop permitted the deletion before the agent had confirmed that stop. | With `has_unreadable_data`, the planner awaits the confirmation. |
+
+A lost volume closes the gate only if a status read meets it before the agent's own check, so the need for a permit depended on that race. A closed gate now exempts no copy that has lost a volume.
+That costs a permit in the rare case in which the last status was complete.
+
+**Tests.** `tests/agent/test_unread_copy.py`, `tests/protocol/test_unread_copy.py`, `test_returning_primary_that_cannot_start_is_kept` in `tests/scenarios/test_mysql_unreported_import.py`,
+and `test_primary_that_loses_its_log_volume_is_replaced` in `tests/scenarios/test_mysql_log_volume.py`.
+
+**Adopted copies.** Their read is not retried, because the directory is the operator's from the stop on, and a start could meet another server. Such a copy stays unread, and is kept until the permit.

@@ -4,6 +4,7 @@ import shutil
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
@@ -13,7 +14,6 @@ from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA
-from tests.support.known_issues import mark_known_issue
 from tests.support.mysql_agent import run_mysql_agent
 
 
@@ -72,8 +72,51 @@ async def test_absent_volume_is_unread_unlike_a_wiped_one(
     assert observation.is_unread is is_mount_point
 
 
+@pytest.mark.parametrize("has_files", [False, True])
+async def test_wiped_copy_is_unread_unless_its_directory_is_empty(agent, deposition, monkeypatch, has_files):
+    await crash_primary(agent, monkeypatch)
+    await agent.stop_agent()
+    shutil.rmtree(directory := agent.get_directory(PRIMARY) / "data")
+    directory.mkdir()
+    if has_files:
+        (directory / "payments.ibd").touch()
+    await agent.start_agent()
+    assert (await agent.wait_for_state(PRIMARY, InstanceState.WIPED)).has_unreadable_data is has_files
+    observation = await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED, **deposition)
+    assert observation.is_unread is has_files
+
+
+@pytest.mark.parametrize("is_volume_lost", [False, True])
+async def test_closed_gate_replaces_the_read_only_if_the_volumes_are_intact(
+    agent, deposition, monkeypatch, is_volume_lost
+):
+    await crash_primary(agent, monkeypatch)
+    instance = agent.host.instances[PRIMARY]
+    instance.last_running_observation = replace(instance.last_running_observation, is_gate_open=False)
+    monkeypatch.setattr(instance.engine, "has_data_files", lambda: not is_volume_lost)
+    observation = await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED, **deposition)
+    assert observation.is_unread is is_volume_lost
+
+
+async def test_adopted_copy_stays_unread_and_stopped_once_its_directory_is_the_operators(
+    agent, deposition, tmp_path
+):
+    await agent.stop_agent()
+    await agent.host.instances[PRIMARY].engine.stop()
+    volume = (link := agent.get_directory(PRIMARY) / "data").rename(tmp_path / "volume")
+    (mount_point := tmp_path / "mount").mkdir()
+    link.symlink_to(mount_point)
+    await agent.start_agent()
+    assert (await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED, **deposition)).is_unread
+
+    volume.rename(mount_point)
+    await agent.restart_agent()
+
+    assert (await agent.confirm_configuration(PRIMARY)).is_unread
+    assert agent.host.instances[PRIMARY].engine.find_process() is None
+
+
 @pytest.mark.mysql
-@mark_known_issue("a copy whose log volume is empty counts as wiped, and its deletion needs no permit")
 async def test_copy_with_intact_tables_and_an_empty_log_volume_is_unread(tmp_path, mysqld_path):
     (volume := tmp_path / "volume").mkdir()
     async with run_mysql_agent(tmp_path, mysqld_path) as agent:
@@ -87,6 +130,7 @@ async def test_copy_with_intact_tables_and_an_empty_log_volume_is_unread(tmp_pat
         shutil.rmtree(log_directory)
         log_directory.mkdir()
         await agent.start_agent()
+        assert (await agent.wait_for_state(PRIMARY, InstanceState.WIPED)).has_unreadable_data
 
         observation = await agent.confirm_configuration(
             PRIMARY, lifecycle=Lifecycle.STOPPED, role=FENCED_ROLE, tail_order=order

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ackctl.protocol import commands
-from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.steps.tail import MarkLogUnread
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 
@@ -32,3 +33,42 @@ def test_unread_copy_is_kept_until_it_is_read_or_an_operator_permits_its_deletio
     else:
         cluster.is_unread = False
     assert "delete_instance" in get_kinds(cluster.run_for(20, 0.1))
+
+
+class WipedCluster(PlannedCluster):
+    """The agent of db-2 accepts each configuration, and has not confirmed its stop."""
+
+    has_unreadable_data = None
+
+    def get_observations(self):
+        observations = super().get_observations()
+        if self.has_unreadable_data is not None and (copy := observations.get("db-2")):
+            observations["db-2"] = Observation(
+                cluster=copy.cluster,
+                instance=copy.instance,
+                instance_id=copy.instance_id,
+                state=InstanceState.WIPED,
+                accepted_version=copy.accepted_version,
+                has_unreadable_data=self.has_unreadable_data,
+            )
+        return observations
+
+
+@pytest.mark.parametrize("has_unreadable_data", [False, True])
+def test_wiped_copy_with_files_is_deleted_only_after_its_confirmed_stop(has_unreadable_data):
+    cluster = WipedCluster()
+    cluster.has_unreadable_data = has_unreadable_data
+    kinds = get_kinds(cluster.run_for(20, 0.1))
+    assert "stop_instance" in kinds and ("delete_instance" not in kinds) is has_unreadable_data
+    cluster.has_unreadable_data = None
+    cluster.run_for(20, 0.1)
+    assert "db-2" not in cluster.record.instances
+
+
+@pytest.mark.parametrize("has_unreadable_data", [False, True])
+def test_wiped_copy_that_missed_an_accepted_loss_needs_a_permit_if_it_has_files(has_unreadable_data):
+    cluster = WipedCluster()
+    cluster.has_unreadable_data = has_unreadable_data
+    cluster.record = MarkLogUnread("db-2").apply(cluster.record, cluster.now)
+    cluster.run_for(20, 0.1)
+    assert cluster.record.instances["db-2"].needs_deletion_permit is has_unreadable_data

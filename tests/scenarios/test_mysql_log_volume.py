@@ -154,23 +154,16 @@ def test_primary_that_loses_its_log_volume_is_replaced(volume, start_scenario):
         host_count=4, replace_after="10s", mysql={"options": create_options(volume)}
     ) as scenario:
         get_log_directory(scenario, scenario.primary).rename(volume / "detached")
-
-        def is_replaced(status):
-            members = [item.name for item in status.instances if item.role]
-            return status.state == "ready" and scenario.primary not in members
-
-        # The copy needs a permit unless its agent has read its status behind the closed gate.
-        status = scenario.wait_for_status(
-            lambda status: is_replaced(status) or status.reason_code == "copy_unexamined"
+        status = scenario.wait_for_status(lambda status: status.reason_code == "copy_unexamined")
+        assert status.primary != scenario.primary and not scenario.get_events("delete_instance")
+        scenario.wait_for_writes()
+        scenario.fleet.run_command("replace", CLUSTER, scenario.primary)
+        scenario.wait_for_status(
+            lambda status: (
+                status.state == "ready"
+                and scenario.primary not in [item.name for item in status.instances if item.role]
+            )
         )
-        if is_replaced(status):
-            messages = [event.message for event in scenario.get_events("gate_closed")]
-            assert any(item.startswith(f"{scenario.primary}:") for item in messages)
-        else:
-            assert status.primary != scenario.primary and not scenario.get_events("delete_instance")
-            scenario.wait_for_writes()
-            scenario.fleet.run_command("replace", CLUSTER, scenario.primary)
-            scenario.wait_for_status(is_replaced)
         scenario.wait_for_writes()
         assert any((volume / "detached").glob("mysql-bin.0*"))
 

@@ -129,6 +129,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The instance is stopped, and its files are those that its last process left."""
     is_unread: bool = False
     """The stopped copy of a deposed primary cannot start, so `held_set` may lack its last transactions."""
+    has_unreadable_data: bool = False
+    """`wiped` although its data directory has files, as with an empty log volume. They can hold rows."""
     is_unknown: bool = False
     """`wiped` only because the agent has no state of it. Its data and its process may exist elsewhere."""
     client_address: str = ""

@@ -3,7 +3,7 @@
 import asyncio
 
 from ackctl.agent.supervision.instance import Instance
-from ackctl.engines.log_volumes import find_volume_error, may_be_unmounted
+from ackctl.engines.log_volumes import find_volume_error
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState
@@ -28,7 +28,7 @@ async def export_errant_transactions(instance: Instance, configuration: Configur
             instance.add_notice("errant_export", f"exported errant transactions {found_set} to {output_path}")
         _report_unexported_set(instance, missing_set & pending_set, "they were cloned, batched or purged")
         state_file.update(exported_set=state_file.current.exported_set | errant_set)
-    elif may_be_unmounted(context) or any(context.data_directory.glob("[!.]*")):
+    elif instance.may_have_unreadable_data():
         cause = find_volume_error(context) or f"data_directory={context.data_directory} is unreadable"
         _report_unexported_set(instance, pending_set, cause)
     await state_file.flush()

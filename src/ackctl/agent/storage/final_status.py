@@ -12,7 +12,6 @@ from ackctl.agent.storage.state_file import FinalRead
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.supervision.start_tracker import MAX_STARTUP_EXIT_COUNT
 from ackctl.engines.interface import EngineError
-from ackctl.engines.log_volumes import may_be_unmounted
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.log.tail import CutTail
@@ -41,8 +40,7 @@ async def read_final_status(instance: Instance) -> bool:
         instance.last_held_set |= state.final_read.held_set
     elif _is_unread(instance):
         if instance.retained_directory.is_recorded or not instance.has_data_files():
-            # Otherwise it is wiped.
-            return not (instance.engine.has_data_files() or may_be_unmounted(instance.engine.context))
+            return not instance.may_have_unreadable_data()
         return await _read_copy(instance, order.incarnation)
     elif instance.last_held_set:
         # The process may have answered before the removal, and a new agent would not start it again.
@@ -81,7 +79,9 @@ async def _save_read(instance: Instance, final_read: FinalRead) -> None:
 
 def _is_unread(instance: Instance) -> bool:
     state, observation = instance.state_file.current, instance.last_running_observation
-    if instance.configuration.disposition or (observation and not observation.is_gate_open):
+    # A full disk closes the gate, and must need no permit. A lost volume closes it only by a race.
+    is_closed = observation and not observation.is_gate_open and instance.has_data_files()
+    if instance.configuration.disposition or is_closed:
         return False
     is_unobserved = instance.has_process() and not instance.last_held_set
     return state.is_read_pending or state.semi_sync_period is not None or is_unobserved

@@ -35,7 +35,7 @@ from ackctl.agent.transfer.compression_sampler import CompressionSampler
 from ackctl.agent.transfer.latency import AckWaitHistory
 from ackctl.agent.transfer.relay_process import stop_relays
 from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
-from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.log_volumes import load_layout, may_be_unmounted
 from ackctl.engines.process_identity import read_process_identity
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -278,6 +278,11 @@ class Instance:
             self.distrust_unsynced_writes()
         return has_files
 
+    def may_have_unreadable_data(self) -> bool:
+        """Call if no process can start. Return False only if the data is known to be gone."""
+        context = self.engine.context
+        return may_be_unmounted(context) or any(context.data_directory.glob("[!.]*"))
+
     def has_process(self) -> bool:
         if self.retained_directory.is_recorded or self.is_directory_foreign():
             return False
@@ -379,6 +384,7 @@ class Instance:
         self.observation = self._create_observation(
             state,
             storage_error=self.engine.read_storage_error() if is_catching_up else None,
+            has_unreadable_data=state is InstanceState.WIPED and self.may_have_unreadable_data(),
             compressed_share=self._compression_sampler.get_share(self.engine, fields.get("data_size", 0)),
             **fields,
         )

@@ -145,9 +145,9 @@ def _plan_with_proof(
 
 
 def _is_export_pending(view: ClusterView, instance: InstanceRecord) -> bool:
-    """Rule 15: only the report that confirms the version shows whether its export is complete."""
+    """Rule 15: only the report that confirms the version shows whether its data is read and exported."""
     configuration, observation = instance.configuration, view.observations[instance.name]
-    return (
+    return observation.has_unreadable_data or (
         bool(configuration.errant_set)
         and observation.state is InstanceState.STOPPED
         and observation.confirmed_version != configuration.version

@@ -89,7 +89,7 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
         known_set = instance.configuration.errant_set
         if not (errant_set := view.get_errant_set(observation)) <= known_set:
             yield from plan_divergence(view, instance, known_set | errant_set)
-    is_empty = (
+    is_empty = not observation.has_unreadable_data and (
         observation.state is InstanceState.WIPED or observation.provisioning_phase is ProvisioningPhase.EMPTY
     )
     if observation.is_unread:
