@@ -13,4 +13,9 @@ An agent without state sets `is_unknown`, which proves no exit. The planner give
 **Cost.** A replica on a new, empty disk is rebuilt a few seconds later, or after 10 s if it was the last acker.
 A primary that restarts meanwhile does not resume without it, as for a lost host.
 
-**Tests.** `tests/agent/test_storage_faults.py`, `tests/protocol/test_unusable_copies.py`.
+**A failover that blocked**, found by the model checker (seed 873000407) in an independent test (a model). `ack_set` is empty after a promotion, so a former primary without agent state was given up at once.
+It returned with every write, but when its successor was destroyed before the first barrier, the failover blocked. Only one copy had failed, so the model was right.
+Until that barrier, a `wiped` copy that runs again is now a candidate of last resort, on the terms of one that is errant only by a deposed primary's tail.
+Delaying the mark until the barrier was rejected: the copy would keep its slot, so a cluster without a spare host could never rebuild its only replica.
+
+**Tests.** `tests/agent/test_storage_faults.py`, `tests/protocol/test_unusable_copies.py`, `tests/model/test_returning_volume.py`.

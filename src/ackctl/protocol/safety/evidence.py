@@ -264,12 +264,13 @@ class ClusterEvidence:
 
         That tail is as valid as the one with which a restarted primary resumes, unless its successor has
         committed. It has not if the instance holds all that a quorum holds.
+        A `WIPED` instance that runs again has only lacked its volume, so it meets the same conditions.
         """
         record, evidence = self.record, self.get_fenced_evidence(instance)
         if (
             evidence is None
             or record.primary is None
-            or instance.detected_cause is not ReplacementCause.ERRANT
+            or instance.detected_cause not in (ReplacementCause.ERRANT, ReplacementCause.WIPED)
         ):
             return False
         if record.durability.passed_barrier != record.term or record.durability.is_exposed:
