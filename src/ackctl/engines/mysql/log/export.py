@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from subprocess import PIPE
-from typing import IO
+from typing import IO, NamedTuple
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.encryption.export_files import create_export
@@ -19,8 +19,16 @@ from ackctl.protocol.gtid import GtidSet
 
 _MAGIC_SIZE = 4
 _TRUNCATION_ERROR = "truncated in the middle of event"
-"""A crash or a gap of batches ends a file so. Nothing follows that event, and no retry would find more."""
+"""A crash or a gap of batches ends a file so. The file has nothing more, so no retry would help."""
 _GTID_PATTERN = re.compile(rb"SET @@SESSION\.GTID_NEXT= '([^']+:[0-9]+)'")
+
+
+class _DecodeResult(NamedTuple):
+    gtid_set: GtidSet
+    """The transactions that were passed to `write_line`."""
+    error: str
+    """Empty unless a file is unreadable, or mysqlbinlog failed at anything but a truncated event."""
+    is_truncated: bool
 
 
 def find_mysqlbinlog(mysqld_path: str) -> str:
@@ -71,8 +79,7 @@ def _decode_logs(
     keyring_path: Path,
     gtid_set: GtidSet,
     write_line: Callable[[bytes], object],
-) -> tuple[GtidSet, str]:
-    """Return the transactions passed to `write_line`, and the error text if mysqlbinlog failed."""
+) -> _DecodeResult:
     command = [program, "--no-defaults", "--verbose", f"--include-gtids={gtid_set}", "-"]
     # mysqlbinlog buffers a large event in a temporary file, which must not reach a disk in clear text.
     environment = os.environ | ({"TMPDIR": "/dev/shm"} if keyring_path.exists() else {})
@@ -89,7 +96,24 @@ def _decode_logs(
             if match := _GTID_PATTERN.match(line):
                 gtids.append(match[1].decode())
         error = error_output.result().decode(errors="replace") if child.wait() else ""
-    return GtidSet.parse(",".join(gtids)), read_error.result() + ("" if _TRUNCATION_ERROR in error else error)
+    is_truncated = _TRUNCATION_ERROR in error
+    error = read_error.result() + ("" if is_truncated else error)
+    return _DecodeResult(GtidSet.parse(",".join(gtids)), error, is_truncated)
+
+
+def _group_relay_logs(
+    program: str, log_paths: list[Path], keyring_path: Path, gtid_set: GtidSet
+) -> list[list[Path]]:
+    """A transaction can span files, so they are decoded together, but only up to a truncated event.
+
+    mysqlbinlog would complete that event with the bytes of the next file.
+    """
+    groups: list[list[Path]] = []
+    is_continued = False
+    for path in log_paths:
+        groups.append([*groups.pop(), path] if is_continued else [path])
+        is_continued = not _decode_logs(program, [path], keyring_path, gtid_set, lambda _: None).is_truncated
+    return groups
 
 
 def export_transactions(
@@ -100,27 +124,32 @@ def export_transactions(
     gtid_set: GtidSet,
     output_path: Path,
 ) -> GtidSet:
-    """Search the binary logs from the newest to the oldest, and then the relay logs. Return what none has."""
-    # A transaction can span relay log files, so those are decoded together.
-    batches = [[path] for path in reversed(list_log_files(binary_log_base))]
-    relay_log_paths = list_log_files(relay_log_base)
-    batches += [relay_log_paths] if relay_log_paths else []
+    """Search the binary logs and then the relay logs, each from the newest. Return what none has."""
     missing_set, errors = gtid_set, ""
-    parts: list[tuple[list[Path], GtidSet]] = []
-    for batch in batches:
-        if not missing_set:
-            break
-        found_set, error = _decode_logs(program, batch, keyring_path, missing_set, lambda _: None)
-        missing_set -= found_set
-        errors += error
-        if found_set:
-            parts.insert(len(parts) if batch is relay_log_paths else 0, (batch, found_set))
+
+    def search_logs(batches: list[list[Path]]) -> list[tuple[list[Path], GtidSet]]:
+        nonlocal missing_set, errors
+        parts: list[tuple[list[Path], GtidSet]] = []
+        for batch in reversed(batches):
+            if not missing_set:
+                break
+            found_set, error, _ = _decode_logs(program, batch, keyring_path, missing_set, lambda _: None)
+            missing_set -= found_set
+            errors += error
+            if found_set:
+                parts.insert(0, (batch, found_set))
+        return parts
+
+    parts = search_logs([[path] for path in list_log_files(binary_log_base)])
+    if missing_set:
+        relay_log_paths = list_log_files(relay_log_base)
+        parts += search_logs(_group_relay_logs(program, relay_log_paths, keyring_path, missing_set))
     if missing_set and errors:
         raise EngineError(f"mysqlbinlog could not export {missing_set}: {errors.strip()}")
     with create_export(output_path, keyring_path) as write_output:
         write_output(f"# Requested: {gtid_set}\n# No longer in any log: {missing_set}\n".encode())
         for batch, found_set in parts:
-            written_set, error = _decode_logs(program, batch, keyring_path, found_set, write_output)
+            written_set, error, _ = _decode_logs(program, batch, keyring_path, found_set, write_output)
             if written_set != found_set:
                 raise EngineError(f"mysqlbinlog could not export {found_set - written_set}: {error.strip()}")
     return missing_set
