@@ -14,5 +14,7 @@ It passed the few clones of a small table that were run. It was not kept: the pa
 **Cost.** As in 0.4.0, a clone copies a zeroed page without a link if its descriptor page has changed since the checkpoint.
 
 **Lead.** A long build can keep an upper page latched past a checkpoint, which the remaining rule would report. That did not show in 47 samples of builds over 600,000 rows.
+Nor did it in 25 samples of two builds of a 950 MB index on 8.4, for which the server was suspended and its file checked. The rule needs an empty, allocated page in a range of 256 MiB
+that the build has left. Eight of the samples counted those pages, and found them only in the range that was being filled. No build ran for hours.
 
 **Test.** `test_page_that_an_index_build_has_not_written_yet_is_no_damage`.
