@@ -104,6 +104,16 @@ def test_restart_fails_if_an_option_is_still_pending(run_command):
     assert "db-1 needs another restart for port" in run_command("restart db --wait", status)
 
 
+@pytest.mark.parametrize("index", [0, 1])
+def test_release_fails_if_a_server_has_exited_before_its_handover(run_command, index):
+    status = replace(READY, state="released")
+    assert run_command("release db --confirm db --wait", status) is None
+    instances = list(status.instances)
+    instances[index] = replace(instances[index], error="connection refused")
+    output = run_command("release db --confirm db --wait", replace(status, instances=tuple(instances)))
+    assert f"db-{index + 1} does not answer (connection refused)" in output
+
+
 def test_rollout_wait_fails_after_a_revert_or_a_skip(run_command):
     assert run_command("rollout wait name", rollout=COMPLETED) is None
     assert "was reverted" in run_command("rollout wait name", rollout=replace(COMPLETED, ready_at=None))

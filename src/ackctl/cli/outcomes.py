@@ -22,6 +22,8 @@ def find_unmet_results(
         expected_state = "deleted" if isinstance(request, types.DeleteRequest) else "released"
         if status.state != expected_state:
             yield f"it is {status.state}, expected {expected_state}"
+        elif expected_state == "released":
+            yield from _check_released_servers(status)
     elif status.state in ("deleted", "released"):
         # A pattern or a fleet file skips a cluster that was decommissioned before the request.
         if is_superseded:
@@ -47,6 +49,16 @@ def _check_spec(expected_values: dict[str, Any], status: types.ClusterStatus) ->
         if (actual := getattr(status.spec, field)) != expected:
             is_number = isinstance(expected, int | float)
             yield f"it declares {field}={actual}, expected {expected}" if is_number else f"{field} differs"
+
+
+def _check_released_servers(status: types.ClusterStatus) -> Iterator[str]:
+    """An agent also confirms the release of a server that has exited, and nothing restarts that."""
+    for instance in status.instances:
+        if instance.error:
+            yield (
+                f"it is released, but {instance.name} does not answer ({instance.error}); "
+                "start it with the command in its event `released`"
+            )
 
 
 def _check_removals(names: tuple[str, ...], status: types.ClusterStatus) -> Iterator[str]:
