@@ -14,16 +14,17 @@ the stopped copy reports `is_unread`. The planner and the guard then keep it (`c
 A copy with an empty data directory needs no permit.
 Nor does one with intact volumes whose gate the agent last saw closed, as on a full disk, because a closure ends every session.
 
-**A second case**, found by a review of this fix (a model). A copy whose log volume was empty or older counted as `wiped`, and so as a destroyed disk, although its tables were intact. Three paths deleted it:
+**A second case**, found by a review of this fix (a model). A copy whose log volume was empty or older counted as `wiped`, and so as a destroyed disk, although its tables were intact. Four paths deleted it:
 
 | Path | Fix |
 |---|---|
 | Its stop did not report `is_unread`. | It does if the data directory has any file. |
 | The report `wiped` ended the mark of [a copy that missed an accepted loss](unexamined-copy.md). | The report has `has_unreadable_data`, and the mark then stays. |
 | `wiped` at the version of the stop permitted the deletion before the agent had confirmed that stop. | With `has_unreadable_data`, the planner awaits the confirmation. |
+| The agent read a copy only under an order to cut its tail. A failover that has ordered a fence gives none, even if the primary fails before that fence. | The agent's own record of an unfinished period also leads to the read. So an old primary that missed an accepted loss is now read and exported, too. |
 
 A lost volume closes the gate only if a status read meets it before the agent's own check, so the need for a permit depended on that race. A closed gate now exempts no copy that has lost a volume.
-That costs a permit in the rare case in which the last status was complete.
+The fourth path showed in 1 of 10 runs of the scenario, and in 2 of 2 with that race forced. The rule costs a permit in the rare case in which the last status was complete.
 
 **Tests.** `tests/agent/test_unread_copy.py`, `tests/protocol/test_unread_copy.py`, `test_returning_primary_that_cannot_start_is_kept` in `tests/scenarios/test_mysql_unreported_import.py`,
 and `test_primary_that_loses_its_log_volume_is_replaced` in `tests/scenarios/test_mysql_log_volume.py`.

@@ -52,6 +52,26 @@ async def test_copy_is_unread_until_it_starts(agent, deposition, monkeypatch, is
     assert observation.held_set >= deposition["tail_order"].retained_set
 
 
+@pytest.mark.parametrize("can_start", [False, True])
+async def test_copy_that_missed_its_fence_is_read_without_a_tail_order(
+    agent, deposition, monkeypatch, can_start
+):
+    await crash_primary(agent, monkeypatch)
+    await agent.stop_agent()
+    if can_start:
+        monkeypatch.undo()
+    # The stop is stored first, so that the next agent does not start the copy as a member.
+    state_file = agent.host.instances[PRIMARY].state_file
+    configuration = replace(state_file.current.configuration, lifecycle=Lifecycle.STOPPED, role=FENCED_ROLE)
+    await state_file.save(configuration=configuration)
+    await agent.start_agent()
+
+    observation = await agent.confirm_configuration(PRIMARY, lifecycle=Lifecycle.STOPPED, role=FENCED_ROLE)
+
+    assert observation.is_unread is not can_start
+    assert (observation.held_set >= deposition["tail_order"].retained_set) is can_start
+
+
 async def test_copy_that_was_fenced_needs_no_start(agent, deposition, monkeypatch):
     await agent.confirm_configuration(PRIMARY, **deposition)
     await crash_primary(agent, monkeypatch)

@@ -29,22 +29,21 @@ async def read_final_status(instance: Instance) -> bool:
     Return False if the copy may hold transactions that no report has shown.
     """
     configuration, state = instance.configuration, instance.state_file.current
-    order = configuration.tail_order
-    if not (
-        configuration.lifecycle is Lifecycle.STOPPED
-        and isinstance(order, CutTail)
-        and order.incarnation == configuration.incarnation
-    ):
+    incarnation, order = configuration.incarnation, configuration.tail_order
+    # No cut is ordered after a fence, which the primary may have missed, or after an accepted data loss.
+    primary_traces = (order if isinstance(order, CutTail) else None, state.semi_sync_period, state.final_read)
+    was_primary = any(item and item.incarnation == incarnation for item in primary_traces)
+    if not (configuration.lifecycle is Lifecycle.STOPPED and incarnation and was_primary):
         return True
-    if state.final_read and state.final_read.incarnation == order.incarnation and state.final_read.held_set:
+    if state.final_read and state.final_read.incarnation == incarnation and state.final_read.held_set:
         instance.last_held_set |= state.final_read.held_set
     elif _is_unread(instance):
         if instance.retained_directory.is_recorded or not instance.has_data_files():
             return not instance.may_have_unreadable_data()
-        return await _read_copy(instance, order.incarnation)
+        return await _read_copy(instance, incarnation)
     elif instance.last_held_set:
         # The process may have answered before the removal, and a new agent would not start it again.
-        await _save_read(instance, FinalRead(order.incarnation, instance.last_held_set))
+        await _save_read(instance, FinalRead(incarnation, instance.last_held_set))
     return True
 
 
