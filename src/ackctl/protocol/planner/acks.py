@@ -126,6 +126,16 @@ def _delay_ack_retry(view: ClusterView, replica: InstanceRecord) -> Wait | None:
 
 
 def _has_confirmed_acks(view: ClusterView, replica: InstanceRecord) -> bool:
+    """The primary reports only how many ackers it counts, so it must count each one that is connected."""
+    primary = view.primary_observation
+    return (
+        primary is not None
+        and _is_connected_as_acker(view, replica)
+        and primary.connected_acker_count >= sum(_is_connected_as_acker(view, item) for item in view.replicas)
+    )
+
+
+def _is_connected_as_acker(view: ClusterView, replica: InstanceRecord) -> bool:
     role, evidence = replica.configuration.role, view.get_evidence(replica)
     return isinstance(role, ReplicaRole) and role.acking and bool(evidence and evidence.is_source_connected)
 
