@@ -5,10 +5,11 @@ import contextlib
 import os
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
-from ackctl.engines.interface import InstanceContext
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.batches.commit_fence import is_fence_count
 from ackctl.engines.mysql.clients import xa
@@ -17,6 +18,7 @@ from ackctl.engines.mysql.configuration.files import read_earlier_uuids
 from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.connection.credentials import MARKER_USER, get_replica_instance
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.log.write_failure import WriteFailureDetector
 from ackctl.engines.mysql.primary.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
 from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.primary.data_files import PENDING_COUNTERS, PROGRESS_COUNTER, DataFileMonitor
@@ -147,8 +149,10 @@ def _list_unsafe_settings(variables: Row, *, skips_fsync: bool) -> tuple[str, ..
 class StatusReader:
     """Valid for one run of the server."""
 
-    def __init__(self, context: InstanceContext) -> None:
+    def __init__(self, context: InstanceContext, kill_server: Callable[[str], None]) -> None:
         self._context = context
+        self._kill_server = kill_server
+        self._write_failure_detector = WriteFailureDetector()
         self._data_size = 0
         self._data_size_scan: asyncio.Task[None] | None = None
         self._write_volume = WriteVolume()
@@ -176,6 +180,7 @@ class StatusReader:
             self._data_size_expiry = time.monotonic() + DATA_SIZE_INTERVAL
         results = await session.query_processlist(_STATUS_QUERIES)
         counter_rows, accounts, threads, channels, (owned,), (variables,) = results
+        await self._kill_after_write_failure(session, variables)
         keeps_readers = keeps_readers and bool(variables["read_only"]) and not variables["super_read_only"]
         if keeps_readers:
             variables |= {"read_only": 0, "offline_mode": 1}
@@ -305,6 +310,16 @@ class StatusReader:
             lag_seconds=lag_seconds,
             is_draining=is_draining(variables["init_connect"] or ""),
         )
+
+    async def _kill_after_write_failure(self, session: Session, variables: Row) -> None:
+        """The check follows the read of `variables`, so no commit after a failure can reopen the gate."""
+        may_open_gate = bool(variables["offline_mode"] and not variables["read_only"])
+        if failure := await self._write_failure_detector.find_failure(
+            session, variables["log_bin_basename"], is_urgent=may_open_gate
+        ):
+            cause = f"a write of its binary log has failed: {failure}"
+            self._kill_server(cause)
+            raise EngineError(cause)
 
     def _measure_log_position(self, variables: Row) -> int:
         """Add the growth of the current binary log. The index is briefly missing during a rotation."""

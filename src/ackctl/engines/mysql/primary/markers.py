@@ -3,11 +3,13 @@
 import contextlib
 from pathlib import Path
 
+from asyncmy.constants import ER
+
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.configuration.files import MARKER_TABLE_STATEMENTS
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
-from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
 from ackctl.engines.mysql.replica.no_ops import read_events_after_gtid
 from ackctl.protocol.gtid import GtidSet
 
@@ -67,9 +69,15 @@ class MarkerWriter:
 async def are_markers(session: Session, gtid_set: GtidSet, keyring_path: Path) -> bool:
     index_path = Path(await session.read_value("SELECT @@log_bin_index"))
     for gtid in gtid_set.iterate_gtids():
-        events = await read_events_after_gtid(
-            session, index_path, keyring_path, gtid, 2 * len(_MARKER_EVENT_TYPES)
-        )
+        try:
+            events = await read_events_after_gtid(
+                session, index_path, keyring_path, gtid, 2 * len(_MARKER_EVENT_TYPES)
+            )
+        except StatementError as error:
+            if error.code != ER.ERROR_WHEN_EXECUTING_COMMAND:
+                raise
+            # The log is damaged, so no later attempt can prove a marker.
+            return False
         events = [event for event in events if event["Event_type"] not in _OPTIONAL_EVENT_TYPES]
         if [event["Event_type"] for event in events[: len(_MARKER_EVENT_TYPES)]] != _MARKER_EVENT_TYPES:
             return False
