@@ -71,6 +71,8 @@ DEFAULT_OPTIONS = {
     "performance_schema_events_transactions_history_size": "100",
     # A replica that connects cannot ack until the primary has scanned one log file from its start.
     "max_binlog_size": "128M",
+    # A larger transaction needs a file in tmpdir, and MySQL mishandles a failed write of that file.
+    "binlog_cache_size": "1M",
     # The built-in default differs between distributions, and a clone requires equal values.
     "character_set_server": "utf8mb4",
     # Without a host cache, a load balancer's TCP checks never get its host blocked.
@@ -82,6 +84,9 @@ DEFAULT_OPTIONS = {
     "sha256_password_auto_generate_rsa_keys": "OFF",
 }
 """The user's options override these."""
+
+MIN_ERROR_SIZE = 32
+"""With a lower performance_schema_error_size, the server does not count failed writes (error 1026)."""
 
 DEFAULT_REDO_CAPACITY = str(2 * 1024**3)
 """A donor stalls and aborts its clone when the redo archiver falls this far behind. MySQL's is 100 MiB."""
@@ -269,6 +274,15 @@ def renew_server_uuid(context: InstanceContext) -> None:
     write_private_file(path, text, is_durable=True)
 
 
+def _get_error_size_options(context: InstanceContext) -> dict[str, str]:
+    return {
+        name: str(MIN_ERROR_SIZE)
+        for name, value in get_user_options(context).items()
+        if name.endswith("performance_schema_error_size") and value.isdecimal()
+        if int(value) < MIN_ERROR_SIZE
+    }
+
+
 def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
     """These override the user's options."""
     imported_server = load_imported_server(context.runtime_directory)
@@ -280,6 +294,7 @@ def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
         "replica_net_timeout": round(TIMEOUTS.replication),
         "relay_log_purge": "ON",
         "clone_ssl_ca": get_authority_path(context),
+        **_get_error_size_options(context),
         **PLUGIN_OPTIONS,
         **DURABILITY_OPTIONS,
         **REPLICATION_OPTIONS,

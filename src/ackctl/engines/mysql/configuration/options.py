@@ -120,6 +120,7 @@ _REASONS_BY_PATTERN = {
 }
 _INSTRUMENTATION_REASON = "the agent reads locks, statements and transactions from performance_schema"
 _REQUIRED_INSTRUMENTS = (
+    "error",
     "wait/lock/metadata/sql/mdl",
     "transaction",
     "statement/abstract/query",

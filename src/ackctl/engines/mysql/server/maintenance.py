@@ -24,6 +24,7 @@ from ackctl.engines.mysql.encryption.error_log import ensure_row_filter
 from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
 from ackctl.engines.mysql.primary import allow_list
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
+from ackctl.engines.mysql.primary.failed_spills import FailedSpillGuard
 from ackctl.engines.mysql.primary.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
@@ -64,6 +65,7 @@ class Maintenance:
         self._limiter = limiter
         self._ddl_watchdog = BlockedDdlWatchdog(connector)
         self._process = process
+        self._spill_guard = FailedSpillGuard(context, process)
         self._settings_reader = SettingsReader(context)
         self._path_warnings = list_path_warnings(context)
         self._program_identity: tuple[int, int] | None = None
@@ -155,6 +157,8 @@ class Maintenance:
             return await read_status()
         # A mark can follow the read of the GTID sets, so the progress is taken first.
         progress, status = check.get_progress(), await read_status()
+        if await self._spill_guard.examine_errors(session, status):
+            status = await read_status()
         if not status.is_read_only:
             check.report_writable()
         elif not progress.is_complete and await read_alter_count(session) != progress.alter_count:
