@@ -12,4 +12,7 @@ exported as usual, or with an empty disk. A marked copy that returns stopped blo
 
 **Cost.** Writes continue, but an operator must permit that deletion, and gets the copy's files instead of an export.
 
-**Test.** `tests/model/test_unobserved_copies.py`.
+**A volume that is mounted late**, found by a review (a model). An agent without state ended the mark, so the copy was deleted if its volume returned after its stop.
+The mark now stays, and the deletion needs no permit only while the agent still has no state.
+
+**Tests.** `tests/model/test_unobserved_copies.py`, `tests/protocol/test_unread_copy.py`.

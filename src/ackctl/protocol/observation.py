@@ -226,6 +226,11 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Recent mean duration of the wait for acks, in seconds."""
     commit_statistics: CommitStatistics | None = None
 
+    @property
+    def has_no_copy(self) -> bool:
+        """The agent has never had the data. That can change, because its state volume can be mounted late."""
+        return self.provisioning_phase is ProvisioningPhase.EMPTY
+
     def get_apply_detail(self) -> str | None:
         """Return the long statement or the lock with which the applier is busy."""
         activity = self.activities.get(ActivityKind.APPLY)

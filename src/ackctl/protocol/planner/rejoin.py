@@ -108,5 +108,9 @@ def plan_lost_commits(view: ClusterView) -> Decisions:
                 yield RecordLostCommits(name, lost_set)
         if instance.lost_set and not instance.is_loss_accepted:
             yield Blocked(CommittedWritesLost(view.record.name, name, str(instance.lost_set)))
-        elif instance.needs_deletion_permit and view.get_current_observation(instance):
+        elif (
+            instance.needs_deletion_permit
+            and (report := view.get_current_observation(instance))
+            and not report.has_no_copy
+        ):
             yield Blocked(CopyUnexamined(view.record.name, name, instance.placement.host))

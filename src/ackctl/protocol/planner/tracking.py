@@ -1,7 +1,6 @@
 """Bring the record up to date with what the agents report. This runs in every phase."""
 
 from ackctl.protocol.configuration import Lifecycle
-from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.history import plan_exposure, plan_history_checks
@@ -89,8 +88,8 @@ def _plan_reports(view: ClusterView, instance: InstanceRecord, observation: Obse
         known_set = instance.configuration.errant_set
         if not (errant_set := view.get_errant_set(observation)) <= known_set:
             yield from plan_divergence(view, instance, known_set | errant_set)
-    is_empty = not observation.has_unreadable_data and (
-        observation.state is InstanceState.WIPED or observation.provisioning_phase is ProvisioningPhase.EMPTY
+    is_empty = observation.state is InstanceState.WIPED and not (
+        observation.has_unreadable_data or observation.has_no_copy
     )
     if observation.is_unread:
         if not instance.has_unread_log:

@@ -172,7 +172,9 @@ def _check_lifecycle(view: ClusterEvidence, old: InstanceRecord, new: InstanceRe
             report = view.observations.get(old.name)
             lost_set = old.lost_set | (report.lost_set - view.record.no_op_set if report else old.lost_set)
             require(not lost_set, f"rule 15: {old.name} is the last copy of the committed {lost_set}")
-            is_unread = old.has_unread_log or (report is not None and report.is_unread)
+            is_unread = old.has_unread_log
+            if report is not None:
+                is_unread = report.is_unread or (is_unread and not report.has_no_copy)
             require(not is_unread, f"rule 15: {old.name} may be the last copy of lost writes")
 
 
