@@ -32,7 +32,12 @@ async def read_thread_id(session):
 
 @contextlib.asynccontextmanager
 async def fail_next_write(session, error_name="EIO"):
-    thread_id = await read_thread_id(session)
+    with fail_thread_write(await read_thread_id(session), error_name):
+        yield
+
+
+@contextlib.contextmanager
+def fail_thread_write(thread_id, error_name):
     options = ("--trace=write", f"--inject=write:error={error_name}:when=1", f"--output={os.devnull}")
     command = [find_program("strace"), *options, f"--attach={thread_id}"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:

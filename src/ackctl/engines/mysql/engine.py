@@ -238,7 +238,7 @@ class MysqlEngine(Engine):
                 partial_ack_breaker=ack_receiver.PartialAckBreaker(connector, self.context.runtime_directory),
                 status=await open_serial_session(),
                 logs=await open_serial_session(),
-                status_reader=StatusReader(self.context, self._kill_server),
+                status_reader=StatusReader(self.context, self._kill_server, self._find_pid),
                 marker_writer=marker_writer,
                 maintenance=Maintenance(
                     replace(self.context, settings=self._declared_settings),

@@ -33,6 +33,7 @@ from ackctl.engines.mysql.replica.delay import DELAY_SETTING, get_removable_dela
 from ackctl.engines.mysql.replica.filters import FILTER_SETTING, create_removal_tracker, list_filters
 from ackctl.engines.mysql.replica.no_ops import NoOpReader
 from ackctl.engines.mysql.replica.readers import is_draining
+from ackctl.engines.mysql.replica.space_wait import SPACE_WAIT_STATE, shorten_space_wait
 from ackctl.engines.mysql.replica.unsynced import UNSYNCED_OPTIONS
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
@@ -149,9 +150,12 @@ def _list_unsafe_settings(variables: Row, *, skips_fsync: bool) -> tuple[str, ..
 class StatusReader:
     """Valid for one run of the server."""
 
-    def __init__(self, context: InstanceContext, kill_server: Callable[[str], None]) -> None:
+    def __init__(
+        self, context: InstanceContext, kill_server: Callable[[str], None], find_pid: Callable[[], int | None]
+    ) -> None:
         self._context = context
         self._kill_server = kill_server
+        self._find_pid = find_pid
         self._write_failure_detector = WriteFailureDetector()
         self._data_size = 0
         self._data_size_scan: asyncio.Task[None] | None = None
@@ -186,6 +190,8 @@ class StatusReader:
             variables |= {"read_only": 0, "offline_mode": 1}
         counters = {row["Variable_name"].removeprefix("Rpl_semi_sync_"): row["Value"] for row in counter_rows}
         channel = await add_worker_error(session, redact_channel(channels[0])) if channels else {}
+        if channel.get("Replica_IO_State") == SPACE_WAIT_STATE and not self._is_disk_full():
+            await shorten_space_wait(session, self._find_pid())
         is_receiver_running = channel.get("Replica_IO_Running", "No") != "No"
         if is_fence_count(variables["rpl_semi_sync_source_wait_for_replica_count"]):
             counters |= {"source_status": "OFF", "source_wait_sessions": "0"}
