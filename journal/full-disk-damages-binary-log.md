@@ -12,7 +12,8 @@ went on appending to the damaged file. `is_log_failed` showed only the present f
 
 **Fix.** The agent completes the abort: it kills a server that has logged a write error for its binary log (MY-010907), or a
 wait for space (MY-000035) by a session that has been killed since. It reads `performance_schema.error_log` once a second, and with
-every status of a primary whose gate is closed. A transaction in an unreadable log counts as no marker, so that copy is errant and rebuilt.
+every status of a primary whose gate is closed. A transaction that `SHOW BINLOG EVENTS` cannot read counts as no marker, so that copy is errant and rebuilt.
+That also covers an event above `max_allowed_packet`, with which a test of the clients had left a former primary `fenced`.
 
 The dropped transactions wait for acks of a position behind the damage, which no replica can send. The checks of the clients' history found no
 acknowledged write missing. In 25 faults after the fix, writes stopped for at most 1.5 s, and the old primary rejoined without a clone.

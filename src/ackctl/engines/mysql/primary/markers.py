@@ -76,7 +76,7 @@ async def are_markers(session: Session, gtid_set: GtidSet, keyring_path: Path) -
         except StatementError as error:
             if error.code != ER.ERROR_WHEN_EXECUTING_COMMAND:
                 raise
-            # The log is damaged, so no later attempt can prove a marker.
+            # An event is damaged or exceeds max_allowed_packet, so a retry would fail too.
             return False
         events = [event for event in events if event["Event_type"] not in _OPTIONAL_EVENT_TYPES]
         if [event["Event_type"] for event in events[: len(_MARKER_EVENT_TYPES)]] != _MARKER_EVENT_TYPES:
