@@ -8,7 +8,7 @@
 
 **Fix.**
 - `binlog_cache_size` defaults to 1 MiB instead of 32 KiB. A transaction that fits writes no file.
-- Each status read compares the server's count of error 1026, which the failure raises as a second condition. After a change, the agent kills the sessions that have raised it, and reads what was logged since the last unchanged count, until those sessions have ended.
+- Each status read compares the server's count of errors 1026 and 1534, one of which the failure raises as a second condition. The first attempt counted only 1026, and so missed a failure within a table map. After a change, the agent kills the sessions that have raised one beside error 3, and reads what was logged since the last unchanged count, until those sessions have ended.
 - A hole runs from a page boundary of the cache to the end of an event. If an event ends in such zeros, the primary gets [a mark](renumbered-rows-differ.md), so the replicas are rebuilt and no failover or switchover promotes them. If a header is unreadable, no replica can have acked that commit, and the agent kills the server.
 - A log that the agent cannot examine (encrypted cache, compression, no key, over 200,000 events) counts as damaged.
 
@@ -23,7 +23,7 @@ With `binlog_cache_size = 32768`, the first case now ends with three equal copie
 | A seccomp filter on a seek past the end of a file | `my_b_fill` makes such a seek for each small commit of a session that has spilled before. |
 | A rebuild after every error 1026 | A rolled back bulk statement would cost hours without a failover. |
 
-**Cost.** One query for each status read, and up to 1 MiB for each session that writes. A row that happens to end in zeros just after a page boundary causes a needless rebuild, but only next to a real error. `SIGNAL` with error 1026 counts as one.
+**Cost.** One query for each status read, and up to 1 MiB for each session that writes. A row that happens to end in zeros just after a page boundary causes a needless rebuild, but only next to a real error. Error 3 has no counter of its own, so once a server has raised any unlisted error, `SIGNAL` with 1026 or a transaction above `max_binlog_cache_size` also starts a scan.
 
 **What remains.** A client can commit a larger transaction before the next poll. If the primary is lost before its mark is reported, or for good before the rebuild ends, only the zeros remain. A running server gets the new default and error counters at its next restart. A released server has only the default.
 

@@ -71,6 +71,32 @@ async def test_session_cannot_commit_after_the_next_status(mysql_cluster):
     assert count_marks(await primary.engine.read_status()) == 0
 
 
+async def test_failure_within_a_table_map_is_found(series_cluster):
+    (primary,) = await series_cluster.start_members(0, ack_count=None)
+    # The first statement ends about 20 bytes before the end of the buffer.
+    async with open_damaged_transaction(primary, first_size=1024**2 - 200) as session:
+        error_numbers = await session.read_value(
+            "SELECT GROUP_CONCAT(error_number) "
+            "FROM performance_schema.events_errors_summary_by_thread_by_error "
+            "WHERE thread_id = PS_CURRENT_THREAD_ID() AND sum_error_raised"
+        )
+        assert error_numbers == "1534"
+        await primary.engine.read_status()
+        with pytest.raises(EngineError):
+            await session.execute("COMMIT")
+
+
+async def test_session_that_exceeds_the_maximum_cache_size_is_not_killed(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    await primary.execute_as_root(f"{TABLE}; SET GLOBAL max_binlog_cache_size = 1048576")
+    await primary.engine.read_status()
+    async with primary.open_root_session() as session:
+        with pytest.raises(EngineError, match="1197"):
+            await session.execute(f"BEGIN; {INSERT}; {INSERT}", 1, 3 * LARGE_SIZE, 2, 3 * LARGE_SIZE)
+        assert count_marks(await primary.engine.read_status()) == 0
+        await session.execute("ROLLBACK")
+
+
 async def test_commit_with_a_hole_is_marked_once(series_cluster):
     (primary,) = await series_cluster.start_members(0, ack_count=None)
     async with open_damaged_transaction(primary) as session:

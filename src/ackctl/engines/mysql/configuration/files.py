@@ -85,8 +85,8 @@ DEFAULT_OPTIONS = {
 }
 """The user's options override these."""
 
-MIN_ERROR_SIZE = 32
-"""With a lower performance_schema_error_size, the server does not count failed writes (error 1026)."""
+MIN_ERROR_SIZE = 512
+"""With a lower performance_schema_error_size, the server does not count failed writes (error 1534)."""
 
 DEFAULT_REDO_CAPACITY = str(2 * 1024**3)
 """A donor stalls and aborts its clone when the redo archiver falls this far behind. MySQL's is 100 MiB."""

@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-from asyncmy.constants import ER
 from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError, InstanceContext
@@ -30,19 +29,27 @@ FILE_NAME = "examined-write-errors"
 MAX_EVENT_COUNT = 200_000
 """A status read examines no more events than this. The rest counts as damaged."""
 
+_IS_LOGGING_ERROR = "error_number IN (1026, 1534)"
+"""A failed write raises error 3 and then one of these. For a table map that is only the second."""
+_IS_UNLISTED_ERROR = "error_number IS NULL"
+"""This row counts error 3, which a transaction above max_binlog_cache_size does not raise."""
+_GLOBAL_ERRORS = "performance_schema.events_errors_summary_global_by_error"
+_THREAD_COUNT = """SELECT sum_error_raised FROM performance_schema.events_errors_summary_by_thread_by_error
+    WHERE thread_id = thread.thread_id"""
 _SERVER_QUERY = f"""
     SELECT @@log_bin_basename AS base_path, @@log_bin_index AS index_path,
         @@global.binlog_checksum != 'NONE' AS has_checksums,
-        (SELECT sum_error_raised FROM performance_schema.events_errors_summary_global_by_error
-            WHERE error_number = {ER.ERROR_ON_WRITE}) AS error_count
+        (SELECT SUM(sum_error_raised) FROM {_GLOBAL_ERRORS} WHERE {_IS_LOGGING_ERROR}) AS error_count
 """
 _FAILED_SESSIONS_QUERY = f"""
-    SELECT processlist_id AS id FROM performance_schema.threads
-        JOIN performance_schema.events_errors_summary_by_thread_by_error USING (thread_id)
-    WHERE error_number = {ER.ERROR_ON_WRITE} AND sum_error_raised AND processlist_id != CONNECTION_ID()
-        AND name NOT LIKE 'thread/sql/replica%' AND processlist_command NOT IN ('Daemon', 'Binlog Dump',
-            'Binlog Dump GTID')
+    SELECT processlist_id AS id FROM performance_schema.threads AS thread
+    WHERE IF(({_THREAD_COUNT} AND error_number = 1026) OR ({_THREAD_COUNT} AND error_number = 1534),
+            ({_THREAD_COUNT} AND {_IS_UNLISTED_ERROR}), 0)
+        AND processlist_id != CONNECTION_ID() AND name NOT LIKE 'thread/sql/replica%'
+        AND processlist_command NOT IN ('Daemon', 'Binlog Dump', 'Binlog Dump GTID')
 """
+"""With IN, the server would read every error of every thread."""
+_UNLISTED_COUNT_QUERY = f"SELECT sum_error_raised FROM {_GLOBAL_ERRORS} WHERE {_IS_UNLISTED_ERROR}"
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):
@@ -109,6 +116,7 @@ class FailedSpillGuard:
             or previous.error_count == current.error_count
             or not (previous.is_writable or current.is_writable)
             or status.source_address is not None
+            or not await session.read_value(_UNLISTED_COUNT_QUERY)
         ):
             self._store_checkpoint(current)
             return False
