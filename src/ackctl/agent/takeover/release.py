@@ -4,8 +4,10 @@ import asyncio
 import time
 
 from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.supervision.roles import get_source_address
 from ackctl.engines.interface import ServiceState
-from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
+from ackctl.protocol.node.roles import may_open_gate
 from ackctl.protocol.observation import InstanceState
 
 PROBE_INTERVAL = 1.0
@@ -38,6 +40,15 @@ async def _hand_over_server(instance: Instance) -> None:
         # Nothing would reopen a gate that has closed since the last report. Commits still wait for acks.
         if isinstance(role, PrimaryRole) and status.ack_count == role.ack_count and not status.is_gate_open:
             await engine.set_gate(is_open=True)
+        if (
+            isinstance(role, ReplicaRole)
+            and role.source
+            and not (status.is_gate_open or status.source_address)
+        ):
+            # It has restarted fenced since the last report. Its standalone files would start it like this.
+            await engine.set_source(get_source_address(instance.host.settings, role), acking=role.acking)
+        if isinstance(role, ReplicaRole) and may_open_gate(role, status) and not status.is_gate_open:
+            await engine.set_gate(is_open=True)
         if status.is_draining:
             await engine.set_draining(is_draining=False)
         await engine.set_log_retention(retains_logs=False)
@@ -58,6 +69,9 @@ async def _publish_service_state(instance: Instance) -> None:
             state = await instance.engine.probe_service()
     except OPERATION_ERRORS as error:
         description = describe_error(error)
+    else:
+        if state is ServiceState.UNAVAILABLE and isinstance(instance.configuration.role, PrimaryRole):
+            description = "it runs, but is offline or read-only"
     instance.is_serving_reads = state is ServiceState.REPLICATING
     instance.lease_expires_at = time.monotonic() + PROBE_INTERVAL + OPERATION_TIMEOUT
     instance.publish_observation(
