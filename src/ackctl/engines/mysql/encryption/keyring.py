@@ -13,6 +13,7 @@ import shutil
 import struct
 import tempfile
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError, InstanceContext
@@ -81,8 +82,13 @@ def request_keyring(context: InstanceContext) -> None:
     (context.runtime_directory / _REQUEST_MARKER_NAME).touch()
 
 
-def prepare_keyring(context: InstanceContext, program: str, options: Mapping[str, str]) -> None:
-    """Call before each start. A keyring of another kind, such as a key server's, stays in use."""
+def prepare_keyring(
+    context: InstanceContext, program: str, options: Mapping[str, str], plugin_directory: Path | None = None
+) -> None:
+    """Call before each start. A keyring of another kind, such as a key server's, stays in use.
+
+    `plugin_directory` has the plugins to link. The option plugin_dir still locates the installed keyring.
+    """
     data_directory = context.data_directory
     if conflict := find_keyring_conflict(program, options, data_directory):
         raise EngineError(conflict)
@@ -100,6 +106,7 @@ def prepare_keyring(context: InstanceContext, program: str, options: Mapping[str
         installed_entries = keyring_file.read_entries(data_directory / installed_path)
         keyring_file.add_entries(context.keyring_path, installed_entries)
     components = {*installation.list_components(program, data_directory), f"file://{FILE_COMPONENT}"}
+    paths = replace(paths, plugin_directory=plugin_directory or paths.plugin_directory)
     _link_installation(link_directory, program, paths, sorted(components), context.keyring_path.absolute())
 
 

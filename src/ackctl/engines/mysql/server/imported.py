@@ -12,7 +12,7 @@ from msgspec import Struct
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.options import remove_loose_prefixes
 from ackctl.engines.mysql.takeover.messages import Account, OwnOption
-from ackctl.transport.files import sync_directory
+from ackctl.transport.files import sync_directory, write_private_file
 
 IMPORT_FILE_NAME = "adopted.json"
 
@@ -20,7 +20,7 @@ IMPORT_FILE_NAME = "adopted.json"
 class ImportedServer(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     program: str
-    """The server's own mysqld. Another release would upgrade the data directory."""
+    """The server's own mysqld. Another release would upgrade the data directory. Empty for mysqld_path."""
     options: dict[str, str]
     """These override all other options."""
     option_files: tuple[str, ...]
@@ -56,6 +56,22 @@ def load_imported_server(runtime_directory: Path) -> ImportedServer | None:
         return None
     except (OSError, msgspec.DecodeError) as error:
         raise EngineError(f"cannot read {path}: {error}") from error
+
+
+def store_imported_server(runtime_directory: Path, server: ImportedServer) -> None:
+    write_private_file(runtime_directory / IMPORT_FILE_NAME, msgspec.json.encode(server), is_durable=True)
+
+
+def restore_program_link(runtime_directory: Path, process: psutil.Process) -> None:
+    """ackctl 0.4 stored the target of the link through which the server was started. An upgrade moves it."""
+    server = load_imported_server(runtime_directory)
+    if server is None or not server.is_managed or server.program != process.exe():
+        return
+    path = next(iter(process.cmdline()), "")
+    is_link = os.path.isabs(path) and path != server.program and os.path.realpath(path) == server.program
+    # The instance's own links lead to the stored program.
+    if is_link and not Path(path).parent.resolve().is_relative_to(runtime_directory.resolve()):
+        store_imported_server(runtime_directory, msgspec.structs.replace(server, program=path))
 
 
 def remove_server_uuid(data_directory: Path) -> None:

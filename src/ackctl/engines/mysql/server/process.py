@@ -25,9 +25,9 @@ from ackctl.engines.mysql.configuration.files import (
 from ackctl.engines.mysql.connection.sessions import StatementError
 from ackctl.engines.mysql.encryption.keyring import get_linked_program, prepare_keyring
 from ackctl.engines.mysql.redaction import redact_applier_error
-from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process
+from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process, load_imported_server
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
-from ackctl.engines.mysql.server.upgrade import RecoveryRun, prepare_recovery_run
+from ackctl.engines.mysql.server.upgrade import RecoveryRun, find_plugin_directory, prepare_recovery_run
 from ackctl.engines.process_exit import has_process_exited
 from ackctl.engines.process_identity import read_start_time
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -83,15 +83,23 @@ class ServerProcess:
         self._work_meter = ProcessWorkMeter()
         self._process: psutil.Process | None = None
         self._has_searched_processes = False
+        self._plugin_directory: Path | None = None
+        """Replaces the option plugin_dir in the start that `prepare_keyring` has prepared."""
 
     def find_program(self) -> str:
-        if self._imported_server and shutil.which(self._imported_server.program):
-            return self._imported_server.program
+        # The stored program can change while the agent runs.
+        server = self._imported_server and (load_imported_server(self._directory) or self._imported_server)
+        if server and shutil.which(server.program):
+            return server.program
         return resolve_program(self._context.mysqld_path)
 
     async def prepare_keyring(self, program: str | None = None) -> None:
-        options = get_server_options(self._context)
-        await asyncio.to_thread(prepare_keyring, self._context, program or self.find_program(), options)
+        options, installed_program = get_server_options(self._context), self.find_program()
+        program = program or installed_program
+        self._plugin_directory = await asyncio.to_thread(
+            find_plugin_directory, program, installed_program, options
+        )
+        await asyncio.to_thread(prepare_keyring, self._context, program, options, self._plugin_directory)
 
     def get_command(self, program: str | None = None) -> list[str]:
         program = get_linked_program(self._context) or program or self.find_program()
@@ -101,6 +109,8 @@ class ServerProcess:
         self, *arguments: str, program: str | None = None, is_guarded: bool = False
     ) -> "subprocess.Popen[bytes]":
         command = [*self.get_command(program), *arguments]
+        if self._plugin_directory and not get_linked_program(self._context):
+            command.append(f"--plugin-dir={self._plugin_directory}")
         if is_guarded:
             command = self.guard.wrap_command(command)
         with contextlib.suppress(FileNotFoundError):

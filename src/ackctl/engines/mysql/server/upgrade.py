@@ -10,13 +10,17 @@ import json
 import os
 import re
 import subprocess
+from collections.abc import Mapping
 from dataclasses import dataclass
+from pathlib import Path
 
 import psutil
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.encryption.installation import inspect_installation, list_keyrings
+from ackctl.engines.mysql.encryption.keyring import LINK_DIRECTORY_NAME
+from ackctl.engines.mysql.server.imported import load_imported_server, restore_program_link
 from ackctl.transport.files import sync_directory, write_private_file
 
 PROGRAM_RECORD_NAME = "last-program"
@@ -92,12 +96,35 @@ def prepare_recovery_run(
     return RecoveryRun(program, arguments)
 
 
+def find_plugin_directory(program: str, installed_program: str, options: Mapping[str, str]) -> Path | None:
+    """Return the directory that replaces a plugin_dir whose plugins can be of another release than `program`.
+
+    A recovery run has another `program` than `installed_program`.
+    """
+    if "plugin_dir" not in options:
+        return None
+    directory = Path(options["plugin_dir"])
+    if directory.match(f"run/{LINK_DIRECTORY_NAME}/plugin"):
+        # These links of a released instance lead to the plugins that it had at its release.
+        former_server = load_imported_server(directory.parents[1])
+        options = former_server.options if former_server else {}
+        replacement = find_plugin_directory(program, installed_program, options)
+        return replacement or inspect_installation(program, options).plugin_directory
+    if program != installed_program:
+        installed_directory = inspect_installation(installed_program, {}).plugin_directory
+        if directory.resolve() == installed_directory.resolve():
+            return inspect_installation(program, {}).plugin_directory
+    return None
+
+
 def record_program(context: InstanceContext, process: psutil.Process | None) -> None:
     """A full disk must not keep the agent from the server. The next connection tries again."""
     path = context.runtime_directory / PROGRAM_RECORD_NAME
     with contextlib.suppress(OSError, psutil.Error):
         if process and (program := os.fsencode(process.exe())) != (path.exists() and path.read_bytes()):
             write_private_file(path, program, is_durable=True)
+        if process:
+            restore_program_link(context.runtime_directory, process)
 
 
 async def finish_upgrade(session: Session, context: InstanceContext) -> None:

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -10,21 +11,26 @@ import msgspec
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.server.imported import (
-    IMPORT_FILE_NAME,
     ImportedServer,
     load_imported_server,
     remove_server_uuid,
+    store_imported_server,
 )
 from ackctl.engines.mysql.takeover.inspection import find_process
 from ackctl.engines.mysql.takeover.messages import ServerPlan
-from ackctl.transport.files import sync_directory, write_private_file
+from ackctl.transport.files import sync_directory
 
 _HEADER_PATTERN = re.compile(rb"\n# ackctl (?:manages this server as|has released) \S+ The options below ")
 
 
-def _store_server(context: InstanceContext, server: ImportedServer) -> None:
-    path = context.runtime_directory / IMPORT_FILE_NAME
-    write_private_file(path, msgspec.json.encode(server), is_durable=True)
+def _follows_mysqld_path(context: InstanceContext, program: str, variables: Mapping[str, str]) -> bool:
+    """A server that an agent has created and released runs as the target of mysqld_path, not as that link."""
+    script_path = Path(variables.get("init_file") or "")
+    if not script_path.match(f"run/{files.INIT_FILE_NAME}"):
+        return False
+    former_server, path = load_imported_server(script_path.parent), shutil.which(context.mysqld_path)
+    has_own_program = former_server is not None and former_server.program != ""
+    return not has_own_program and path is not None and os.path.realpath(path) == program
 
 
 def _find_program(variables: Mapping[str, str]) -> str:
@@ -52,16 +58,16 @@ def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Map
             raise EngineError(
                 f"{link} exists and does not refer to {target}; adopt under another cluster name"
             )
-    previous = load_imported_server(directory)
+    previous, program = load_imported_server(directory), _find_program(variables)
     server = ImportedServer(
-        program=_find_program(variables),
+        program="" if _follows_mysqld_path(context, program, variables) else program,
         options=plan.local_options,
         own_options=plan.own_options,
         option_files=tuple(sorted({*plan.option_files, *(previous.option_files if previous else ())})),
         locked_accounts=plan.locked_accounts.union(previous.locked_accounts if previous else ()),
         error_log_offset=error_log_path.stat().st_size,
     )
-    _store_server(context, server)
+    store_imported_server(directory, server)
     files.write_option_files(context)
     for parent in (directory.parent, directory.parent.parent):
         sync_directory(parent)
@@ -88,4 +94,4 @@ def append_options(context: InstanceContext, server: ImportedServer, *, is_relea
 def fence_option_files(context: InstanceContext, server: ImportedServer) -> None:
     append_options(context, server)
     remove_server_uuid(context.data_directory)
-    _store_server(context, msgspec.structs.replace(server, is_managed=True))
+    store_imported_server(context.runtime_directory, msgspec.structs.replace(server, is_managed=True))
