@@ -6,8 +6,10 @@ from pathlib import Path
 import pytest
 
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.transport.authority import create_authority, issue_certificate
 from tests.support.adoption import run_adopt
+from tests.takeover.test_foreign_cluster import adopt_servers
 
 pytestmark = pytest.mark.mysql
 
@@ -58,3 +60,17 @@ def test_certificate_changes_only_after_every_member_trusts_its_authority(fleet,
         fleet.run_command("restart", "payments", "--wait")
     assert "cannot replicate" in apply_options().stderr
     assert apply_options(ssl_ca=tls.ca_file, **own_files).returncode == 0
+
+
+def test_option_that_only_a_replica_has_is_ignored_by_a_release_that_lacks_it(fleet, start_servers):
+    primary, replica = servers = start_servers(1, 2)
+    replica.kill()
+    replica.option_file.write_text(f"{replica.option_file.read_text()}net_write_timeout = 100\n")
+    replica.start()
+    replica.wait_until_running()
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    adopt_servers(fleet, servers)
+    server = load_imported_server(fleet.get_instance("payments-2").directory / "run")
+    assert server.add_own_options({}).get("loose_net_write_timeout") == "100"
+    assert server.add_own_options({"net_write_timeout": "200"}).get("loose_net_write_timeout") is None

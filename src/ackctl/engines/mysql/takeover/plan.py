@@ -8,6 +8,7 @@ from ackctl.engines.mysql.configuration.options import (
     DURABILITY_OPTIONS,
     REPLICA_USER_PREFIX,
     SERVER_ID_OFFSET,
+    TLS_OPTION_NAMES,
     remove_loose_prefixes,
 )
 from ackctl.engines.mysql.takeover import checks, options
@@ -50,6 +51,13 @@ def find_primary_host(cluster: str, servers: Mapping[str, ServerFacts], recorded
             "list one primary and its running replicas"
         )
     return hosts[0]
+
+
+def _add_loose_prefix(name: str) -> str:
+    """No spec can remove an option that only a replica has, so a release that lacks it must ignore it."""
+    # The driver looks these up by their exact names.
+    is_exact = name in (*TLS_OPTION_NAMES, "plugin_dir", "early_plugin_load")
+    return name if is_exact else f"loose_{name.removeprefix('loose_')}"
 
 
 class ImportPlan:
@@ -124,7 +132,9 @@ class ImportPlan:
             ),
             replaces_certificate=not options.has_own_certificate(facts),
             own_options=tuple(
-                OwnOption(name, value, declared_value)
+                OwnOption(
+                    name if declared_value is not None else _add_loose_prefix(name), value, declared_value
+                )
                 for name, value in sorted(options.get_cluster_options(facts).items())
                 if value != (declared_value := declared_options.get(name.removeprefix("loose_")))
                 # A replica that is promoted must run the events.
