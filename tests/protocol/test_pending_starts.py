@@ -72,3 +72,27 @@ def test_rotation_keeps_the_certificate_until_pending_tls_options_are_applied():
     cluster.settings = SettingsReport()
     cluster.run_for(10)
     assert (cluster.record.account_secrets.accepted, cluster.outcome.reason.code) == (("new",), "converged")
+
+
+def test_release_needs_the_restart_that_upgrades_mysql():
+    cluster = AdoptedCluster()
+    cluster.resources.mysqld_versions.update(
+        {instance.placement.host: "9.6.0" for instance in cluster.record.instances.values()}
+    )
+    cluster.run_command(request_decommission, Disposition.RELEASE)
+    assert cluster.outcome.reason.code == "release_needs_upgrade"
+    cluster.run_command(cancel_change)
+    assert len(list_restarted_instances(cluster.run_command(request_restart))) == 3
+    cluster.run_command(request_decommission, Disposition.RELEASE)
+    assert cluster.outcome.reason.code == "cluster_released"
+
+
+def test_release_of_an_adopted_server_depends_on_its_own_program():
+    cluster = AdoptedCluster()
+    cluster.settings = SettingsReport(program_version="9.6.0")
+    cluster.run_command(request_decommission, Disposition.RELEASE)
+    assert cluster.outcome.reason.code == "release_needs_upgrade"
+    cluster.resources.mysqld_versions[cluster.record.primary_instance.placement.host] = "9.6.0"
+    cluster.settings = SettingsReport(program_version="8.4.2")
+    cluster.run_for(10)
+    assert cluster.outcome.reason.code == "cluster_released"

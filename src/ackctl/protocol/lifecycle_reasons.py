@@ -46,6 +46,13 @@ class ReleaseNeedsRestart(Reason, frozen=True):
     instances: tuple[str, ...]
 
 
+class ReleaseNeedsUpgrade(Reason, frozen=True):
+    message_template = "the next start of {instances} would run another MySQL release, without a recovery run"
+    action_template = "cancel the release, run `ackctl restart {cluster}`, and repeat it"
+    cluster: str
+    instances: tuple[str, ...]
+
+
 class RotationNeedsRestart(Reason, frozen=True):
     message_template = "the password rotation waits for the pending TLS options of {instances}"
     action_template = "run `ackctl restart {cluster}`"

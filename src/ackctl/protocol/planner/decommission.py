@@ -10,6 +10,7 @@ from ackctl.protocol.lifecycle_reasons import (
     DeletionPaused,
     DeletionUnconfirmed,
     ReleaseNeedsRestart,
+    ReleaseNeedsUpgrade,
     ReleasePending,
 )
 from ackctl.protocol.observation import InstanceState
@@ -118,7 +119,7 @@ def _plan_completion(view: ClusterView, decommission: Decommission, resources: R
         yield Wait(ClusterDeleted() if is_deletion else ClusterReleased())
 
 
-def plan_release(view: ClusterView) -> Decisions:
+def plan_release(view: ClusterView, resources: Resources) -> Decisions:
     """A replica reconnects when it stores or erases its password, so only one does at a time.
 
     The primary goes first, and prepares its log for those reconnections.
@@ -134,6 +135,9 @@ def plan_release(view: ClusterView) -> Decisions:
         names := _find_installed_keyring_users(view) or find_pending_instances(view, ENCRYPTION_OPTION_NAMES)
     ):
         yield Blocked(ReleaseNeedsRestart(record.name, names))
+        return
+    if disposition and (names := _find_pending_upgrades(view, resources)):
+        yield Blocked(ReleaseNeedsUpgrade(record.name, names))
         return
     primary = view.primary
     if primary and primary.configuration.disposition is not disposition:
@@ -163,6 +167,19 @@ def _find_installed_keyring_users(view: ClusterView) -> tuple[str, ...]:
     observations = filter(None, map(view.get_live_observation, view.instances))
     return tuple(
         item.instance for item in observations if item.settings and item.settings.uses_installed_keyring
+    )
+
+
+def _find_pending_upgrades(view: ClusterView, resources: Resources) -> tuple[str, ...]:
+    """Only an agent lets the release that has crashed recover the files before their upgrade."""
+    return tuple(
+        instance.name
+        for instance in view.instances
+        if (observation := view.get_live_observation(instance))
+        and observation.engine_version
+        and observation.settings
+        and (observation.settings.program_version or resources.get_mysqld_version(instance.placement.host))
+        not in ("", observation.engine_version)
     )
 
 

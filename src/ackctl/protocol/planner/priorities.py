@@ -229,7 +229,11 @@ PRIORITIES = (
         lambda c: restart.plan_next_instance(c.view, c.resources),
         is_pausable=True,
     ),
-    Operation("a release ends all other work", lambda c: decommission.plan_release(c.view), is_pausable=True),
+    Operation(
+        "a release ends all other work",
+        lambda c: decommission.plan_release(c.view, c.resources),
+        is_pausable=True,
+    ),
 )
 
 
