@@ -209,6 +209,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Transactions per second. On a primary it is the commit rate."""
 
     # Primary
+    ack_count: int | None = None
+    """K as read from the server. Only the status of a cluster that is not managed uses it."""
     barrier_set: GtidSet | None = None
     """The GTID set up to a marker transaction that started after `confirmed_version` took effect."""
     connected_replicas: frozenset[str] = frozenset()

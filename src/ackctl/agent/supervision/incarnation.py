@@ -413,6 +413,7 @@ class IncarnationMonitor:
             instance.ack_waits.add_status(status, now)
             self._commit_meter = self._commit_meter or CommitMeter()
             role_fields = {
+                "ack_count": status.ack_count,
                 "barrier_set": self._gate.barrier_set,
                 "connected_replicas": status.connected_replicas,
                 "connected_acker_count": status.connected_acker_count,

@@ -27,6 +27,13 @@ def get_write_state(view: ClusterView) -> WriteState:
 def get_confirmed_ack_count(view: ClusterView) -> int:
     """Return the acks that a commit needs. An ordered raise may not have reached the primary."""
     record, role = view.record, view.record.primary_role
+    if not record.is_managed:
+        # The record can name a former primary and its K. A deposed primary has an earlier version.
+        counts = [
+            (item.accepted_version, item.ack_count) for item in view.observations.values() if item.ack_count
+        ]
+        if counts:
+            return max(counts)[1]
     awaits_floor = role is not None and role.write_mode is WriteMode.READ_ONLY and not record.switchover
     if awaits_floor or view.get_evidence(view.primary):
         return record.ack_count
