@@ -7,7 +7,7 @@ import pytest
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
-from tests.support.engine_cluster import EngineCluster
+from tests.support.engine_cluster import EngineCluster, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -45,8 +45,8 @@ async def test_error_log_omits_a_row_that_failed_to_replicate(mysql_cluster, wor
     assert "[ERROR] [MY-010584]" in text and "Shutdown complete" in text
 
 
-async def test_error_log_omits_the_row_of_a_failed_event(mysql_cluster):
-    (primary,) = await mysql_cluster.start_copies(1, settings=create_settings(event_scheduler="ON"))
+async def test_error_log_omits_the_row_of_a_failed_event(encrypted_cluster):
+    (primary,) = await encrypted_cluster.start_copies(1, settings=create_settings(event_scheduler="ON"))
     await primary.promote(ack_count=None)
     statement = f"INSERT INTO app.items VALUES ('{CARD_NUMBER}', 'value')"
     await primary.execute_as_root(
@@ -68,3 +68,11 @@ async def test_temporary_tablespace_has_no_row_in_clear_text(encrypted_cluster):
         for path in primary.context.data_directory.glob("#innodb_temp/*"):
             is_in_clear_text = CARD_NUMBER.encode() in await asyncio.to_thread(path.read_bytes)
             assert not is_in_clear_text
+
+
+async def test_error_log_of_an_adopted_server_is_filtered(encrypted_cluster):
+    """An adoption derives the server options, and never `encryption`."""
+    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"binlog_encryption": "ON"})
+    (server,) = await encrypted_cluster.start_copies(1, settings=settings)
+    query = "SELECT INSTR(@@log_error_services, 'log_filter_dragnet')"
+    await wait_until(lambda: server.execute_as_root(query))

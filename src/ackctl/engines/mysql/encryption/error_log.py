@@ -1,5 +1,7 @@
 """Keeps the rows that an applier or an event fails to write out of the error log of an encrypted cluster."""
 
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.mysql.configuration.options import needs_keyring, normalize_option_name
 from ackctl.engines.mysql.connection.sessions import Session
 
 _FILTER = "log_filter_dragnet"
@@ -9,6 +11,12 @@ _RULES = (
     'IF err_code == MY-010045 THEN set msg := "message of a scheduled event omitted".'
 )
 """Every error of an applier or an event has one of these codes in the log, whatever its cause."""
+
+
+def has_encryption_option(settings: MysqlSettings) -> bool:
+    """The spec of an adopted cluster has the server options instead of `encryption`."""
+    options = settings.get_server_options()
+    return needs_keyring({normalize_option_name(name): value for name, value in options.items()})
 
 
 async def ensure_row_filter(session: Session) -> None:

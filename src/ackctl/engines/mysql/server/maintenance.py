@@ -20,7 +20,7 @@ from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.effective_settings import SettingsReader
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
-from ackctl.engines.mysql.encryption.error_log import ensure_row_filter
+from ackctl.engines.mysql.encryption.error_log import ensure_row_filter, has_encryption_option
 from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
 from ackctl.engines.mysql.primary import allow_list
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
@@ -134,7 +134,7 @@ class Maintenance:
 
     async def _filter_error_log(self) -> list[str]:
         settings = self.keyring_monitor.settings
-        if isinstance(settings, MysqlSettings) and settings.encryption:
+        if isinstance(settings, MysqlSettings) and has_encryption_option(settings):
             async with self._session.acquire() as session:
                 await ensure_row_filter(session)
         return []
