@@ -101,6 +101,7 @@ class MysqlEngine(Engine):
         self._prepared_users: set[str] = set()
         self._kill_cause: str | None = None
         self._batch_schedule = RetrySchedule()
+        self._service_probe = standalone.ServiceProbe()
         self._keeps_readers = False
         """read_only stands in for offline_mode. After a new `connect`, the promotion is repeated."""
 
@@ -320,7 +321,7 @@ class MysqlEngine(Engine):
         return shlex.join(self._process.get_command())
 
     async def probe_service(self) -> ServiceState:
-        return await standalone.probe_service(self.context)
+        return await self._service_probe.read_state(self.context)
 
     def has_stop_request(self) -> bool:
         return self._process.has_stop_request()

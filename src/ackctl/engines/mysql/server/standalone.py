@@ -2,10 +2,12 @@
 
 import contextlib
 
-from ackctl.engines.interface import InstanceContext, ServiceState
+from asyncmy.constants import ER
+
+from ackctl.engines.interface import EngineError, InstanceContext, ServiceState
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_user
-from ackctl.engines.mysql.connection.sessions import Connector
+from ackctl.engines.mysql.connection.sessions import Connector, StatementError
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.server.imported import load_imported_server
 from ackctl.engines.mysql.server.maintenance import is_scheduler_declared_on
@@ -36,6 +38,26 @@ def write_files(context: InstanceContext, role: Role, server_uuid: str) -> None:
         append_options(context, imported_server, is_released=True)
         text = f"[auto]\nserver-uuid={server_uuid}\n"
         write_private_file(context.data_directory / "auto.cnf", text, is_durable=True)
+
+
+class ServiceProbe:
+    """Never repeats a refused login: after another adoption, the account has that cluster's password.
+
+    The plugin connection_control would delay the logins of the managing instance for each refusal.
+    """
+
+    def __init__(self) -> None:
+        self._login_refusal: str | None = None
+
+    async def read_state(self, context: InstanceContext) -> ServiceState:
+        if self._login_refusal:
+            raise EngineError(self._login_refusal)
+        try:
+            return await probe_service(context)
+        except StatementError as error:
+            if error.code == ER.ACCESS_DENIED_ERROR:
+                self._login_refusal = f"{error}; the probe has stopped until the agent restarts"
+            raise
 
 
 async def probe_service(context: InstanceContext) -> ServiceState:
