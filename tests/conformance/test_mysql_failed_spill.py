@@ -97,6 +97,21 @@ async def test_session_that_exceeds_the_maximum_cache_size_is_not_killed(mysql_c
         await session.execute("ROLLBACK")
 
 
+async def test_maximum_cache_size_causes_no_mark_in_an_encrypted_log(series_cluster):
+    primary = await start_encrypted_primary(series_cluster)
+    await primary.execute_as_root(f"{TABLE}; SET GLOBAL max_binlog_cache_size = 1048576")
+    async with primary.open_root_session() as session:
+        with pytest.raises(EngineError, match="30001"):
+            await session.execute("SIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 30001")
+        await primary.engine.read_status()
+        rows = ", ".join(f"({index}, REPEAT('x', 1000000), 0)" for index in range(5))
+        with pytest.raises(EngineError, match="1197"):
+            await session.execute(f"INSERT INTO app.payments VALUES {rows}")
+        await session.execute(INSERT, 5, 5000)
+        assert count_marks(await primary.engine.read_status()) == 0
+        assert await session.read_value("SELECT 1")
+
+
 async def test_commit_with_a_hole_is_marked_once(series_cluster):
     (primary,) = await series_cluster.start_members(0, ack_count=None)
     async with open_damaged_transaction(primary) as session:

@@ -39,7 +39,9 @@ _THREAD_COUNT = """SELECT sum_error_raised FROM performance_schema.events_errors
 _SERVER_QUERY = f"""
     SELECT @@log_bin_basename AS base_path, @@log_bin_index AS index_path,
         @@global.binlog_checksum != 'NONE' AS has_checksums,
-        (SELECT SUM(sum_error_raised) FROM {_GLOBAL_ERRORS} WHERE {_IS_LOGGING_ERROR}) AS error_count
+        (SELECT SUM(sum_error_raised) FROM {_GLOBAL_ERRORS} WHERE {_IS_LOGGING_ERROR}) AS error_count,
+        (SELECT sum_error_raised FROM {_GLOBAL_ERRORS} WHERE error_number = 1197) AS size_error_count,
+        (SELECT sum_error_raised FROM {_GLOBAL_ERRORS} WHERE {_IS_UNLISTED_ERROR}) AS unlisted_error_count
 """
 _FAILED_SESSIONS_QUERY = f"""
     SELECT processlist_id AS id FROM performance_schema.threads AS thread
@@ -49,7 +51,6 @@ _FAILED_SESSIONS_QUERY = f"""
         AND processlist_command NOT IN ('Daemon', 'Binlog Dump', 'Binlog Dump GTID')
 """
 """With IN, the server would read every error of every thread."""
-_UNLISTED_COUNT_QUERY = f"SELECT sum_error_raised FROM {_GLOBAL_ERRORS} WHERE {_IS_UNLISTED_ERROR}"
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):
@@ -69,6 +70,24 @@ class _ScanResult(NamedTuple):
     suspect_position: LogOffset | None
     """The last transaction that may have a hole."""
     is_unreadable: bool
+
+
+class _ErrorCounts(NamedTuple):
+    logging_count: int
+    size_count: int
+    unlisted_count: int
+
+    def has_only_size_errors_since(self, earlier: "_ErrorCounts") -> bool:
+        """A transaction above max_binlog_cache_size raises error 1197, and can raise 1534 too."""
+        return (
+            self.unlisted_count == earlier.unlisted_count
+            and self.logging_count - earlier.logging_count <= self.size_count - earlier.size_count
+        )
+
+
+def _get_error_counts(server: Row) -> _ErrorCounts:
+    names = "error_count", "size_error_count", "unlisted_error_count"
+    return _ErrorCounts(*(int(server[name] or 0) for name in names))
 
 
 def _get_log_path(server: Row, log_number: int) -> Path:
@@ -99,16 +118,15 @@ class FailedSpillGuard:
     async def examine_errors(self, session: Session, status: EngineStatus) -> bool:
         """Call after each read of `status`. Return True if a mark has outdated it."""
         server = self._server or (await session.execute(_SERVER_QUERY))[0]
-        previous, log_end = self._checkpoint, None
+        previous, earlier_counts, log_end = self._checkpoint, _get_error_counts(server), None
         # An error that the next query does not count follows this read, and so does its transaction.
         with contextlib.suppress(OSError, ValueError):
             log_end = _locate_log_end(server)
         self._server = server = (await session.execute(_SERVER_QUERY))[0]
         if log_end is None:
             return False
-        current = _Checkpoint(
-            status.incarnation, int(server["error_count"] or 0), not status.is_read_only, log_end
-        )
+        counts = _get_error_counts(server)
+        current = _Checkpoint(status.incarnation, counts.logging_count, not status.is_read_only, log_end)
         # An applier rolls the whole transaction back after an error.
         if (
             previous is None
@@ -116,7 +134,11 @@ class FailedSpillGuard:
             or previous.error_count == current.error_count
             or not (previous.is_writable or current.is_writable)
             or status.source_address is not None
-            or not await session.read_value(_UNLISTED_COUNT_QUERY)
+            or not counts.unlisted_count
+            or (
+                previous.error_count == earlier_counts.logging_count
+                and counts.has_only_size_errors_since(earlier_counts)
+            )
         ):
             self._store_checkpoint(current)
             return False
