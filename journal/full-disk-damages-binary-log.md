@@ -16,7 +16,7 @@ every status of a primary whose gate is closed. A transaction that `SHOW BINLOG 
 That also covers an event above `max_allowed_packet`, with which a test of the clients had left a former primary `fenced`.
 
 The dropped transactions wait for acks of a position behind the damage, which no replica can send. The checks of the clients' history found no
-acknowledged write missing. In 25 faults after the fix, writes stopped for at most 1.5 s, and the old primary rejoined without a clone.
+acknowledged write missing. In 25 faults after the fix, writes stopped for at most 1.5 s, and the old primary rejoined without a clone. A test of this fix (a model) measured up to 7.5 s in 13 faults, on a loaded machine.
 
 **Failed attempts.**
 - MY-010907 alone missed some damaged logs. MySQL seems to log nothing if the failed write is that of a GTID event.

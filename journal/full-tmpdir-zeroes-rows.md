@@ -14,7 +14,7 @@
 
 With `binlog_cache_size = 32768`, the first case now ends with three equal copies, and the second with a failover after 0.9 s.
 
-**Regression.** A test of this fix (a model) exceeded `max_binlog_cache_size` on an encrypted cluster, which also raises error 1534, and every replica was rebuilt. Errors between two polls are now ignored if as many errors 1197 explain them, and no error without a counter of its own, such as error 3, was raised. Subtracting 1197 from the count failed, because it can also occur alone.
+**Regression.** A test of this fix (a model) exceeded `max_binlog_cache_size` on an encrypted cluster, which also raises error 1534, and every replica was rebuilt. Errors between two polls are now ignored if as many errors 1197 explain them, and no error without a counter of its own, such as error 3, was raised. Subtracting 1197 from the count failed, because it can also occur alone. The rebuild remains beside an application's own error numbers, since MySQL counts them with error 3. Without that condition, an error 1197 could hide a failed write.
 
 **Rejected, from reading and not built.**
 

@@ -97,13 +97,19 @@ async def test_session_that_exceeds_the_maximum_cache_size_is_not_killed(mysql_c
         await session.execute("ROLLBACK")
 
 
-async def test_maximum_cache_size_causes_no_mark_in_an_encrypted_log(series_cluster):
+@pytest.mark.parametrize(
+    "is_polled_between",
+    [True, pytest.param(False, marks=mark_known_issue("an application's error is counted like error 3"))],
+)
+async def test_maximum_cache_size_causes_no_mark_in_an_encrypted_log(series_cluster, is_polled_between):
     primary = await start_encrypted_primary(series_cluster)
     await primary.execute_as_root(f"{TABLE}; SET GLOBAL max_binlog_cache_size = 1048576")
+    await primary.engine.read_status()
     async with primary.open_root_session() as session:
         with pytest.raises(EngineError, match="30001"):
             await session.execute("SIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 30001")
-        await primary.engine.read_status()
+        if is_polled_between:
+            await primary.engine.read_status()
         rows = ", ".join(f"({index}, REPEAT('x', 1000000), 0)" for index in range(5))
         with pytest.raises(EngineError, match="1197"):
             await session.execute(f"INSERT INTO app.payments VALUES {rows}")
