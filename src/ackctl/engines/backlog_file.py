@@ -4,6 +4,7 @@ The file outlives the agent, so such a loss is never silent.
 """
 
 from ackctl.engines.interface import InstanceContext
+from ackctl.engines.page_cache import read_polled_file
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.transport.files import write_private_file
 
@@ -12,7 +13,7 @@ FILE_NAME = "unobserved-backlog"
 
 def read_backlog(context: InstanceContext) -> GtidSet:
     try:
-        return GtidSet.parse((context.runtime_directory / FILE_NAME).read_text())
+        return GtidSet.parse(read_polled_file(context.runtime_directory / FILE_NAME).decode())
     except (FileNotFoundError, ValueError):
         # Only a power loss damages the file, and the copy then counts as failed anyway.
         return EMPTY_GTID_SET

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.page_cache import read_polled_file
 from ackctl.transport.files import write_private_file
 
 LAYOUT_FILE_NAME = "log-layout.json"
@@ -47,7 +48,7 @@ def get_layout_path(runtime_directory: Path) -> Path:
 def load_layout(runtime_directory: Path) -> LogLayout:
     path = get_layout_path(runtime_directory)
     try:
-        return msgspec.json.decode(path.read_bytes(), type=LogLayout)
+        return msgspec.json.decode(read_polled_file(path), type=LogLayout)
     except FileNotFoundError:
         return LogLayout()
     except (OSError, msgspec.DecodeError) as error:
@@ -66,10 +67,8 @@ def list_instance_files(context: InstanceContext, layout: LogLayout, name: str) 
 
 
 def _load_stamps(path: Path) -> set[str]:
-    """An update of the access time would wait for the journal of a stalled file system."""
     try:
-        with open(path, "rb", opener=lambda name, flags: os.open(name, flags | os.O_NOATIME)) as file:
-            return set(file.read().decode(errors="replace").split())
+        return set(read_polled_file(path).decode(errors="replace").split())
     except FileNotFoundError:
         return set()
 

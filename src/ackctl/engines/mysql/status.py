@@ -35,6 +35,7 @@ from ackctl.engines.mysql.replica.no_ops import NoOpReader
 from ackctl.engines.mysql.replica.readers import is_draining
 from ackctl.engines.mysql.replica.space_wait import SPACE_WAIT_STATE, shorten_space_wait
 from ackctl.engines.mysql.replica.unsynced import UNSYNCED_OPTIONS
+from ackctl.engines.page_cache import read_polled_file
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -107,9 +108,7 @@ def _measure_tablespaces(data_directory: Path) -> int:
 
 def _read_log_number(index_path: str) -> int:
     """Read the index file, because SHOW BINARY LOG STATUS blocks behind a pending rotation."""
-    with open(index_path, "rb") as index_file:
-        index_file.seek(max(os.fstat(index_file.fileno()).st_size - 32, 0))
-        return int(index_file.read().rpartition(b".")[2])
+    return int(read_polled_file(Path(index_path), tail_size=32).rpartition(b".")[2])
 
 
 def find_log_number_error(index_path: str) -> str | None:

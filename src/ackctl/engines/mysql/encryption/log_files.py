@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.encryption.keyring_file import read_key
+from ackctl.engines.page_cache import read_polled_header
 
 READ_BUFFER_SIZE = 1024**2
 
@@ -80,5 +81,4 @@ def open_log(path: Path, keyring_path: Path) -> BinaryIO:
 
 def get_header_size(path: Path) -> int:
     """Return the difference between an offset in the file and the log position."""
-    with path.open("rb") as file:
-        return _HEADER_SIZE if file.read(len(_ENCRYPTED_MAGIC)) == _ENCRYPTED_MAGIC else 0
+    return _HEADER_SIZE if read_polled_header(path, len(_ENCRYPTED_MAGIC)) == _ENCRYPTED_MAGIC else 0

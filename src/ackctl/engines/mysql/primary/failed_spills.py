@@ -6,7 +6,6 @@ therefore killed. If it has committed first, the primary gets a GTID that no rep
 
 import asyncio
 import contextlib
-import os
 import signal
 import uuid
 from pathlib import Path
@@ -22,6 +21,7 @@ from ackctl.engines.mysql.log.cache_holes import scan_log
 from ackctl.engines.mysql.replica.auto_increment_columns import LogOffset
 from ackctl.engines.mysql.replica.renumbered_rows import MARK_UUID_PREFIX
 from ackctl.engines.mysql.server.process import ServerProcess
+from ackctl.engines.page_cache import read_polled_file
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.files import write_private_file
 
@@ -96,9 +96,7 @@ def _get_log_path(server: Row, log_number: int) -> Path:
 
 def _locate_log_end(server: Row) -> LogOffset:
     """Return the number and the size of the current file. The index is briefly missing in a rotation."""
-    with open(server["index_path"], "rb") as index_file:
-        index_file.seek(max(index_file.seek(0, os.SEEK_END) - 32, 0))
-        log_number = int(index_file.read().rpartition(b".")[2])
+    log_number = int(read_polled_file(Path(server["index_path"]), tail_size=32).rpartition(b".")[2])
     path = _get_log_path(server, log_number)
     return LogOffset(log_number, max(path.stat().st_size - get_header_size(path), 0))
 

@@ -46,6 +46,7 @@ from ackctl.engines.mysql.replica.table_history import (
     merge_scans,
     trace_rows,
 )
+from ackctl.engines.page_cache import read_polled_file
 from ackctl.transport.files import write_private_file
 
 FILE_NAME = "examined-log-position"
@@ -253,7 +254,7 @@ def _locate_offset(log_name: str, offset: int) -> LogOffset:
 
 
 def _list_logs(index_path: Path) -> list[Path]:
-    return [index_path.parent / line for line in index_path.read_text().splitlines()]
+    return [index_path.parent / line for line in read_polled_file(index_path).decode().splitlines()]
 
 
 class RenumberingCheck:

@@ -12,6 +12,7 @@ from msgspec import Struct
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.options import remove_loose_prefixes
 from ackctl.engines.mysql.takeover.messages import Account, OwnOption
+from ackctl.engines.page_cache import read_polled_file
 from ackctl.transport.files import sync_directory, write_private_file
 
 IMPORT_FILE_NAME = "adopted.json"
@@ -51,7 +52,7 @@ class ImportedServer(Struct, frozen=True, kw_only=True):
 def load_imported_server(runtime_directory: Path) -> ImportedServer | None:
     path = runtime_directory / IMPORT_FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=ImportedServer)
+        return msgspec.json.decode(read_polled_file(path), type=ImportedServer)
     except FileNotFoundError:
         return None
     except (OSError, msgspec.DecodeError) as error:

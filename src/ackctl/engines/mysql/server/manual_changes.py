@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.page_cache import read_polled_file
 from ackctl.transport.files import write_private_file
 
 CHECK_INTERVAL = 0.5
@@ -29,7 +30,7 @@ class ChangeTracker:
 
     def _load_accepted(self) -> _AcceptedChanges | None:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode(self._path.read_bytes(), type=_AcceptedChanges)
+            return msgspec.json.decode(read_polled_file(self._path), type=_AcceptedChanges)
         return None
 
     def get_accepted_count(self) -> int:

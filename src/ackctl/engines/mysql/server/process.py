@@ -28,6 +28,7 @@ from ackctl.engines.mysql.redaction import redact_applier_error
 from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process, load_imported_server
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
 from ackctl.engines.mysql.server.upgrade import RecoveryRun, find_plugin_directory, prepare_recovery_run
+from ackctl.engines.page_cache import is_range_readable
 from ackctl.engines.process_exit import has_process_exited
 from ackctl.engines.process_identity import read_start_time
 from ackctl.engines.process_work import ProcessWorkMeter
@@ -139,7 +140,7 @@ class ServerProcess:
     def get_state(self) -> ProcessState:
         # The log is read second: a process that exits in between has already logged its shutdown.
         is_running = self.find_process() is not None
-        if self._read_shutdown_flag():
+        if self._poll_shutdown_flag():
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
@@ -194,7 +195,7 @@ class ServerProcess:
         return self._storage_error
 
     def count_data_errors(self) -> int:
-        self._read_shutdown_flag()
+        self._poll_shutdown_flag()
         return self._data_error_count
 
     def read_data_error(self) -> str | None:
@@ -276,6 +277,14 @@ class ServerProcess:
                 is_last_uuid = last_incarnation is not None and last_incarnation.encode() in path.read_bytes()
                 return is_last_uuid or path.stat().st_mtime <= read_start_time(process)
         return False
+
+    def _poll_shutdown_flag(self) -> bool:
+        """A guarded process has begun no shutdown, so lines that are not cached can wait for a later call."""
+        with contextlib.suppress(FileNotFoundError):
+            is_guarded = self.guard.read_guarded_pid() is not None
+            if is_guarded and not is_range_readable(self._error_log_path, self._error_log_offset, _SCAN_SIZE):
+                return False
+        return self._read_shutdown_flag()
 
     def _read_shutdown_flag(self) -> bool:
         with contextlib.suppress(FileNotFoundError), self._error_log_path.open("rb") as error_log:
