@@ -26,7 +26,7 @@ ROTATION = "ALTER INSTANCE ROTATE INNODB MASTER KEY"
 
 
 async def start_encrypted_primary(cluster, **context_changes):
-    primary = cluster.create_instance(settings=SETTINGS, **context_changes)
+    primary = cluster.create_instance(**{"settings": SETTINGS} | context_changes)
     await primary.engine.initialize(is_first_copy=True)
     await primary.start_process()
     await primary.promote(ack_count=None)

@@ -6,7 +6,9 @@ import subprocess
 
 import pytest
 
+from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, ProcessState
+from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.log import cache_holes
 from ackctl.lab.tools import find_program
@@ -102,7 +104,10 @@ async def test_session_that_exceeds_the_maximum_cache_size_is_not_killed(mysql_c
     [True, pytest.param(False, marks=mark_known_issue("an application's error is counted like error 3"))],
 )
 async def test_maximum_cache_size_causes_no_mark_in_an_encrypted_log(series_cluster, is_polled_between):
-    primary = await start_encrypted_primary(series_cluster)
+    # With a smaller size than the default, the agent's own warnings are counted like error 3.
+    options = SMALL_FOOTPRINT_OPTIONS.copy()
+    del options["performance_schema_error_size"]
+    primary = await start_encrypted_primary(series_cluster, settings=MysqlSettings(options, encryption=True))
     await primary.execute_as_root(f"{TABLE}; SET GLOBAL max_binlog_cache_size = 1048576")
     await primary.engine.read_status()
     async with primary.open_root_session() as session:
