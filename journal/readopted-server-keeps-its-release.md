@@ -8,6 +8,8 @@
 
 **Fix.** A `plugin_dir` in a former instance's links is replaced at each start with the plugins of the program that starts. An unencrypted server that an agent created follows `mysqld_path` again, if it runs that program at its adoption.
 
+**Regression.** A test of this fix (a model) found that the replacement dropped the user's own libraries, so a trigger with a loadable function failed every write after a restart. Files that the new directory lacks are now linked too.
+
 **Cost.** An encrypted server's own path remains the former instance's `run/installation/bin/mysqld`, because the manifest beside it locates the keys that the first start imports. The operator must move that link.
 
 **Test.** `tests/conformance/test_mysql_adopted_upgrade.py`

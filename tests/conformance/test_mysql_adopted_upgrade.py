@@ -1,6 +1,7 @@
 """The program and the plugins with which an adopted server starts during an upgrade of MySQL."""
 
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -60,10 +61,12 @@ async def test_server_of_a_released_instance_gets_the_plugins_of_its_new_program
     shutil.copytree(member.context.runtime_directory / "installation", former_directory, symlinks=True)
     (program := former_directory / "bin/mysqld").unlink()
     program.symlink_to(install_package("mysql-9") / "bin/mysqld")
+    (former_directory / "plugin/user_library.so").write_text("library")
     adopt_member(member, program, plugin_dir=former_directory / "plugin")
 
     await member.start_process()
     assert (await member.engine.read_status()).engine_version.startswith("9.")
+    assert Path(await member.execute_as_root("SELECT @@plugin_dir"), "user_library.so").is_file()
 
 
 async def test_link_that_an_earlier_adoption_resolved_is_restored(old_cluster, tmp_path):

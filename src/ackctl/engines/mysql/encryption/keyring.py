@@ -13,7 +13,6 @@ import shutil
 import struct
 import tempfile
 from collections.abc import Mapping
-from dataclasses import replace
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError, InstanceContext
@@ -87,7 +86,8 @@ def prepare_keyring(
 ) -> None:
     """Call before each start. A keyring of another kind, such as a key server's, stays in use.
 
-    `plugin_directory` has the plugins to link. The option plugin_dir still locates the installed keyring.
+    The plugins in `plugin_directory` replace those of the same name in plugin_dir, which still locates the
+    installed keyring and the user's own libraries.
     """
     data_directory = context.data_directory
     if conflict := find_keyring_conflict(program, options, data_directory):
@@ -106,23 +106,36 @@ def prepare_keyring(
         installed_entries = keyring_file.read_entries(data_directory / installed_path)
         keyring_file.add_entries(context.keyring_path, installed_entries)
     components = {*installation.list_components(program, data_directory), f"file://{FILE_COMPONENT}"}
-    paths = replace(paths, plugin_directory=plugin_directory or paths.plugin_directory)
-    _link_installation(link_directory, program, paths, sorted(components), context.keyring_path.absolute())
+    plugins = {path.name: path for path in (plugin_directory or paths.plugin_directory).iterdir()}
+    plugins = {path.name: path for path in paths.plugin_directory.glob("*")} | plugins
+    _link_installation(
+        link_directory,
+        program,
+        paths.base_directory,
+        plugins,
+        sorted(components),
+        context.keyring_path.absolute(),
+    )
 
 
 def _link_installation(
-    directory: Path, program: str, paths: installation.Installation, components: list[str], keyring_path: Path
+    directory: Path,
+    program: str,
+    base_directory: Path,
+    plugins: Mapping[str, Path],
+    components: list[str],
+    keyring_path: Path,
 ) -> None:
     """An upgrade can move the program or add plugins. A released server starts from here without an agent."""
     for name in ("bin", "plugin"):
         shutil.rmtree(directory / name, ignore_errors=True)
         (directory / name).mkdir(parents=True)
     (directory / "base").unlink(missing_ok=True)
-    (directory / "base").symlink_to(paths.base_directory)
+    (directory / "base").symlink_to(base_directory)
     (directory / "bin" / "mysqld").symlink_to(program)
-    for path in paths.plugin_directory.iterdir():
-        if path.name != installation.COMPONENT_SETTINGS_NAME:
-            (directory / "plugin" / path.name).symlink_to(path)
+    for name, path in plugins.items():
+        if name != installation.COMPONENT_SETTINGS_NAME:
+            (directory / "plugin" / name).symlink_to(path)
     for path, settings in (
         (directory / "bin" / installation.MANIFEST_NAME, {"components": ",".join(components)}),
         (
