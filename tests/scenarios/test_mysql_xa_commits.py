@@ -42,13 +42,15 @@ def test_former_primary_refuses_clients_until_its_branch_is_resolved(start_scena
         execute_as_application(scenario, scenario.primary, PREPARE_BRANCH)
         depose_primary(scenario)
         status = scenario.wait_for_status(
-            lambda item: item.primary != scenario.primary and item.state == "ready"
+            lambda item: item.primary != scenario.primary and item.reason_code == "xa_transactions_unresolved"
         )
+        assert status.state == "degraded" and scenario.primary in status.reason
         with pytest.raises(MySQLError, match="3032"):
             execute_as_application(scenario, scenario.primary, "XA COMMIT 'a'")
         execute_as_application(scenario, status.primary, "XA COMMIT 'a'")
         query = "SELECT 1 FROM app.single_write WHERE id = 'xa' AND NOT @@offline_mode"
         wait_until(lambda: scenario.run_as_root(scenario.primary, query), "the open gate", TIMEOUT)
+        scenario.wait_for_status(lambda item: item.state == "ready")
         assert scenario.get_events("mark_errant") == scenario.get_events("xa_commit_on_replica") == []
 
 

@@ -87,11 +87,11 @@ def _poll_clusters(
 
 
 def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
-    """Lag does not prolong the wait for a change: the planner reports it only when nothing else is left."""
+    """Lag and prepared XA transactions prolong no wait for a change: the planner reports them last."""
     if target.is_done:
         return target.is_done(cluster)
     is_done = cluster.state in types.CONVERGED_STATES or (
-        bool(target.generations) and cluster.reason_code == "replica_lagging"
+        bool(target.generations) and cluster.reason_code in ("replica_lagging", "xa_transactions_unresolved")
     )
     if cluster.name in target.resized_names and cluster.state == "degraded":
         is_done |= cluster.completed_generation == cluster.generation

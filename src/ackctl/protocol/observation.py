@@ -197,6 +197,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The instance is fenced, and a primary may still serve under a lease that it granted before."""
     refuses_readers: bool = False
     """The agent has drained the replica, by order or because it cannot bound the replica's lag."""
+    own_branch_count: int = 0
+    """Prepared XA transactions from its time as the primary. It refuses clients until they are resolved."""
     is_applier_failed: bool = False
     """The applier has stopped with an error, or has work and has made no progress for several seconds."""
     is_hold_ended: bool = False

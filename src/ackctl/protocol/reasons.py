@@ -270,6 +270,16 @@ class ReplicaLagging(Reason, frozen=True):
     cause: str
 
 
+class XaTransactionsUnresolved(Reason, frozen=True):
+    message_template = (
+        "{instance} refuses clients until {branch_count} XA transactions from its time as the primary "
+        "are resolved"
+    )
+    action_template = "run XA RECOVER on the primary, and commit or roll them back there"
+    instance: str
+    branch_count: int
+
+
 class AwaitingConfirmation(Reason, frozen=True):
     message_template = "waiting for {instances} to confirm the recorded configuration"
     instances: tuple[str, ...]

@@ -10,7 +10,7 @@ from ackctl.protocol.lifecycle_reasons import Decommissioned
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.settings import is_withheld_from_clients
-from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait
+from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait, XaTransactionsUnresolved
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, ReplacementCause
 from ackctl.protocol.view import ClusterView
 
@@ -35,7 +35,7 @@ def get_cluster_state(
         return ClusterState.RELEASED if record.disposition is Disposition.RELEASE else ClusterState.DELETED
     if isinstance(outcome.reason, Converged):
         return ClusterState.READY
-    if isinstance(outcome.reason, ReplicaLagging):
+    if isinstance(outcome.reason, ReplicaLagging | XaTransactionsUnresolved):
         return ClusterState.DEGRADED
     is_in_service = not record.is_ended and record.disposition is not Disposition.DELETION
     if (
@@ -135,7 +135,7 @@ def get_instance_state(
         return "busy"
     if not instance.is_caught_up:
         return "catching_up"
-    if is_withheld_from_clients(view, instance):
+    if is_withheld_from_clients(view, instance) or observation.own_branch_count:
         return "withheld"
     is_lagging = (observation.lag_seconds or 0.0) > record.spec.max_replica_lag
     return "lagging" if is_lagging or is_draining(instance) else "serving"

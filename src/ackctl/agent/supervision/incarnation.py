@@ -435,6 +435,7 @@ class IncarnationMonitor:
                 and not self._repair.is_held(self._role),
                 "is_relay_log_damaged": status.is_relay_log_damaged,
                 "refuses_readers": self._replica_monitor.refuses_readers,
+                "own_branch_count": status.own_branch_count,
                 "lag_seconds": self._replica_monitor.get_lag(status),
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.

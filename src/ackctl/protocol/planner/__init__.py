@@ -136,7 +136,7 @@ def plan_next_step(
         return deletion
     if outcome is None and record.completed_generation < record.generation:
         return CompleteResize(record.generation)
-    outcome = outcome or lag.explain_lag(view) or Wait(Converged())
+    outcome = outcome or lag.explain_lag(view) or lag.explain_prepared_branches(view) or Wait(Converged())
     return type(outcome)(_get_root_reason(view, outcome.reason), min(deadlines, default=None))
 
 

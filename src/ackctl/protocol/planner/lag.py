@@ -7,7 +7,7 @@ from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.instance.lag_limit import HYSTERESIS_FACTOR, exceeds_lag_limit
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, check_lag
-from ackctl.protocol.reasons import AwaitingConfirmation, ReplicaLagging, Wait
+from ackctl.protocol.reasons import AwaitingConfirmation, ReplicaLagging, Wait, XaTransactionsUnresolved
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.view import ClusterView
 
@@ -44,6 +44,7 @@ def _observe_serving_replicas(view: ClusterView) -> list[Observation]:
         and not role.draining
         and view.is_healthy(replica)
         and (observation := view.get_live_observation(replica))
+        and not observation.own_branch_count
     ]
 
 
@@ -67,6 +68,14 @@ def explain_lag(view: ClusterView) -> Wait | None:
     if is_draining(slowest):
         cause += f"; it accepts readers again at a lag of {max_lag / HYSTERESIS_FACTOR:g}s"
     return Wait(ReplicaLagging(slowest.name, view.get_lag(slowest), max_lag, cause))
+
+
+def explain_prepared_branches(view: ClusterView) -> Wait | None:
+    """Like lag, this keeps a cluster from being ready, and delays no step."""
+    for replica in view.replicas:
+        if (observation := view.get_live_observation(replica)) and observation.own_branch_count:
+            return Wait(XaTransactionsUnresolved(replica.name, observation.own_branch_count))
+    return None
 
 
 def check_catch_up_lag(view: ClusterView, replica: InstanceRecord) -> Decision | None:
