@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.server.imported import IMPORT_FILE_NAME, ImportedServer, load_imported_server
 from ackctl.engines.mysql.takeover.directory import _follows_mysqld_path
@@ -67,6 +68,34 @@ async def test_server_of_a_released_instance_gets_the_plugins_of_its_new_program
     await member.start_process()
     assert (await member.engine.read_status()).engine_version.startswith("9.")
     assert Path(await member.execute_as_root("SELECT @@plugin_dir"), "user_library.so").is_file()
+
+
+UNIMPORTED_KEYS = pytest.mark.xfail(
+    strict=True, raises=EngineError, reason="only the new program's manifest locates the keys"
+)
+
+
+@pytest.mark.parametrize("has_restarted", [True, pytest.param(False, marks=UNIMPORTED_KEYS)])
+async def test_server_of_a_released_instance_recovers_before_its_upgrade(
+    old_cluster, tmp_path, has_restarted
+):
+    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS, encryption=True)
+    (member,) = await old_cluster.start_copies(1, settings=settings)
+    await member.engine.stop()
+    own_directory = member.context.runtime_directory / "installation"
+    former_directory = tmp_path / "released/run/installation"
+    shutil.copytree(own_directory, former_directory, symlinks=True)
+    if not has_restarted:
+        shutil.rmtree(own_directory)
+    (program := former_directory / "bin/mysqld").unlink()
+    program.symlink_to(install_package("mysql-9") / "bin/mysqld")
+    adopt_member(member, program, plugin_dir=former_directory / "plugin")
+
+    await member.engine.start()
+    await get_result(member.engine.wait_for_exit())
+    assert "Aborting" not in (member.context.runtime_directory / "error.log").read_text()
+    await member.start_process()
+    assert (await member.engine.read_status()).engine_version.startswith("9.")
 
 
 async def test_link_that_an_earlier_adoption_resolved_is_restored(old_cluster, tmp_path):

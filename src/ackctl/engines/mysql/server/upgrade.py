@@ -18,8 +18,8 @@ import psutil
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.encryption.installation import inspect_installation, list_keyrings
-from ackctl.engines.mysql.encryption.keyring import LINK_DIRECTORY_NAME
+from ackctl.engines.mysql.encryption.installation import FILE_COMPONENT, inspect_installation, list_keyrings
+from ackctl.engines.mysql.encryption.keyring import LINK_DIRECTORY_NAME, get_linked_program
 from ackctl.engines.mysql.server.imported import load_imported_server, restore_program_link
 from ackctl.transport.files import sync_directory, write_private_file
 
@@ -66,6 +66,9 @@ def _find_crashed_program(context: InstanceContext, new_program: str, series: st
         keyrings, new_keyrings = (
             list_keyrings(path, {}, context.data_directory) for path in (program, new_program)
         )
+        # The instance's own links get the manifest of its keyring, which has the imported keys.
+        if get_linked_program(context):
+            keyrings |= {FILE_COMPONENT}
         if _get_series(read_program_version(program)) == series and keyrings >= new_keyrings:
             return program
     raise EngineError(
