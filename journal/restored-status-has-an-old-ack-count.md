@@ -8,6 +8,9 @@
 
 **Fix.** A primary's observation has the K of its server. The status of a cluster that is not managed shows that of the primary with the latest version.
 
-**Cost.** One more field in a primary's observation. While no primary is observed, the status still has the record's K.
+**Cost.** One more field in a primary's observation.
+
+**Still open.** While no primary is observed, the status has the record's K. A test of this fix (a model) showed that with a primary that was created after the backup, because a controller observes only the instances of its record.
+No fix was built: an unknown `ack_count` would break programs and the command of 0.4.0, which require a number. The test has an expected failure.
 
 **Test.** `tests/controller/test_confirmed_ack_count.py`, `tests/agent/test_observed_ack_count.py`

@@ -10,6 +10,7 @@ from ackctl.protocol.record import Recovering
 from ackctl.protocol.record_updates import configure_primary
 from ackctl.protocol.steps import RaiseAckCount
 from ackctl.protocol.view import ClusterView
+from tests.support.known_issues import mark_known_issue
 from tests.support.planned_cluster import PlannedCluster
 
 
@@ -41,3 +42,12 @@ def test_restored_record_shows_the_ack_count_of_the_latest_primary():
     later_version = Version(record.version.epoch + 1, 0)
     observations["db-2"] = replace(observations["db-2"], accepted_version=later_version, ack_count=2)
     assert get_confirmed_ack_count(ClusterView(record, observations, cluster.now)) == 2
+
+
+@mark_known_issue("the controller observes only the instances of the restored record")
+def test_restored_record_shows_no_outdated_ack_count_without_its_primary():
+    cluster = PlannedCluster(ack_count=2)
+    record = replace(cluster.record, mode=Recovering())
+    # The present primary has K=1 and was created after the backup, so no observation has its count.
+    observations = {name: replace(item, ack_count=None) for name, item in cluster.get_observations().items()}
+    assert get_confirmed_ack_count(ClusterView(record, observations, cluster.now)) != 2
