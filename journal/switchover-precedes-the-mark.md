@@ -14,6 +14,6 @@ The target then lacks the mark, so the switchover is rolled back.
 **Cost.** One more query in a demotion. After a new `ALTER TABLE`, writes also wait for the scan, at most until the rollback after 5 s.
 
 **What remains.** A failover does not wait for the primary's agent, so a crash within 0.5 s of the statement keeps the replica's rows. The replicas cannot decide instead without the primary's snapshot of the columns,
-and once the primary is lost no copy has the acknowledged numbers.
+and once the primary is lost no copy has the acknowledged numbers. If it returns, it [examines the rest of its log](table-lock-postpones-the-mark.md) before it can rejoin.
 
 **Tests.** `tests/conformance/test_mysql_final_scan.py`, in which the crash is an expected failure, and `tests/agent/test_unexamined_log.py`.

@@ -1,5 +1,8 @@
 """A primary that becomes read-only still examines each ALTER TABLE that it has logged."""
 
+import asyncio
+import threading
+
 import pytest
 
 from ackctl.engines.interface import EngineError
@@ -105,7 +108,6 @@ async def test_former_primary_gets_no_mark_once_it_replicates(mysql_cluster):
     assert count_marks(await read_final_status(primary)) == 0
 
 
-@mark_known_issue("only the primary's agent examines an ALTER TABLE, and only while that server runs")
 async def test_renumbering_just_before_a_crash_of_the_primary_is_marked(mysql_cluster):
     primary, replica = await start_cluster(mysql_cluster, 1)
     await primary.execute_as_root(RENUMBERING)
@@ -117,4 +119,54 @@ async def test_renumbering_just_before_a_crash_of_the_primary_is_marked(mysql_cl
     for server in (primary, replica):
         await run_check(server)
     mark_count = sum([count_marks(await server.engine.read_status()) for server in (primary, replica)])
+    assert mark_count or await replica.execute_as_root("SELECT new_id FROM app.t") == expected_id
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_count"),
+    [(RENUMBERING, 1), ("ALTER TABLE app.t MODIFY id BIGINT AUTO_INCREMENT", 0)],
+    ids=["renumbering", "harmless"],
+)
+async def test_first_status_after_a_crash_has_the_mark(series_cluster, statement, expected_count):
+    (primary,) = await start_cluster(series_cluster)
+    await primary.execute_as_root(statement)
+    await primary.restart_process()
+    assert count_marks(await primary.engine.read_status()) == expected_count
+
+
+async def test_scan_after_a_crash_outlasts_a_cancelled_connection(mysql_cluster, monkeypatch):
+    find_alterations, patterns, release = RenumberingCheck._find_alterations, [], threading.Event()
+
+    def find_after_release(check, start, server, pattern):
+        patterns.append(pattern)
+        release.wait(60)
+        return find_alterations(check, start, server, pattern)
+
+    async def is_scanning():
+        return bool(patterns)
+
+    (primary,) = await start_cluster(mysql_cluster)
+    await primary.execute_as_root(RENUMBERING)
+    monkeypatch.setattr(RenumberingCheck, "_find_alterations", find_after_release)
+    restart = asyncio.create_task(primary.restart_process())
+    await wait_until(is_scanning)
+    restart.cancel()
+    await asyncio.wait([restart])
+    release.set()
+    await primary.engine.connect()
+    assert count_marks(await primary.engine.read_status()) == 1
+    assert len(patterns) == len(set(patterns))
+
+
+@mark_known_issue("only the primary's agent examines an ALTER TABLE, and a failover does not wait for it")
+async def test_successor_has_the_numbers_of_a_renumbering_just_before_a_crash(mysql_cluster):
+    primary, replica = await start_cluster(mysql_cluster, 1)
+    await primary.execute_as_root(RENUMBERING)
+    expected_id = await primary.execute_as_root("SELECT new_id FROM app.t")
+    await replica.wait_until_applied(primary)
+    await primary.engine.stop()
+    await replica.detach()
+    await replica.promote(None)
+    await run_check(replica)
+    mark_count = count_marks(await replica.engine.read_status())
     assert mark_count or await replica.execute_as_root("SELECT new_id FROM app.t") == expected_id

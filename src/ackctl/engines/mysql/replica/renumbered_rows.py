@@ -54,6 +54,8 @@ MARK_UUID_PREFIX = "acc00000-0000-"
 """A tag would change the encoding of Previous_gtids for good, which some readers of the log cannot parse."""
 
 _MAX_READ_ATTEMPTS = 3
+_STORE_INTERVAL = 16 * 1024**2
+"""Bytes of log after which the position is stored again, which shortens the search after a crash."""
 _KEY_PATTERN = re.compile(
     r"\b(?:ADD|DROP|RENAME|UNIQUE|FOREIGN|FULLTEXT|SPATIAL)\s+KEY\b|\b(KEY)\b", re.IGNORECASE
 )
@@ -79,6 +81,10 @@ _SERVER_QUERY = f"""
         @@global.read_only AS read_only, @@global.super_read_only AS super_read_only,
         {_IS_REPLICA} AS is_replica, @@global.binlog_checksum != 'NONE' AS has_checksums,
         @@lower_case_table_names AS has_lowercase_names
+"""
+_ROW_ESTIMATE_QUERY = """
+    SET SESSION information_schema_stats_expiry = 0;
+    SELECT table_rows FROM information_schema.tables WHERE table_schema = %s AND table_name = %s
 """
 _IS_ALTER_THREAD = "id != CONNECTION_ID() AND UPPER(info) LIKE '%ALTER%TABLE%'"
 _UNIQUE_KEYS_QUERY = """
@@ -109,6 +115,10 @@ class _Position(msgspec.Struct, frozen=True):
     snapshot_start: LogOffset | None = None
     """These two are the part of the snapshot that outlives the agent."""
 
+    def restore_snapshot(self) -> ColumnSnapshot:
+        start = self.snapshot_start or _locate_offset(self.log_name, self.offset)
+        return ColumnSnapshot(start, nullable_tables=set(self.nullable_tables))
+
 
 class Progress(NamedTuple):
     """What the marks in a later status cover."""
@@ -126,6 +136,8 @@ class _Table(NamedTuple):
     """At most 2."""
     column: Column = Column("")
     keys: tuple[Row, ...] = ()
+    is_locked: bool = False
+    """`row_count` is InnoDB's estimate, which a rebuild of the table has renewed."""
 
 
 def _had_clustered_key(keys: list[Row], clauses: str) -> bool:
@@ -217,26 +229,64 @@ def _may_number_rows(
     )
 
 
-async def _read_table(session: Session, table_name: TableName | None) -> _Table:
+async def _execute_unless_locked(session: Session, statement: str) -> list[Row] | None:
+    """Return None if a metadata lock blocks `statement` for a second, which is the shortest timeout."""
+    try:
+        return await session.execute(f"SET SESSION lock_wait_timeout = 1; {statement}")
+    except StatementError as error:
+        if error.code != ER.LOCK_WAIT_TIMEOUT:
+            raise
+        return None
+
+
+async def _read_table(session: Session, table_name: TableName | None) -> _Table | None:
+    """Return None while a statement holds the table's exclusive lock."""
     if table_name is None:
         return _Table()
+    name = ".".join(map(quote_name, table_name))
     try:
-        # Unlike a read of the dictionary, this waits for the commit of a logged statement.
-        rows = await session.execute(f"SELECT 1 FROM {'.'.join(map(quote_name, table_name))} LIMIT 2")
+        # Unlike a read of the dictionary, both wait for the commit of a logged statement.
+        # Only the first also waits for LOCK TABLES, and behind a statement that waits for its lock.
+        rows = await _execute_unless_locked(session, f"SELECT 1 FROM {name} LIMIT 2")
+        if rows is None and await _execute_unless_locked(session, f"SHOW CREATE TABLE {name}") is None:
+            return None
     except StatementError as error:
         if error.code not in (ER.NO_SUCH_TABLE, ER.BAD_DB_ERROR):
             raise
         return _Table()
+    row_count = await session.read_value(_ROW_ESTIMATE_QUERY, *table_name) if rows is None else len(rows)
     column = (await read_columns(session, table_name)).get(table_name, Column(""))
     keys = await session.execute(_UNIQUE_KEYS_QUERY, *table_name, *table_name)
-    return _Table(len(rows), column, tuple(keys))
+    return _Table(min(row_count or 0, 2), column, tuple(keys), is_locked=rows is None)
 
 
-async def _read_traced_tables(session: Session, histories: list[list[Alteration]]) -> list[_Table]:
+async def _read_traced_tables(session: Session, histories: list[list[Alteration]]) -> list[_Table | None]:
     """Two rows can have been numbered together, although each is alone in its table now."""
     tables = [await _read_table(session, history[-1].new_table_name) for history in histories]
-    row_count = min(sum(table.row_count for table in tables), 2)
-    return [table._replace(row_count=row_count) if table.row_count else table for table in tables]
+    row_count = min(sum(table.row_count for table in tables if table), 2)
+    return [table._replace(row_count=row_count) if table and table.row_count else table for table in tables]
+
+
+def _needs_mark(
+    histories: list[list[Alteration]],
+    previous_column: Column | None,
+    tables: list[_Table | None],
+    *,
+    may_have_nulls: bool,
+) -> bool | None:
+    """Return None if that depends on what a lock hides. An estimate can be too low, so it clears no table."""
+
+    def may_number_rows(history: list[Alteration], table: _Table) -> bool:
+        return _may_number_rows(history, previous_column, table, may_have_nulls=may_have_nulls)
+
+    traces = [(history, table) for history, table in zip(histories, tables, strict=False) if table]
+    if any(may_number_rows(history, table) for history, table in traces):
+        return True
+    is_undecided = None in tables or (
+        any(table.is_locked for _, table in traces)
+        and any(may_number_rows(history, table._replace(row_count=2)) for history, table in traces)
+    )
+    return None if is_undecided else False
 
 
 async def _add_mark(session: Session, gtid: str) -> None:
@@ -255,6 +305,11 @@ def _locate_offset(log_name: str, offset: int) -> LogOffset:
 
 def _list_logs(index_path: Path) -> list[Path]:
     return [index_path.parent / line for line in read_polled_file(index_path).decode().splitlines()]
+
+
+_Scans = dict[tuple[LogOffset, re.Pattern[bytes]], asyncio.Task[dict[str, Alteration]]]
+_previous_run_scans: dict[str, _Scans] = {}
+"""By server_uuid. A scan can outlast the timeout of a connection, and the next connection then awaits it."""
 
 
 class RenumberingCheck:
@@ -298,14 +353,38 @@ class RenumberingCheck:
         """There are no warnings to return."""
         report_count = self._writable_report_count
         try:
-            await self._advance_position()
+            is_examined = await self._advance_position()
         except (EngineError, OSError):
             self._has_failed = True
             raise
-        self._has_failed, self._examined_report_count = False, report_count
+        self._has_failed = False
+        if is_examined:
+            self._examined_report_count = report_count
         return []
 
-    async def _advance_position(self) -> None:
+    async def examine_previous_run(self) -> None:
+        """Examine the rest of the log of a server that has ended while it was writable.
+
+        This must precede the first status, by which the controller decides whether the copy can rejoin.
+        """
+        if (previous := self._position) is None or not previous.is_writable:
+            return
+        async with self._session.acquire() as session:
+            (server,) = await session.execute(_SERVER_QUERY)
+        if server["server_uuid"] == previous.server_uuid:
+            return
+        # With the previous UUID, a statement that has its mark gets no second one.
+        server["server_uuid"] = previous.server_uuid
+        start = _locate_offset(previous.log_name, previous.offset)
+        _previous_run_scans.setdefault(previous.server_uuid, {})
+        # A scan fails forever if the key of the log is on a key server, which must not prevent a start.
+        with contextlib.suppress(EngineError, OSError):
+            alterations = await self._scan_log(start, server, ALTER_BYTES_PATTERN)
+            await self._mark_renumberings(alterations, previous.restore_snapshot(), server)
+        _previous_run_scans.pop(previous.server_uuid, None)
+
+    async def _advance_position(self) -> bool:
+        """Return False if a locked table has left a statement for the next call."""
         async with self._session.acquire() as session:
             (server,) = await session.execute(_SERVER_QUERY)
             last_path, previous = _list_logs(Path(server["index_path"]))[-1], self._position
@@ -318,11 +397,9 @@ class RenumberingCheck:
                 previous = self._position = position
                 self._is_position_stored, self._snapshot = False, None
             if is_idle:
-                return
+                return True
             start = _locate_offset(previous.log_name, previous.offset)
-            snapshot = previous_snapshot = self._snapshot or ColumnSnapshot(
-                previous.snapshot_start or start, nullable_tables=set(previous.nullable_tables)
-            )
+            snapshot = previous_snapshot = self._snapshot or previous.restore_snapshot()
             # A switchover waits for the final scan.
             if not server["super_read_only"]:
                 snapshot = await refresh_snapshot(session, snapshot, _locate_offset(last_path.name, offset))
@@ -332,8 +409,9 @@ class RenumberingCheck:
                 await session.list_statement_threads(_IS_ALTER_THREAD, ["alter_table"])
             )
         if needs_scan:
-            alterations = await asyncio.to_thread(self._find_alterations, start, server, ALTER_BYTES_PATTERN)
-            await self._mark_renumberings(alterations, previous_snapshot, server)
+            alterations = await self._scan_log(start, server, ALTER_BYTES_PATTERN)
+            if not await self._mark_renumberings(alterations, previous_snapshot, server):
+                return False
             for alteration in alterations.values():
                 forget_columns(snapshot.columns, alteration)
                 add_nullable_table(snapshot.nullable_tables, alteration)
@@ -354,16 +432,19 @@ class RenumberingCheck:
         is_changed = (
             replace(position, offset=previous.offset, snapshot_start=previous.snapshot_start) != previous
         )
-        if is_changed or not self._is_position_stored:
+        is_store_due = offset // _STORE_INTERVAL != previous.offset // _STORE_INTERVAL
+        if is_changed or is_store_due or not self._is_position_stored:
             await self._store_position(position)
         self._position, self._is_position_stored = position, True
+        return True
 
     async def _store_position(self, position: _Position) -> None:
         await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
 
     async def _mark_renumberings(
         self, alterations: dict[str, Alteration], snapshot: ColumnSnapshot, server: Row
-    ) -> None:
+    ) -> bool:
+        """Return whether each of `alterations` is examined."""
         candidates = {
             gtid: item
             for gtid, item in alterations.items()
@@ -373,31 +454,33 @@ class RenumberingCheck:
         if other_gtids := [
             gtid for gtid in candidates if gtid not in gtids and may_change_nullability(candidates[gtid])
         ]:
-            logged = await asyncio.to_thread(
-                self._find_alterations, snapshot.start, server, DDL_BYTES_PATTERN
-            )
+            logged = await self._scan_log(snapshot.start, server, DDL_BYTES_PATTERN)
             gtids += list_null_numberings(merge_scans(alterations, logged), snapshot).intersection(
                 other_gtids
             )
         if not gtids:
-            return
+            return True
         logged, tables = await self._read_tables(alterations, gtids, snapshot.start, server)
         columns, null_numberings = snapshot.columns.copy(), list_null_numberings(logged, snapshot)
         for gtid, alteration in logged.items():
             if gtid in tables:
-                previous_column = columns.get(alteration.table_name)
-                if any(
-                    _may_number_rows(history, previous_column, table, may_have_nulls=gtid in null_numberings)
-                    for history, table in zip(trace_rows(logged, gtid), tables[gtid], strict=False)
-                ):
+                needs_mark = _needs_mark(
+                    trace_rows(logged, gtid),
+                    columns.get(alteration.table_name),
+                    tables[gtid],
+                    may_have_nulls=gtid in null_numberings,
+                )
+                if needs_mark:
                     async with self._session.acquire() as session:
                         await _add_mark(session, gtid)
-                self._examined_gtids.add(gtid)
+                if needs_mark is not None:
+                    self._examined_gtids.add(gtid)
             forget_columns(columns, alteration)
+        return self._examined_gtids.issuperset(logged.keys() & gtids)
 
     async def _read_tables(
         self, alterations: dict[str, Alteration], gtids: list[str], start: LogOffset, server: Row
-    ) -> tuple[dict[str, Alteration], dict[str, list[_Table]]]:
+    ) -> tuple[dict[str, Alteration], dict[str, list[_Table | None]]]:
         """Return the statements since `start`, and the tables with the rows of each of `gtids`."""
         logged = alterations
         for _ in range(_MAX_READ_ATTEMPTS):
@@ -407,7 +490,7 @@ class RenumberingCheck:
                     gtid: await _read_traced_tables(session, histories) for gtid, histories in traces.items()
                 }
             # Only a scan after that read has every statement that has added a key or renamed a table.
-            found = await asyncio.to_thread(self._find_alterations, start, server, DDL_BYTES_PATTERN)
+            found = await self._scan_log(start, server, DDL_BYTES_PATTERN)
             logged = merge_scans(logged, found)
             if all(
                 list_renames(histories) == list_renames(trace_rows(logged, gtid))
@@ -415,6 +498,17 @@ class RenumberingCheck:
             ):
                 break
         return logged, tables
+
+    async def _scan_log(
+        self, start: LogOffset, server: Row, pattern: re.Pattern[bytes]
+    ) -> dict[str, Alteration]:
+        if (scans := _previous_run_scans.get(server["server_uuid"])) is None:
+            return await asyncio.to_thread(self._find_alterations, start, server, pattern)
+        if (start, pattern) not in scans:
+            scans[start, pattern] = asyncio.create_task(
+                asyncio.to_thread(self._find_alterations, start, server, pattern)
+            )
+        return await asyncio.shield(scans[start, pattern])
 
     def _find_alterations(
         self, start: LogOffset, server: Row, pattern: re.Pattern[bytes]

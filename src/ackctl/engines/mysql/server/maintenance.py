@@ -100,6 +100,7 @@ class Maintenance:
         # A failover loses rows if it precedes the mark of a renumbering, so no other task may delay that.
         renumbering = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
         self._renumbering_check = RenumberingCheck(self._context, renumbering)
+        await self._renumbering_check.examine_previous_run()
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
