@@ -59,6 +59,11 @@ _ROWLESS_STATEMENT_PATTERN = re.compile(
 )
 """Any other statement may put rows under any name."""
 
+_Event = tuple[int, int, int]
+"""The offset, the type and the size."""
+Checkpoints = dict[int, _Event]
+"""The first event of each chunk of one log file."""
+
 
 class Alteration(msgspec.Struct, frozen=True):
     table_name: TableName
@@ -173,7 +178,24 @@ def _parse_creation(text: str, default_database: str) -> TableName | None:
     return _qualify_name(match[1], match[2], default_database)
 
 
-def iterate_alterations(log: BinaryIO, start: int, server: Row) -> Iterator[tuple[str, Alteration]]:
+def _iterate_events_near(log: BinaryIO, start: int, checkpoints: Checkpoints) -> Iterator[_Event]:
+    """Yield at least each event after `start`, and record some in `checkpoints` for later calls."""
+    first = max((event for event in checkpoints.values() if event[0] <= start), default=None)
+    # RESET BINARY LOGS gives the name to another file.
+    if first and next(iterate_events(log, first[0]), None) != first:
+        checkpoints.clear()
+        first = None
+    next_offset = 0
+    for event in iterate_events(log, first[0]) if first else iterate_events(log):
+        if event[0] >= next_offset:
+            checkpoints[event[0] // _CHUNK_SIZE] = event
+            next_offset = (event[0] // _CHUNK_SIZE + 1) * _CHUNK_SIZE
+        yield event
+
+
+def iterate_alterations(
+    log: BinaryIO, start: int, server: Row, checkpoints: Checkpoints
+) -> Iterator[tuple[str, Alteration]]:
     """Yield those that the server itself has logged, each with an identifier that is unique in `log`."""
 
     def decode_texts(database_name: bytes, text: bytes, encoding: str = "utf-8") -> tuple[str, str]:
@@ -181,7 +203,7 @@ def iterate_alterations(log: BinaryIO, start: int, server: Row) -> Iterator[tupl
         return (texts[0].lower(), texts[1].lower()) if server["has_lowercase_names"] else texts
 
     empty_names: set[TableName] = set()
-    for offset, event_type, size in iterate_events(log):
+    for offset, event_type, size in _iterate_events_near(log, start - _CREATION_SEARCH_SIZE, checkpoints):
         if event_type == events.TRANSACTION_PAYLOAD:
             empty_names.clear()
         elif event_type == events.TABLE_MAP and empty_names:

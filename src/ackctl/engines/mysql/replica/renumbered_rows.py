@@ -25,6 +25,7 @@ from ackctl.engines.mysql.replica.alterations import (
     ALTER_BYTES_PATTERN,
     DDL_BYTES_PATTERN,
     Alteration,
+    Checkpoints,
     has_match,
     iterate_alterations,
 )
@@ -330,6 +331,7 @@ class RenumberingCheck:
         """The next scan can find these statements again, with a later snapshot."""
         self._writable_report_count = self._examined_report_count = 0
         self._has_failed = False
+        self._checkpoints: dict[str, Checkpoints] = {}
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             self._position = msgspec.json.decode(self._path.read_bytes(), type=_Position)
 
@@ -517,11 +519,13 @@ class RenumberingCheck:
         alterations = {}
         for path in _list_logs(Path(server["index_path"])):
             if (log_number := _locate_offset(path.name, 0).log_number) < start.log_number:
+                self._checkpoints.pop(path.name, None)
                 continue
             start_offset = start.offset if log_number == start.log_number else 0
             with open_log(path, self._keyring_path) as log:
                 if has_match(log, start_offset, pattern):
-                    for key, alteration in iterate_alterations(log, start_offset, server):
+                    checkpoints = self._checkpoints.setdefault(path.name, {})
+                    for key, alteration in iterate_alterations(log, start_offset, server, checkpoints):
                         origin = uuid.uuid5(uuid.UUID(server["server_uuid"]), f"{path.name}:{key}")
                         alterations[f"{MARK_UUID_PREFIX}{str(origin)[len(MARK_UUID_PREFIX) :]}:1"] = (
                             alteration
