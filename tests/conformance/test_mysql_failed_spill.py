@@ -190,7 +190,8 @@ async def test_replica_has_the_rows_if_the_primary_is_lost_before_the_next_statu
 
 
 @pytest.mark.xfail(
-    reason="MySQL ignores a failed write of the cache file of a later member of a commit group"
+    raises=(AssertionError, pytest.fail.Exception),
+    reason="MySQL ignores a failed write of the cache file of a later member of a commit group",
 )
 async def test_primary_commits_no_transaction_that_its_log_lacks(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)

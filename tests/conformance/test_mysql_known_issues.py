@@ -89,7 +89,10 @@ async def test_ack_receiver_does_not_read_a_clients_socket_after_a_kill(mysql_cl
                 assert get_read_socket() in (acker_socket, None)
 
 
-@pytest.mark.xfail(reason="MySQL reads no other ack until the agent interrupts the read of a partial one")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="MySQL reads no other ack until the agent interrupts the read of a partial one",
+)
 async def test_partial_ack_delays_no_commit(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
@@ -100,7 +103,9 @@ async def test_partial_ack_delays_no_commit(mysql_cluster):
         assert time.monotonic() - started_at < PARTIAL_ACK_TIMEOUT
 
 
-@pytest.mark.xfail(reason="only the donor's agent ends a clone that has pinned the table's file")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="only the donor's agent ends a clone that has pinned the table's file"
+)
 async def test_rename_does_not_wait_for_a_stalled_clone_without_the_agent(mysql_cluster):
     donor, _, proxy = await start_table_copy(mysql_cluster)
     await donor.engine.disconnect()
@@ -112,7 +117,10 @@ async def test_rename_does_not_wait_for_a_stalled_clone_without_the_agent(mysql_
     assert task.done()
 
 
-@pytest.mark.xfail(reason="after 100 queries, the history no longer shows whether a CALL has committed")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="after 100 queries, the history no longer shows whether a CALL has committed",
+)
 async def test_call_that_only_reads_keeps_a_session_that_has_written_earlier(mysql_cluster):
     (server,) = await mysql_cluster.start_members(0, ack_count=None)
     await server.execute_as_root(

@@ -55,4 +55,4 @@ async def test_applier_continues_before_its_own_retry(mysql_cluster):
 
     done, _ = await asyncio.wait([replica.start_task(replica.wait_until_applied(primary))], timeout=3)
 
-    assert done
+    assert done and done.pop().result()
