@@ -13,6 +13,8 @@ It was exact for 0 to 3 rows after each of four forms of the statement on 8.4. I
 A server that has ended while writable examines the rest of its log before its first status. Its mark then keeps it from rejoining, or has the replicas rebuilt if it is promoted again.
 That scan outlasts the 10 s timeout of a connection, or a large log would prevent the start. The position is also stored after each 16 MiB of log.
 
+**Regression.** An undecided statement was read from the log again at each check. A test of this fix (a model) had that file purged meanwhile, and no mark followed. The agent now keeps those scans in memory.
+
 **Rejected.** Taking a locked table for full: a harmless change of an empty table would rebuild every replica. A scan beside the agent's loop after the restart: the copy could attach before its mark.
 
 **Cost.** A second for each locked table whose `AUTO_INCREMENT` column a statement names. While a statement is undecided, each check reads the log since that statement again.

@@ -91,6 +91,18 @@ async def test_low_estimate_clears_no_table(primary, check, monkeypatch):
     assert await examine_and_count_marks(primary, check) == 1
 
 
+async def test_undecided_statement_outlasts_the_purge_of_its_log(primary, check, monkeypatch):
+    monkeypatch.setattr(renumbered_rows, "_ROW_ESTIMATE_QUERY", "SELECT 0, %s, %s")
+    async with primary.open_root_session() as session:
+        await session.execute(f"USE app; LOCK TABLES keyless WRITE; ALTER TABLE keyless {ADD_KEY}")
+        await session.execute("RENAME TABLE keyless TO renamed")
+        assert await examine_and_count_marks(primary, check) == 0
+        await session.execute("UNLOCK TABLES; FLUSH LOCAL BINARY LOGS")
+        (log,) = await session.execute("SHOW BINARY LOG STATUS")
+        await session.execute("PURGE BINARY LOGS TO %s", log["File"])
+    assert await examine_and_count_marks(primary, check) == 1
+
+
 @mark_known_issue("the exclusive lock of a later statement hides whether the earlier one has committed")
 async def test_renumbering_is_marked_while_a_later_statement_has_the_exclusive_lock(primary, check):
     async def is_waiting():

@@ -329,6 +329,9 @@ class RenumberingCheck:
         """It precedes each statement that no scan has found yet."""
         self._examined_gtids: set[str] = set()
         """The next scan can find these statements again, with a later snapshot."""
+        self._undecided_alterations: dict[str, Alteration] = {}
+        self._undecided_history: dict[str, Alteration] = {}
+        """These two keep the scans that a lock has left undecided, because their log can be purged."""
         self._writable_report_count = self._examined_report_count = 0
         self._has_failed = False
         self._checkpoints: dict[str, Checkpoints] = {}
@@ -398,6 +401,7 @@ class RenumberingCheck:
                     await self._store_position(position)
                 previous = self._position = position
                 self._is_position_stored, self._snapshot = False, None
+                self._undecided_alterations, self._undecided_history = {}, {}
             if is_idle:
                 return True
             start = _locate_offset(previous.log_name, previous.offset)
@@ -411,9 +415,11 @@ class RenumberingCheck:
                 await session.list_statement_threads(_IS_ALTER_THREAD, ["alter_table"])
             )
         if needs_scan:
-            alterations = await self._scan_log(start, server, ALTER_BYTES_PATTERN)
+            found = await self._scan_log(start, server, ALTER_BYTES_PATTERN)
+            alterations = self._undecided_alterations = merge_scans(self._undecided_alterations, found)
             if not await self._mark_renumberings(alterations, previous_snapshot, server):
                 return False
+            self._undecided_alterations, self._undecided_history = {}, {}
             for alteration in alterations.values():
                 forget_columns(snapshot.columns, alteration)
                 add_nullable_table(snapshot.nullable_tables, alteration)
@@ -462,7 +468,9 @@ class RenumberingCheck:
             )
         if not gtids:
             return True
-        logged, tables = await self._read_tables(alterations, gtids, snapshot.start, server)
+        history = self._undecided_history | alterations
+        logged, tables = await self._read_tables(history, gtids, snapshot.start, server)
+        self._undecided_history = logged
         columns, null_numberings = snapshot.columns.copy(), list_null_numberings(logged, snapshot)
         for gtid, alteration in logged.items():
             if gtid in tables:
