@@ -21,6 +21,7 @@ That scan outlasts the 10 s timeout of a connection, or a large log would preven
 After a crash, the primary's start waits for a search of the log's end, and for a scan of that log file if an `ALTER TABLE` is there.
 
 **What remains.** A failover before the mark keeps the replica's numbers. The mark still waits while a later statement has the table's exclusive lock, under which no read shows whether the earlier one has committed, or while the estimate of a locked table is too low.
+A harmless change just before a crash can get a mark, because the snapshot of the columns is lost. The cluster is then `blocked` until that copy is replaced.
 A scan that fails after a restart, as with the log's key on a key server, is skipped.
 
 **Tests.** `tests/conformance/test_mysql_locked_alter.py` and `tests/conformance/test_mysql_final_scan.py`, each with an expected failure.

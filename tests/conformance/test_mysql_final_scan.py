@@ -134,6 +134,17 @@ async def test_first_status_after_a_crash_has_the_mark(series_cluster, statement
     assert count_marks(await primary.engine.read_status()) == expected_count
 
 
+@mark_known_issue("after a crash, no snapshot shows that the column had AUTO_INCREMENT before")
+async def test_harmless_change_of_the_primary_key_before_a_crash_gets_no_mark(mysql_cluster):
+    (primary,) = await start_cluster(mysql_cluster)
+    await primary.execute_as_root(
+        "ALTER TABLE app.t ADD amount INT; ALTER TABLE app.t DROP PRIMARY KEY, "
+        "MODIFY id BIGINT NOT NULL AUTO_INCREMENT, MODIFY amount BIGINT, ADD PRIMARY KEY (id)"
+    )
+    await primary.restart_process()
+    assert count_marks(await primary.engine.read_status()) == 0
+
+
 async def test_scan_after_a_crash_outlasts_a_cancelled_connection(mysql_cluster, monkeypatch):
     find_alterations, patterns, release = RenumberingCheck._find_alterations, [], threading.Event()
 
