@@ -1,11 +1,14 @@
 """What a cut of the log undoes, and what it cannot."""
 
+import asyncio
 import os
 
 import pytest
 
 from ackctl.agent.storage.log_tail import truncate_log
 from ackctl.protocol.log.tail import CutTail
+from tests.support.engine_cluster import wait_until
+from tests.support.known_issues import mark_known_issue
 
 
 async def create_order(instance):
@@ -99,3 +102,20 @@ async def test_tail_that_recovery_may_not_roll_back_is_refused(mysql_cluster):
         await primary.engine.stop()
         assert reason in (await primary.engine.find_log_tail(order)).cut_error
         await primary.start_process()
+
+
+@pytest.mark.mysql
+@mark_known_issue("only a tail of the server's own consecutive GTIDs is cut")
+async def test_tail_with_a_foreign_gtid_is_cut(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=1)
+    order = await create_order(primary)
+    await primary.start_waiting_write("own")
+    gtid = "aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa:1"
+    statements = "SET gtid_next = %s; INSERT INTO app.items VALUES ('foreign', '')"
+    primary.start_task(primary.execute_as_root(statements, gtid))
+    log_path = max(primary.context.data_directory.glob("binlog.[0-9]*"))
+    await wait_until(
+        lambda: asyncio.to_thread(log_path.read_bytes), lambda content: b"\x07foreign" in content
+    )
+    await primary.engine.stop()
+    assert (await primary.engine.find_log_tail(order)).cut_error is None
