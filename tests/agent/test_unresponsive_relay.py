@@ -1,8 +1,10 @@
 """A stall at the end of a stage is a known wait only while the relays of the chain answer."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
+import psutil
 import pytest
 
 from ackctl.agent.supervision import provisioning
@@ -59,7 +61,11 @@ async def test_suspended_source_relay_ends_a_known_wait_and_obeys_a_stop_request
     relay.request_stop()
     await wait_for_exit(relay)
     # The member keeps reporting its exit to the source's address, which the next test reuses.
-    get_relays(agent, NAMES[0])[0].find_process().kill()
+    # It can also have exited since the source did.
+    for member in get_relays(agent, NAMES[0]):
+        if process := member.find_process():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
 
 
 async def test_source_relay_ends_after_its_last_recipient_has_vanished(agent):
