@@ -79,6 +79,21 @@ class CloneOrder(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """None, as in format version 1, stands for a chain of one."""
 
 
+class VerificationOrder(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Compare the rows of this replica with those of `reference`, which needs no order of its own.
+
+    Another `number` starts anew. Other changes, such as another `reference`, keep the progress.
+    """
+
+    number: int
+    reference: Peer
+    """The primary, or a replica of it. The comparison waits while either copy omits fsyncs."""
+    primary: Peer
+    """The instance whose commit latency paces the comparison."""
+    tables: tuple[str, ...] = ()
+    """Each is `SCHEMA.TABLE`, or `TABLE` in any schema. Empty stands for all tables."""
+
+
 class WriteMode(StrEnum):
     WRITABLE = "writable"
     """The gate is open while `ack_count` ackers respond. Heartbeats and barriers are written."""
@@ -255,6 +270,8 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     stores_password: bool = False
     """Unused. Stored configurations have this field."""
     preparation: Preparation | None = None
+    verification: VerificationOrder | UnsetType = UNSET
+    """Its removal suspends the comparison, and the same `number` resumes it."""
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
     restarted_incarnation: str | None = None

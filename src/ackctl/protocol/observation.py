@@ -10,6 +10,7 @@ from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
+from ackctl.protocol.verification import VerificationProgress, VerificationReport
 
 
 class InstanceState(StrEnum):
@@ -178,6 +179,9 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     provisioning_phase: ProvisioningPhase = ProvisioningPhase.READY
     clone: CloneProgress | None = None
     clone_timing: CloneTiming | None = None
+    verification: VerificationReport | None = None
+    """Set while the configuration has a `VerificationOrder`, also while the server is down."""
+    verification_progress: VerificationProgress | None = None
     notices: tuple[Notice, ...] = ()
     """The most recent ones, oldest first."""
     exposure: Exposure | None = None
@@ -260,6 +264,7 @@ STATISTIC_FIELDS = (
     "apply_rate",
     "commit_latency",
     "commit_statistics",
+    "verification_progress",
 )
 POSITION_FIELDS = ("held_set", "applied_set", "purged_set")
 """These and STATISTIC_FIELDS are the fields of an `Observation` that change while a cluster only commits."""
