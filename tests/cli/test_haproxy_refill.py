@@ -108,3 +108,29 @@ def test_slots_are_refilled_while_the_controller_does_not_answer(start_haproxy, 
         is_suspended.set()
         is_finished.set()
         thread.join()
+
+
+@pytest.mark.parametrize("listening_host", ["127.0.0.1", "127.0.0.2", None])
+def test_slot_gets_the_address_of_a_name_on_which_the_server_listens(
+    start_haproxy, monkeypatch, listening_host
+):
+    socket_path, resolve_name = start_haproxy(1), socket.getaddrinfo
+
+    def resolve_dual_stack_name(host, *arguments, **keywords):
+        hosts = ("::1", "127.0.0.1", "127.0.0.2") if host == "db.invalid" else (host,)
+        return [entry for item in hosts for entry in resolve_name(item, *arguments, **keywords)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_dual_stack_name)
+    with socket.socket() as server, socket.socket() as reservation:
+        reservation.bind(("127.0.0.2" if listening_host == "127.0.0.1" else "127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        if listening_host:
+            server.bind((listening_host, port))
+            server.listen()
+        client = create_client("db.invalid")
+        (instance,) = client.call(None, None).clusters[0].instances
+        instance.address = instance.agent_address = f"db.invalid:{port}"
+        assert haproxy.BackendSynchronizer(client, socket_path).synchronize_backends() == []
+    expected_host = listening_host or "127.0.0.1"
+    expected_endpoint = Endpoint(expected_host, port, expected_host, port)
+    assert expected_endpoint in haproxy.read_backends(socket_path)["pay0-primary"].values()

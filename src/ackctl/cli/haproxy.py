@@ -13,7 +13,7 @@ from ackctl.api import types
 from ackctl.api.client import ApiError, Client
 from ackctl.cli import options
 from ackctl.cli.errors import CommandFailedError
-from ackctl.transport.addresses import parse_address
+from ackctl.cli.listeners import ListenerResolver
 
 SYNC_INTERVAL = 1.0
 SOCKET_TIMEOUT = 5.0
@@ -94,17 +94,13 @@ def _assign_slot(socket_path: Path, backend: str, name: str, endpoint: Endpoint 
     return run_commands(socket_path, *(f"set server {backend}/{name} {setting}" for setting in settings))
 
 
-def _resolve_address(address: str) -> tuple[str, int]:
-    host, port = parse_address(address)
-    return str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0]), port
-
-
 class BackendSynchronizer:
     """Keeps the last known endpoints, to refill a reloaded HAProxy while no controller answers."""
 
     def __init__(self, client: Client, socket_path: Path) -> None:
         self._client = client
         self._socket_path = socket_path
+        self._resolver = ListenerResolver()
         self._endpoints: dict[str, dict[str, Endpoint | None]] = {}
 
     def synchronize_backends(self) -> list[str]:
@@ -163,7 +159,8 @@ class BackendSynchronizer:
             if instance.address and instance.agent_address:
                 try:
                     endpoints[instance.name] = Endpoint(
-                        *_resolve_address(instance.address), *_resolve_address(instance.agent_address)
+                        *self._resolver.resolve_address(instance.address),
+                        *self._resolver.resolve_address(instance.agent_address),
                     )
                 except (OSError, UnicodeError) as error:
                     errors.append(f"{instance.name}: cannot resolve address={instance.address}: {error}")
