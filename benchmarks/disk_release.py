@@ -16,7 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.agent.resources.deletion import DeletionPacer
 from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions

@@ -11,9 +11,9 @@ from pathlib import Path
 from unittest import mock
 
 from ackctl.api.mysql_account import MysqlAccount
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import EngineName, MysqlSettings, SimSettings
 from ackctl.engines.interface import Engine, EngineError, InstanceContext
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE, SimEngine

@@ -162,7 +162,7 @@ auto-increment values that the donor had only reserved in memory. InnoDB's handl
 
 ## The relay and 9.x, checked against the source
 
-A model that had written none of it read all of `agent/transfer/relay/`, the relay's agent code and the clone protocol in
+A model that had written none of it read all of `relay/`, the relay's agent code and the clone protocol in
 `engines/mysql/`. It also compared the driver's assumptions with 9.x. Oracle's repository and a fork of 9.x were both too large to
 fetch, so 9.x was read in parts, from single files.
 

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import pymysql
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.engines.mysql.configuration.files import ROOT_OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until

@@ -11,7 +11,7 @@ from ackctl.lab.fleet import LocalFleet
 
 KINDS_BY_MODULE = {
     "ackctl.sim": "instance",
-    "ackctl.agent.transfer.relay": "relay",
+    "ackctl.relay": "relay",
     "ackctl.lab.load": "load",
 }
 CONTROL_KINDS = ("controller", "store", "agent", "relay")

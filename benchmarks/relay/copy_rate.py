@@ -17,15 +17,15 @@ from pathlib import Path
 
 import psutil
 
-from ackctl.agent.transfer import relay_process
-from ackctl.agent.transfer.relay import fork_server
-from ackctl.agent.transfer.relay.messages import RelayUpdate
-from ackctl.agent.transfer.relay_process import RelayProcess
+from ackctl.agent.resources import relay_process
+from ackctl.agent.resources.relay_process import RelayProcess
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.lab.local.mysql import ensure_application_account
+from ackctl.relay import fork_server
+from ackctl.relay.messages import RelayUpdate
 from benchmarks.deployment import CLUSTER, MIB
 from benchmarks.engine_cluster import POLL_INTERVAL, STEP_TIMEOUT, Member
 from benchmarks.relay import payments
@@ -185,7 +185,7 @@ def main() -> int:
     if arguments.release:
         environment = ("/usr/bin/env", f"PYTHONPATH={arguments.release.resolve()}")
         script = (
-            "import runpy; from ackctl.agent.transfer.relay.__main__ import run_relay; "
+            "import runpy; from ackctl.relay.__main__ import run_relay; "
             f"runpy.run_path({fork_server.__file__!r})['serve_requests'](run_relay)"
         )
         relay_process.RELAY_COMMAND = (*environment, sys.executable, "-c", script)

@@ -3,8 +3,8 @@
 import runpy
 import sys
 
-from ackctl.agent.transfer.relay import link_control, sender, source
-from ackctl.agent.transfer.relay.rate_law import MAX_GROWTH, RateLaw
+from ackctl.relay import link_control, sender, source
+from ackctl.relay.rate_law import MAX_GROWTH, RateLaw
 from benchmarks.relay import tracing
 
 LAWS = ("product", "fixed", "ack-wait-only", "round-trip-only", "aimd")
@@ -31,7 +31,8 @@ def get_command(law: str, module: str) -> tuple[str, ...]:
 
 def patch_agent(law: str) -> None:
     """The catch-up keeps the product's law, except with `fixed`."""
-    from ackctl.agent.transfer import catch_up, relay_process, throttle
+    from ackctl.agent.provisioning import catch_up, throttle
+    from ackctl.agent.resources import relay_process
 
     relay_process.RELAY_COMMAND = get_command(law, relay_process.RELAY_COMMAND[-1])
     if law != "fixed":

@@ -13,11 +13,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.relay.messages import RelayUpdate
-from ackctl.agent.transfer.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays
+from ackctl.agent.resources.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays
 from ackctl.api.types import CloneStatus
 from ackctl.lab import faults
 from ackctl.lab.load import History, summarize_latency
+from ackctl.relay.messages import RelayUpdate
 from benchmarks.deployment import CLUSTER, Parameters
 from benchmarks.product import TIMEOUT_CLONE_COUNT, Product, start_product
 from benchmarks.relay.contention import mount_disk, steal_cpu_time

@@ -18,13 +18,13 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from ackctl.agent.cpu_priority import lower_cpu_priority
-from ackctl.agent.transfer.relay import link_control, rate_law, sender
-from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, OFFSET_SIZE, create_tls_context
-from ackctl.agent.transfer.relay.network_path import NetworkPath
-from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE, Stopwatch
-from ackctl.agent.transfer.relay.sender import PacedSender
+from ackctl.agent.resources.cpu_priority import lower_cpu_priority
 from ackctl.engines.clone_stream import CloneEndpoint, write_bytes
+from ackctl.relay import link_control, rate_law, sender
+from ackctl.relay.messages import CREDENTIALS_FILE, OFFSET_SIZE, create_tls_context
+from ackctl.relay.network_path import NetworkPath
+from ackctl.relay.pacing import MAX_CHUNK_SIZE, Stopwatch
+from ackctl.relay.sender import PacedSender
 from ackctl.transport.certificates import create_pinned_certificate
 from benchmarks.relay import tracing
 from benchmarks.relay.links import add_queue, prepare_loopback

@@ -8,15 +8,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from ackctl.agent.settings import AgentSettings
-from ackctl.agent.transfer.relay.messages import ANSWER_TIMEOUT, RelayLimits, RelaySettings
-from ackctl.agent.transfer.relay_process import (
+from ackctl.agent.resources.relay_process import (
     MEMBER_DIRECTORY_NAME,
     SOURCE_DIRECTORY_PREFIX,
     RelayProcess,
     derive_credentials,
 )
+from ackctl.agent.settings import AgentSettings
 from ackctl.engines.interface import Engine
+from ackctl.relay.messages import ANSWER_TIMEOUT, RelayLimits, RelaySettings
 from ackctl.transport.settings import SecuritySettings
 
 CHAIN_ID = "chain"

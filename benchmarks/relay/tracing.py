@@ -4,8 +4,8 @@ import os
 import time
 from pathlib import Path
 
-from ackctl.agent.transfer.latency import AckWaitHistory, compute_latency_threshold
-from ackctl.agent.transfer.relay.link_control import LinkController
+from ackctl.agent.resources.latency import AckWaitHistory, compute_latency_threshold
+from ackctl.relay.link_control import LinkController
 
 DIRECTORY_VARIABLE = "ACKCTL_BENCHMARK_TRACE_DIRECTORY"
 

@@ -1,6 +1,6 @@
 import pytest
 
-from ackctl.agent.transfer.bases import BasisStore
+from ackctl.agent.instance.bases import BasisStore
 from tests.support.agent_harness import AgentHarness
 
 

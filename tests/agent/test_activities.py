@@ -1,6 +1,6 @@
 import pytest
 
-from ackctl.agent.supervision.activities import ActivityTracker
+from ackctl.agent.instance.activities import ActivityTracker
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 
 APPLY = ActivityKind.APPLY

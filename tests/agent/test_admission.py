@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from ackctl.agent.primary import admission
+from ackctl.agent.instance import admission
 from ackctl.agent.supervision import incarnation
 from ackctl.protocol.configuration import PrimaryRole, ReplicaRole, WriteMode
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT

@@ -5,10 +5,10 @@ import shutil
 
 import pytest
 
-from ackctl.agent.storage.deletion import DeletionPacer
-from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
-from ackctl.agent.transfer.bases import BasisStore
-from ackctl.engines.mysql.cloning.clone import list_page_files
+from ackctl.agent.instance.bases import BasisStore
+from ackctl.agent.instance.fingerprint import create_fingerprint, find_fingerprint_mismatch
+from ackctl.agent.resources.deletion import DeletionPacer
+from ackctl.engines.mysql.formats.clone_files import list_page_files
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 
 MIB = 1024**2

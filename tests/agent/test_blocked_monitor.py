@@ -7,9 +7,9 @@ from unittest import mock
 
 import pytest
 
+from ackctl.agent.instance.state_file import StateFile
+from ackctl.agent.leases.exchange import LeaseExchange
 from ackctl.agent.primary.lease_watchdog import LeaseWatchdog
-from ackctl.agent.primary.leases import LeaseExchange
-from ackctl.agent.storage.state_file import StateFile
 from ackctl.agent.supervision import incarnation
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.node.lease import Lease

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ackctl.agent.takeover.retained_directory import LISTING_NAME
+from ackctl.agent.instance.retained_directory import LISTING_NAME
 from ackctl.protocol.configuration import Lifecycle
 from tests.support.agent_harness import PRIMARY
 

@@ -11,10 +11,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer import catch_up, window_proxy
-from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
-from ackctl.agent.transfer.throttle import POLL_INTERVAL
-from ackctl.agent.transfer.window_proxy import (
+from ackctl.agent.provisioning import catch_up
+from ackctl.agent.provisioning.throttle import POLL_INTERVAL
+from ackctl.agent.resources import window_proxy
+from ackctl.agent.resources.latency import LatencyFeedback, LatencyState
+from ackctl.agent.resources.window_proxy import (
     MAX_BURST_DURATION,
     MAX_WINDOW_SIZE,
     MIN_ROUND_TRIP_TIME,

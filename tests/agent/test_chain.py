@@ -2,9 +2,9 @@
 
 import pytest
 
-from ackctl.agent.transfer.relay.bottleneck import Interval, StreamLimits
-from ackctl.agent.transfer.relay.chain import Chain
-from ackctl.agent.transfer.relay.messages import MemberReport
+from ackctl.relay.bottleneck import Interval, StreamLimits
+from ackctl.relay.chain import Chain
+from ackctl.relay.messages import MemberReport
 from tests.support.chain_model import ChainModel, create_varying_rate
 
 NAMES = "abcd"

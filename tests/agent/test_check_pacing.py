@@ -9,8 +9,8 @@ from unittest import mock
 import psutil
 import pytest
 
-from ackctl.agent.transfer import start_pacer, throttle
-from ackctl.agent.transfer.verification import find_clone_damage
+from ackctl.agent.provisioning import start_pacer, throttle
+from ackctl.agent.provisioning.clone_check import find_clone_damage
 from tests.support.agent_harness import WAIT_TIMEOUT
 
 CHECK_SCRIPT = """

@@ -13,17 +13,17 @@ from unittest import mock
 
 import pytest
 
-from ackctl.agent.transfer.relay import codec, encoder
-from ackctl.agent.transfer.relay.basis import BasisReader
-from ackctl.agent.transfer.relay.codec import FRAME_LENGTH_SIZE, PAGE_SIZE, BasisBlock, Extent, ExtentFinder
-from ackctl.agent.transfer.relay.decoder import FrameDecoder
-from ackctl.agent.transfer.relay.messages import ANSWER_TIMEOUT, MemberReport
-from ackctl.agent.transfer.relay.offers import OfferTracker
 from ackctl.engines.clone_stream import CloneStreamError
 from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
 from ackctl.engines.mysql.connection.wire import encode_packet
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.engines.threaded_socket import ThreadedSocket
+from ackctl.relay import codec, encoder
+from ackctl.relay.basis import BasisReader
+from ackctl.relay.codec import FRAME_LENGTH_SIZE, PAGE_SIZE, BasisBlock, Extent, ExtentFinder
+from ackctl.relay.decoder import FrameDecoder
+from ackctl.relay.messages import ANSWER_TIMEOUT, MemberReport
+from ackctl.relay.offers import OfferTracker
 from ackctl.sim.peer import FrameKind, encode_frame
 
 ENDPOINT = SimCloneEndpoint(password="", link_path="")

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer import clone_gaps
+from ackctl.agent.provisioning import clone_gaps
 from ackctl.protocol.configuration import Manifest, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState

@@ -5,7 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.clone_timer import CloneTimer, CopyMeter
+from ackctl.agent.instance.clone_timer import CloneTimer, CopyMeter
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import CloneProgress, CloneTiming, InstanceState, Observation
 from tests.support.agent_harness import REPLICA

@@ -7,9 +7,9 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer import throttle
-from ackctl.agent.transfer.latency import LatencyFeedback, LatencyState
-from ackctl.agent.transfer.start_pacer import MARKER_FILE
+from ackctl.agent.provisioning import throttle
+from ackctl.agent.provisioning.start_pacer import MARKER_FILE
+from ackctl.agent.resources.latency import LatencyFeedback, LatencyState
 from ackctl.protocol.configuration import Bootstrap
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT

@@ -6,8 +6,8 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.storage.state_file import StateFile
-from ackctl.agent.supervision import instance as instance_module
+from ackctl.agent.instance import instance as instance_module
+from ackctl.agent.instance.state_file import StateFile
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.messages import Configure, Watch
 from ackctl.protocol.observation import InstanceState

@@ -8,7 +8,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from ackctl.agent.cpu_priority import BACKGROUND_NICE, assess_cpu_usage, lower_cpu_priority
+from ackctl.agent.resources.cpu_priority import BACKGROUND_NICE, assess_cpu_usage, lower_cpu_priority
 
 THREADED_SCRIPT = "import sys, threading; threading.Thread(target=sys.stdin.read).start(); print(flush=True)"
 

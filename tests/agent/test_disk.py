@@ -5,8 +5,8 @@ import tempfile
 
 import pytest
 
-from ackctl.agent.storage import deletion
-from ackctl.agent.storage.deletion import DELETION_RATE, DELETION_STEP_SIZE, DeletionPacer
+from ackctl.agent.resources import deletion
+from ackctl.agent.resources.deletion import DELETION_RATE, DELETION_STEP_SIZE, DeletionPacer
 from ackctl.config.spec import SimSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import LogLayout, store_layout

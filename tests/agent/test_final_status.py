@@ -6,8 +6,8 @@ from unittest import mock
 
 import pytest
 
+from ackctl.agent.instance.state_file import STATE_FILE_NAME, StateFile, StoredState
 from ackctl.agent.storage import final_status
-from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile, StoredState
 from ackctl.config.spec import SimSettings
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet

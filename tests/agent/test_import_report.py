@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.supervision.instance import _get_report_interval
+from ackctl.agent.instance.instance import _get_report_interval
 from ackctl.protocol.observation import InstanceState, Observation
 from tests.protocol.test_incomplete_replicas import create_report
 

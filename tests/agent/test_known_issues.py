@@ -5,9 +5,9 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from ackctl.agent.provisioning.catch_up import CatchUpPacer
 from ackctl.agent.replica.batch_permission import LAG_WINDOW, BatchPermission
 from ackctl.agent.supervision import clients
-from ackctl.agent.transfer.catch_up import CatchUpPacer
 from ackctl.engines.interface import ClientSession
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.gtid import GtidSet

@@ -7,8 +7,8 @@ import aiohttp
 import msgspec
 import pytest
 
-from ackctl.agent.primary.lease_channel import LeaseChannel
-from ackctl.agent.primary.leases import LeaseReply, LeaseRequest
+from ackctl.agent.leases.channel import LeaseChannel
+from ackctl.agent.leases.exchange import LeaseReply, LeaseRequest
 from ackctl.agent.timing import POLL_PERIODS, TIMER_RESOLUTION, align_interval
 from ackctl.transport.client import create_session
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from ackctl.agent.primary import leases
+from ackctl.agent.leases import exchange as leases
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.node.lease import ReplicaProgress
 from ackctl.protocol.timeouts import TIMEOUTS

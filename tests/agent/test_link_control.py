@@ -7,7 +7,7 @@ from collections import deque, namedtuple
 
 import pytest
 
-from ackctl.agent.transfer.relay.link_control import Delivery, LinkController
+from ackctl.relay.link_control import Delivery, LinkController
 
 CAP = 200e6
 TICK = 0.001

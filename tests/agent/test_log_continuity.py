@@ -4,9 +4,8 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.replica import log_continuity
-from ackctl.agent.replica.log_continuity import continue_log
-from ackctl.agent.storage import position_file
+from ackctl.agent.instance import log_continuity, position_file
+from ackctl.agent.instance.log_continuity import continue_log
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState

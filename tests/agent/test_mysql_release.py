@@ -7,7 +7,7 @@ import pytest
 from asyncmy.errors import MySQLError
 from msgspec.structs import replace
 
-from ackctl.agent.supervision.instance import OPERATION_TIMEOUT
+from ackctl.agent.instance.instance import OPERATION_TIMEOUT
 from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, WriteMode
 from ackctl.protocol.observation import InstanceState

@@ -6,8 +6,8 @@ import socket
 import pytest
 import uvloop
 
-from ackctl.agent.transfer.relay.network_path import NetworkPath
 from ackctl.engines.clone_stream import CloneEndpoint
+from ackctl.relay.network_path import NetworkPath
 
 DATA_SIZE = 1024**2
 

@@ -8,8 +8,8 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.storage.state_file import StateFile
-from ackctl.agent.supervision.activities import STALL_TIMEOUTS
+from ackctl.agent.instance.activities import STALL_TIMEOUTS
+from ackctl.agent.instance.state_file import StateFile
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.configuration import Bootstrap
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
@@ -99,7 +99,7 @@ async def test_clone_of_format_version_1_continues(agent, stage, monkeypatch):
     with monkeypatch.context() as patch:
         # That release cloned without a relay.
         patch.setattr(SimEngine, "get_clone_endpoint", lambda engine: None)
-        patch.setattr("ackctl.agent.supervision.provisioning.UNLIMITED_RATE", order.max_rate)
+        patch.setattr("ackctl.agent.provisioning.provisioner.UNLIMITED_RATE", order.max_rate)
         await agent.send_configuration(REPLICA, provisioning=order)
         await agent.wait_until(REPLICA, lambda seen: seen.clone and seen.clone.copied_bytes)
     await agent.stop_agent()

@@ -6,14 +6,14 @@ import statistics
 
 import pytest
 
-from ackctl.agent.transfer.latency import (
+from ackctl.agent.resources.latency import (
     AckWaitHistory,
     AckWaitSample,
     LatencyFeedback,
     LatencyState,
     compute_latency_threshold,
 )
-from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
+from ackctl.agent.resources.rate_control import MIN_SHARE, LatencyController
 
 BASE_LATENCY = 0.001
 WINDOWS_PER_SECOND = 10

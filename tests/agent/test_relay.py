@@ -11,7 +11,10 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.relay.messages import (
+from ackctl.agent.resources.relay_process import RelayProcess, list_relays
+from ackctl.protocol.configuration import ChainMember, CloneChain
+from ackctl.protocol.observation import InstanceState
+from ackctl.relay.messages import (
     CREDENTIALS_FILE,
     RESULT_FILE,
     RelayStatus,
@@ -19,9 +22,6 @@ from ackctl.agent.transfer.relay.messages import (
     Subscription,
     send_message,
 )
-from ackctl.agent.transfer.relay_process import RelayProcess, list_relays
-from ackctl.protocol.configuration import ChainMember, CloneChain
-from ackctl.protocol.observation import InstanceState
 from ackctl.sim.files import BULK_FILE
 from ackctl.transport.addresses import format_address, parse_address
 from ackctl.transport.certificates import create_pinned_certificate
@@ -153,7 +153,7 @@ async def test_recipient_reports_why_the_source_cannot_reach_its_donor(agent, mo
     with socket.socket() as unused_socket:
         unused_socket.bind(("127.0.0.1", 0))
         address = format_address(*unused_socket.getsockname())
-        monkeypatch.setattr("ackctl.agent.transfer.donor.format_address", lambda *_: address)
+        monkeypatch.setattr("ackctl.agent.provisioning.donor.format_address", lambda *_: address)
         await agent.send_configuration(NAMES[0], provisioning=agent.create_clone_order())
 
         failed = await agent.wait_until(NAMES[0], lambda seen: seen.clone and seen.clone.error)

@@ -7,8 +7,9 @@ import socket
 import msgspec
 import pytest
 
-from ackctl.agent.transfer.relay import member
-from ackctl.agent.transfer.relay.messages import (
+from ackctl.engines.clone_stream import CloneEndpoint, StreamRange
+from ackctl.relay import member
+from ackctl.relay.messages import (
     MemberReport,
     RelayLimits,
     RelaySettings,
@@ -16,10 +17,9 @@ from ackctl.agent.transfer.relay.messages import (
     read_message,
     send_message,
 )
-from ackctl.agent.transfer.relay.pacing import MAX_CHUNK_SIZE
-from ackctl.agent.transfer.relay.source import SourceRelay
-from ackctl.agent.transfer.relay.stream_buffer import StreamBuffer
-from ackctl.engines.clone_stream import CloneEndpoint, StreamRange
+from ackctl.relay.pacing import MAX_CHUNK_SIZE
+from ackctl.relay.source import SourceRelay
+from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.transport.addresses import format_address
 from tests.support.engine_cluster import wait_until
 

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from ackctl.agent.takeover.retained_directory import LISTING_NAME
+from ackctl.agent.instance.retained_directory import LISTING_NAME
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY

@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from ackctl.agent.primary.leases import LeaseExchange
+from ackctl.agent.leases.exchange import LeaseExchange
 from ackctl.agent.replica.replica_monitor import ReplicaMonitor
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, ActivityState

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.supervision.activities import STALL_TIMEOUTS, ActivityTracker
-from ackctl.agent.supervision.start_tracker import StartTracker
+from ackctl.agent.instance.activities import STALL_TIMEOUTS, ActivityTracker
+from ackctl.agent.instance.start_tracker import StartTracker
 from ackctl.engines import process_work
 from ackctl.engines.interface import ProcessState
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, ActivityState

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from ackctl.agent.storage import state_file
+from ackctl.agent.instance import state_file
 from ackctl.protocol.configuration import Lifecycle, ReplicaRole
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, get_notice_kinds

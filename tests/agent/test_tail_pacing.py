@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from ackctl.agent.transfer.latency import AckWaitHistory, LatencyFeedback, LatencyState
-from ackctl.agent.transfer.rate_control import MIN_SHARE, LatencyController
-from ackctl.agent.transfer.relay.source import SourceRelay
-from ackctl.agent.transfer.throttle import CLONE_START_SHARE, POLL_INTERVAL, Throttle
+from ackctl.agent.provisioning.throttle import CLONE_START_SHARE, POLL_INTERVAL, Throttle
+from ackctl.agent.resources.latency import AckWaitHistory, LatencyFeedback, LatencyState
+from ackctl.agent.resources.rate_control import MIN_SHARE, LatencyController
 from ackctl.protocol.commit_statistics import CommitTotals, create_histogram
+from ackctl.relay.source import SourceRelay
 from tests.support.known_issues import mark_known_issue
 
 BASE_LATENCY = 0.004

@@ -8,8 +8,8 @@ import ssl
 
 import pytest
 
-from ackctl.agent.transfer.relay.messages import CREDENTIALS_FILE, create_tls_context
 from ackctl.engines.threaded_socket import ThreadedSocket
+from ackctl.relay.messages import CREDENTIALS_FILE, create_tls_context
 from ackctl.transport.certificates import create_pinned_certificate
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from ackctl.agent.primary.leases import LeaseGrantor
+from ackctl.agent.leases.exchange import LeaseGrantor
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import REPLICA
 from tests.support.known_issues import mark_known_issue

@@ -7,12 +7,12 @@ from unittest import mock
 import psutil
 import pytest
 
-from ackctl.agent.supervision import provisioning
-from ackctl.agent.transfer import recipient
-from ackctl.agent.transfer.relay import source
-from ackctl.agent.transfer.relay.messages import MemberReport, RelayLimits, RelaySettings, RelayStatus
+from ackctl.agent.provisioning import provisioner as provisioning
+from ackctl.agent.provisioning import recipient
 from ackctl.protocol.configuration import CloneOrder
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, ActivityState
+from ackctl.relay import source
+from ackctl.relay.messages import MemberReport, RelayLimits, RelaySettings, RelayStatus
 from tests.agent.test_relay import MIB, NAMES, get_relays, start_chain
 from tests.support.agent_harness import PRIMARY, WAIT_TIMEOUT
 

@@ -5,14 +5,15 @@ from pathlib import Path
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import ApplierMode
-from ackctl.engines.mysql.batches import events, runner
+from ackctl.engines.mysql.batches import runner
 from ackctl.engines.mysql.batches.builder import BatchBuilder
 from ackctl.engines.mysql.batches.commit import BRANCH_TABLE
 from ackctl.engines.mysql.batches.prefetch import Prefetcher
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.encryption import cloned_keys
+from ackctl.engines.mysql.formats import binlog_events as events
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from tests.support.batches import advance_batches, start_backlog
 from tests.support.encryption import find_files_with_text

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from tests.support.engine_cluster import UNLIMITED_RATE, get_result, is_blocked
 from tests.support.paced_proxy import PacedProxy
 

@@ -5,7 +5,7 @@ import shutil
 
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.relay.messages import RelayUpdate
+from ackctl.relay.messages import RelayUpdate
 from benchmarks.relay.relay_chain import clone_through_chain
 from tests.support.engine_cluster import TIMEOUT, UNLIMITED_RATE, wait_until
 

@@ -6,8 +6,8 @@ import pytest
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import ApplierMode
+from ackctl.engines.mysql.checks import foreign_keys
 from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.server import foreign_keys
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster
 

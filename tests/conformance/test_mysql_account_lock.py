@@ -8,8 +8,8 @@ import signal
 import pytest
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.replica import replication
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import get_result, wait_until
 
 NEW_SECRET = "new-secret-of-the-test-cluster"
@@ -70,7 +70,7 @@ async def test_needed_acker_reconnects_for_a_rotation_before_an_account_statemen
 
 
 async def test_acker_postpones_its_reconnection_during_ddl(mysql_cluster, monkeypatch):
-    monkeypatch.setattr("ackctl.engines.mysql.server.password_rotation.RETRY_INTERVAL", 0)
+    monkeypatch.setattr("ackctl.engines.mysql.accounts.password_rotation.RETRY_INTERVAL", 0)
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
     for instance in (primary, replica):

@@ -6,10 +6,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.server.imported import IMPORT_FILE_NAME, ImportedServer, load_imported_server
+from ackctl.engines.mysql.configuration.imported import IMPORT_FILE_NAME, ImportedServer, load_imported_server
 from ackctl.engines.mysql.takeover.directory import _follows_mysqld_path
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster, get_result

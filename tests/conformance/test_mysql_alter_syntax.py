@@ -2,7 +2,7 @@
 
 import pytest
 
-from ackctl.engines.mysql.redaction import format_statement
+from ackctl.engines.mysql.connection.redaction import format_statement
 from tests.conformance.test_mysql_harmless_alter import has_new_mark  # noqa: F401
 from tests.support.known_issues import mark_known_issue
 

@@ -10,7 +10,7 @@ import pytest
 from ackctl.engines.interface import ApplierMode
 from ackctl.engines.mysql.batches import runner
 from ackctl.engines.mysql.connection import wire
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from tests.conformance.test_mysql_batches import read_worker_report
 from tests.support.batches import commit_in_batches, finish_catch_up, start_backlog
 from tests.support.engine_cluster import wait_until

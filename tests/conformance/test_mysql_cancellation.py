@@ -2,8 +2,7 @@
 
 import asyncio
 
-from ackctl.engines.mysql.configuration.files import ROOT_OPTION_FILE_NAME
-from ackctl.engines.mysql.connection.sessions import connect_as_root
+from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, connect_as_root
 
 
 async def test_cancellation_is_not_lost_when_the_connection_fails_at_the_same_time(tmp_path):

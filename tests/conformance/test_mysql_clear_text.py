@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from tests.support.engine_cluster import EngineCluster, wait_until
 
 pytestmark = pytest.mark.mysql

@@ -8,7 +8,7 @@ from ackctl.engines.mysql.clients import xa
 from ackctl.engines.mysql.cloning.donor import find_import_error
 from ackctl.engines.mysql.connection import processlist
 from ackctl.engines.mysql.connection.sessions import SerialSession, StatementError
-from ackctl.engines.mysql.primary.dump_threads import read_dump_threads
+from ackctl.engines.mysql.server.dump_threads import read_dump_threads
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster, get_result, wait_until
 

@@ -5,7 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.transfer.relay.messages import RelayUpdate
+from ackctl.relay.messages import RelayUpdate
 from benchmarks.relay.relay_chain import clone_through_chain
 from tests.support.batches import read_contents
 from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until

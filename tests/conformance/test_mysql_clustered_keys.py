@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
+from ackctl.engines.mysql.checks.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
 
 ADD_PRIMARY = "ADD id INT AUTO_INCREMENT PRIMARY KEY"
 ADD_UNIQUE = "ADD id INT AUTO_INCREMENT UNIQUE"

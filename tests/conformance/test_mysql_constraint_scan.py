@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import FILE_NAME
-from ackctl.engines.mysql.replica.time_zone_columns import list_time_zone_warnings
+from ackctl.engines.mysql.checks.renumbered_rows import FILE_NAME
+from ackctl.engines.mysql.checks.time_zone_columns import list_time_zone_warnings
 from tests.conformance.test_mysql_diverging_statements import ADD_KEY, KEYLESS_TABLE, count_marks
 
 pytestmark = pytest.mark.mysql
@@ -40,7 +40,7 @@ async def test_slow_scan_delays_no_mark(mysql_cluster, monkeypatch):
             is_scanning.set()
             await asyncio.Event().wait()
 
-    monkeypatch.setattr("ackctl.engines.mysql.server.maintenance.list_time_zone_warnings", scan_forever)
+    monkeypatch.setattr("ackctl.engines.mysql.checks.maintenance.list_time_zone_warnings", scan_forever)
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
     await primary.wait_for_status(
         lambda _: is_scanning.is_set() and (primary.context.runtime_directory / FILE_NAME).exists()

@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica.alterations import parse_alteration
-from ackctl.engines.mysql.replica.renumbered_rows import FILE_NAME, MARK_UUID_PREFIX, RenumberingCheck
-from ackctl.engines.mysql.replica.time_zone_columns import list_time_zone_warnings
+from ackctl.engines.mysql.checks.alterations import parse_alteration
+from ackctl.engines.mysql.checks.renumbered_rows import FILE_NAME, MARK_UUID_PREFIX, RenumberingCheck
+from ackctl.engines.mysql.checks.time_zone_columns import list_time_zone_warnings
 from tests.support.known_issues import mark_known_issue
 
 KEYLESS_TABLE = "CREATE TABLE {0} (amount INT); INSERT INTO {0} VALUES (1), (2)"
@@ -84,7 +84,7 @@ async def test_stored_generated_column_of_a_timestamp_is_equal_on_all_copies(mys
 
 @pytest.mark.mysql
 async def test_rows_that_modify_has_numbered_are_detected(series_cluster, monkeypatch):
-    monkeypatch.setattr("ackctl.engines.mysql.replica.auto_increment_columns.MAX_SCAN_INTERVAL", 0)
+    monkeypatch.setattr("ackctl.engines.mysql.checks.auto_increment_columns.MAX_SCAN_INTERVAL", 0)
     (primary,) = await series_cluster.start_members(0, ack_count=None)
     primary.engine._connection.maintenance.cancel_tasks()
     context = replace(primary.context, runtime_directory=primary.context.runtime_directory.parent)

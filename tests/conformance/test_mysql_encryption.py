@@ -7,12 +7,13 @@ from unittest import mock
 import pytest
 
 from ackctl.agent.storage.log_tail import truncate_log
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.option_check import find_option_error
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.encryption import cloned_keys, keyring_file
+from ackctl.engines.mysql.encryption import cloned_keys
 from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
+from ackctl.engines.mysql.formats import keyring_file
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.protocol.log.tail import CutTail
 from tests.support.encryption import decrypt_export, find_files_with_text, install_mysqld_with_shared_keyring

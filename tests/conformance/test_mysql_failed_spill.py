@@ -6,9 +6,9 @@ import subprocess
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, ProcessState
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.log import cache_holes
 from ackctl.lab.tools import find_program

@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
+from ackctl.engines.mysql.checks.renumbered_rows import RenumberingCheck
 from tests.conformance.test_mysql_diverging_statements import count_marks
 from tests.support.engine_cluster import wait_until
 from tests.support.known_issues import mark_known_issue
@@ -23,7 +23,7 @@ RENUMBERING = "ALTER TABLE app.t MODIFY id INT, ADD new_id INT AUTO_INCREMENT UN
 @pytest.fixture(autouse=True)
 def disable_periodic_checks(monkeypatch):
     """Each task runs once, and then only if it is woken up."""
-    monkeypatch.setattr("ackctl.engines.mysql.server.periodic.INTERVAL", 3600)
+    monkeypatch.setattr("ackctl.engines.mysql.checks.periodic.INTERVAL", 3600)
 
 
 async def run_check(server):

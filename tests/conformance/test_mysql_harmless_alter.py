@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica import renumbered_rows
-from ackctl.engines.mysql.replica.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
+from ackctl.engines.mysql.checks import renumbered_rows
+from ackctl.engines.mysql.checks.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
 from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
@@ -60,7 +60,7 @@ RENUMBERING_MIGRATIONS = [
 @pytest.fixture
 async def has_new_mark(series_cluster, monkeypatch):
     """The function runs statements between two checks of a new `SCHEMA`."""
-    monkeypatch.setattr("ackctl.engines.mysql.replica.auto_increment_columns.MAX_SCAN_INTERVAL", 0)
+    monkeypatch.setattr("ackctl.engines.mysql.checks.auto_increment_columns.MAX_SCAN_INTERVAL", 0)
     (primary,) = await series_cluster.start_members(0, ack_count=None)
     primary.engine._connection.maintenance.cancel_tasks()
     context = replace(primary.context, runtime_directory=primary.context.runtime_directory.parent)

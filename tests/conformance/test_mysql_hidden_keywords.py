@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
+from ackctl.engines.mysql.checks.renumbered_rows import RenumberingCheck
 from ackctl.engines.mysql.clients import xa
-from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
 from tests.conformance.test_mysql_client_text import cluster  # noqa: F401
 from tests.conformance.test_mysql_diverging_statements import ADD_KEY, KEYLESS_TABLE, count_marks
 from tests.support.engine_cluster import get_result, wait_until

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from ackctl.engines.mysql.server.imported import IMPORT_FILE_NAME, ImportedServer
+from ackctl.engines.mysql.configuration.imported import IMPORT_FILE_NAME, ImportedServer
 
 pytestmark = pytest.mark.mysql
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
+from ackctl.engines.mysql.checks.renumbered_rows import MARK_UUID_PREFIX, RenumberingCheck
 
 ADD_COLUMN = "ADD new_id BIGINT AUTO_INCREMENT UNIQUE"
 CHANGES = [
@@ -24,7 +24,7 @@ CHANGES = [
 
 @pytest.mark.mysql
 async def test_replicas_are_rebuilt_if_and_only_if_their_numbers_differ(series_cluster, monkeypatch):
-    monkeypatch.setattr("ackctl.engines.mysql.replica.auto_increment_columns.MAX_SCAN_INTERVAL", 0)
+    monkeypatch.setattr("ackctl.engines.mysql.checks.auto_increment_columns.MAX_SCAN_INTERVAL", 0)
     primary, replica = await series_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)
     primary.engine._connection.maintenance.cancel_tasks()

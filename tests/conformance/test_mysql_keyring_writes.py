@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.encryption import keyring_file
+from ackctl.engines.mysql.formats import keyring_file
 from tests.conformance.test_mysql_encryption import CARD_NUMBER, ROTATION, start_encrypted_primary
 
 pytestmark = pytest.mark.mysql

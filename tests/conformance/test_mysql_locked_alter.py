@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica import renumbered_rows
-from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
+from ackctl.engines.mysql.checks import renumbered_rows
+from ackctl.engines.mysql.checks.renumbered_rows import RenumberingCheck
 from tests.conformance.test_mysql_diverging_statements import count_marks
 from tests.support.engine_cluster import wait_until
 from tests.support.known_issues import mark_known_issue

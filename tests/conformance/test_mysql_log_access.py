@@ -12,7 +12,7 @@ from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.engines.mysql.connection.credentials import derive_password
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
 pytestmark = pytest.mark.mysql

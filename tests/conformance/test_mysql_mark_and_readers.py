@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import FILE_NAME
+from ackctl.engines.mysql.checks.renumbered_rows import FILE_NAME
 from tests.conformance.test_mysql_diverging_statements import ADD_KEY, KEYLESS_TABLE, count_marks
 from tests.support.known_issues import mark_known_issue
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.replica.renumbered_rows import RenumberingCheck
+from ackctl.engines.mysql.checks.renumbered_rows import RenumberingCheck
 from tests.conformance.test_mysql_diverging_statements import count_marks
 from tests.conformance.test_mysql_harmless_alter import SCHEMA, has_new_mark  # noqa: F401
 
@@ -59,7 +59,7 @@ async def test_only_a_nullable_column_of_a_new_table_can_have_nulls(has_new_mark
 @pytest.mark.parametrize("is_restarted", [False, True])
 async def test_nullable_column_is_remembered_between_checks(mysql_cluster, monkeypatch, is_restarted):
     # No second snapshot is taken.
-    monkeypatch.setattr("ackctl.engines.mysql.replica.auto_increment_columns.MAX_SCAN_SHARE", 1e-9)
+    monkeypatch.setattr("ackctl.engines.mysql.checks.auto_increment_columns.MAX_SCAN_SHARE", 1e-9)
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
     primary.engine._connection.maintenance.cancel_tasks()
     context = replace(primary.context, runtime_directory=primary.context.runtime_directory.parent)

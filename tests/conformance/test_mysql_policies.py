@@ -2,8 +2,8 @@
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from tests.conformance.test_mysql_own_accounts import rotate_passwords
 
 pytestmark = pytest.mark.mysql

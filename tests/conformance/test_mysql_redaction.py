@@ -2,10 +2,10 @@
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.redaction import format_statement, redact_applier_error
+from ackctl.engines.mysql.connection.redaction import format_statement, redact_applier_error
 
 CARD_NUMBER = "4000123412341234"
 

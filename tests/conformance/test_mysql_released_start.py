@@ -5,9 +5,9 @@ import subprocess
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, ServiceState
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.protocol.configuration import Configuration, PrimaryRole
 from tests.support.engine_cluster import wait_until
 

@@ -3,7 +3,7 @@
 import io
 import struct
 
-from ackctl.engines.mysql.replica.alterations import _iterate_events_near
+from ackctl.engines.mysql.checks.alterations import _iterate_events_near
 from tests.support.known_issues import mark_known_issue
 
 MIB = 1024**2

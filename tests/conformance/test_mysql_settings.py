@@ -9,11 +9,11 @@ from dataclasses import replace
 
 import pytest
 
+from ackctl.config.mysql_options import FENCING_OPTIONS, SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.option_check import find_option_error
-from ackctl.engines.mysql.configuration.options import FENCING_OPTIONS, SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
 
 pytestmark = pytest.mark.mysql

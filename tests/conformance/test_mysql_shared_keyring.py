@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from ackctl.engines.mysql.encryption import keyring_file
+from ackctl.engines.mysql.formats import keyring_file
 from ackctl.engines.mysql.server.process import ServerProcess
 from tests.conformance.test_mysql_encryption import ROTATION
 from tests.support.encryption import install_mysqld_with_shared_keyring

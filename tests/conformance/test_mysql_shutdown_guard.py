@@ -6,9 +6,9 @@ from dataclasses import replace
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, ProcessState
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.lab.local.processes import is_process_alive
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
 

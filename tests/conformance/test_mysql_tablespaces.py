@@ -5,10 +5,10 @@ from unittest import mock
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
 from ackctl.engines.mysql.engine import MysqlEngine
 from tests.conformance.test_mysql_encryption import start_encrypted_primary
 

@@ -2,10 +2,9 @@
 
 import pytest
 
-from ackctl.engines.mysql.configuration.effective_settings import create_report
-from ackctl.engines.mysql.primary.dump_threads import classify_threads
+from ackctl.engines.mysql.checks.effective_settings import create_report
+from ackctl.engines.mysql.server.dump_threads import DumpThread, classify_threads
 from ackctl.engines.mysql.server.events import Event, decide_event_status
-from ackctl.engines.mysql.takeover.messages import DumpThread
 
 
 @pytest.mark.parametrize(

@@ -12,9 +12,9 @@ import pytest
 
 from ackctl.engines import backlog_file, log_volumes, page_cache
 from ackctl.engines.interface import ProcessState
+from ackctl.engines.mysql.checks.failed_spills import _locate_log_end
+from ackctl.engines.mysql.checks.renumbered_rows import _list_logs
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
-from ackctl.engines.mysql.primary.failed_spills import _locate_log_end
-from ackctl.engines.mysql.replica.renumbered_rows import _list_logs
 from ackctl.engines.mysql.server.manual_changes import ChangeTracker
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.signal_filter import THREAD_FILE_NAME

@@ -5,12 +5,12 @@ import shutil
 import pytest
 
 from ackctl.config.fleet_file import parse_fleet_file
+from ackctl.config.mysql_options import validate_mysql_options
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines import log_volumes
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import DATA_STAMP_NAME, find_volume_error, load_layout, renew_stamps
 from ackctl.engines.mysql.configuration.files import get_log_paths
-from ackctl.engines.mysql.configuration.options import validate_mysql_options
 from ackctl.engines.mysql.server.log_directories import create_log_directories
 from tests.support.fleet_files import format_fleet_file
 

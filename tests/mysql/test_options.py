@@ -1,8 +1,8 @@
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
 from ackctl.config.spec import ClusterSpec, MysqlSettings
 from ackctl.config.validation import ValidationError, validate_cluster, validate_fleet
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS, validate_mysql_options
 
 
 @pytest.mark.parametrize(

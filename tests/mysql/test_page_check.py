@@ -6,9 +6,9 @@ import subprocess
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.cloning.page_check import find_damaged_page
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.protocol.configuration import Bootstrap
 from tests.support.agent_harness import PRIMARY, REPLICA, AgentHarness
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result

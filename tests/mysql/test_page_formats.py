@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.cloning import page_check
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
 from tests.support.known_issues import mark_known_issue

@@ -5,9 +5,9 @@ import os
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.log_volumes import DATA_STAMP_NAME
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.protocol.configuration import Bootstrap
 from tests.support.agent_harness import PRIMARY, AgentHarness
 from tests.support.engine_cluster import wait_until

@@ -4,7 +4,7 @@ import asyncio
 import subprocess
 import sys
 
-from ackctl.engines.mysql.primary.ack_receiver import interrupt_thread
+from ackctl.engines.mysql.server.thread_interrupts import interrupt_thread
 
 
 def start_process(setup):

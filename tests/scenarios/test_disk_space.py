@@ -7,7 +7,7 @@ import re
 import pytest
 import redis
 
-from ackctl.agent.storage.files import measure_directory
+from ackctl.agent.resources.files import measure_directory
 from ackctl.api import types as api
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until

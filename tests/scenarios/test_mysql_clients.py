@@ -8,7 +8,7 @@ import pytest
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
 from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT

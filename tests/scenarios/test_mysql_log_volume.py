@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME
-from ackctl.agent.storage.position_file import LogPosition, PositionFile
+from ackctl.agent.instance.log_continuity import TOKEN_FILE_NAME
+from ackctl.agent.instance.position_file import LogPosition, PositionFile
 from ackctl.engines.log_volumes import DATA_STAMP_NAME, load_layout
 from ackctl.lab import faults
 from ackctl.lab.faults.disk import copy_directory

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ackctl.agent.storage.position_file import LogPosition, PositionFile
+from ackctl.agent.instance.position_file import LogPosition, PositionFile
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout

@@ -6,7 +6,7 @@ from typing import get_args
 
 import pytest
 
-from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile
+from ackctl.agent.instance.state_file import STATE_FILE_NAME, StateFile
 from ackctl.lab import faults
 from ackctl.lab.local.crash_points import CutStep
 from ackctl.lab.waiting import wait_until

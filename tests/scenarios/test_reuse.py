@@ -6,8 +6,8 @@ import re
 import msgspec
 import pytest
 
-from ackctl.agent.storage.fingerprint import create_fingerprint
-from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile
+from ackctl.agent.instance.fingerprint import create_fingerprint
+from ackctl.agent.instance.state_file import STATE_FILE_NAME, StateFile
 from ackctl.lab import faults
 from tests.support.scenario import CLUSTER
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from ackctl.agent.storage.position_file import LogPosition, PositionFile
+from ackctl.agent.instance.position_file import LogPosition, PositionFile
 from ackctl.lab import faults
 from ackctl.lab.experiment import ExperimentFailedError
 from ackctl.lab.waiting import wait_until

@@ -6,10 +6,10 @@ import random
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from ackctl.agent.transfer.relay.bottleneck import Interval, StreamLimits
-from ackctl.agent.transfer.relay.chain import Chain
-from ackctl.agent.transfer.relay.messages import MemberReport
-from ackctl.agent.transfer.relay.source import EVALUATION_INTERVAL, MAX_BUFFER_SIZE
+from ackctl.relay.bottleneck import Interval, StreamLimits
+from ackctl.relay.chain import Chain
+from ackctl.relay.messages import MemberReport
+from ackctl.relay.source import EVALUATION_INTERVAL, MAX_BUFFER_SIZE
 
 CAP = 200e6
 DEFAULT_RATE = 1.25

@@ -13,9 +13,9 @@ from pathlib import Path
 import asyncmy
 from asyncmy.errors import MySQLError
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings, SimSettings
 from ackctl.engines.interface import CloneStatus, Engine, EngineError, InstanceContext
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.sim.engine import SimEngine

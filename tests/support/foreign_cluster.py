@@ -15,10 +15,10 @@ import asyncmy
 import psutil
 from asyncmy.errors import MySQLError
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.configuration.imported import find_server_process
 from ackctl.engines.mysql.connection.sessions import Row, Session
-from ackctl.engines.mysql.server.imported import find_server_process
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address

@@ -2,8 +2,8 @@
 
 import contextlib
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
 from tests.support.agent_harness import PRIMARY, AgentHarness
 from tests.support.engine_cluster import BOOTSTRAP_SCRIPT

@@ -10,11 +10,11 @@ import asyncmy
 import redis
 from asyncmy.errors import MySQLError
 
-from ackctl.agent.transfer.relay.encoder import MAX_DATA_RATE_FACTOR
 from ackctl.api.client import ApiError
 from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
+from ackctl.relay.encoder import MAX_DATA_RATE_FACTOR
 from ackctl.sim.faults import call_admin
 from ackctl.sim.pages import DEFAULT_COMPRESSION_RATIO
 from ackctl.transport.addresses import parse_address

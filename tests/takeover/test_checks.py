@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.engines.mysql.configuration.imported import Account
 from ackctl.engines.mysql.takeover.checks import check_server
-from ackctl.engines.mysql.takeover.messages import Account, AccountFacts, ServerFacts
+from ackctl.engines.mysql.takeover.messages import AccountFacts, ServerFacts
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 
 LOGIN = Account("admin", "localhost")

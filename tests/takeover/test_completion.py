@@ -2,8 +2,8 @@
 
 import pytest
 
-from ackctl.engines.mysql.configuration.options import SERVER_ID_OFFSET
-from ackctl.engines.mysql.server.imported import load_imported_server
+from ackctl.config.mysql_options import SERVER_ID_OFFSET
+from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.lab.waiting import wait_until
 from tests.support.adoption import read_findings, run_adopt
 from tests.support.encryption import install_mysqld_with_shared_keyring

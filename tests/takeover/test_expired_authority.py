@@ -8,8 +8,8 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.server.imported import find_server_process
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.configuration.imported import find_server_process
 from ackctl.transport import certificates
 from ackctl.transport.authority import create_authority, issue_certificate
 

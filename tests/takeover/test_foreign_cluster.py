@@ -8,7 +8,7 @@ import tomllib
 
 import pytest
 
-from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
+from ackctl.config.mysql_options import DURABILITY_OPTIONS
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
-from ackctl.engines.mysql.server.imported import load_imported_server
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.transport.authority import create_authority, issue_certificate
 from tests.support.adoption import run_adopt
 from tests.takeover.test_foreign_cluster import adopt_servers

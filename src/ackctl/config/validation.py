@@ -7,9 +7,9 @@ from collections.abc import Iterator, Mapping
 import msgspec
 from msgspec import UNSET, Struct
 
+from ackctl.config.mysql_options import validate_mysql_options, validate_stored_options
 from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
 from ackctl.config.times import parse_window
-from ackctl.engines.mysql.configuration.options import validate_mysql_options, validate_stored_options
 
 CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
 """Cluster names become directory and account names, so they are short and have one case."""

@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from aiohttp import web
 
+from ackctl.agent.instance.instance import Instance
 from ackctl.agent.supervision.host import Host
-from ackctl.agent.supervision.instance import Instance
 from ackctl.protocol.observation import InstanceState, Observation
 
 HAPROXY_STATE_HEADER = "X-Haproxy-Server-State"

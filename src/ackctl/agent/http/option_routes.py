@@ -6,12 +6,12 @@ import contextlib
 import msgspec
 from aiohttp import web
 
+from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance
 from ackctl.agent.shielding import shield_operation
 from ackctl.agent.supervision.host import Host
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance
+from ackctl.config.mysql_options import OptionCheck
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.option_check import find_option_error
-from ackctl.engines.mysql.configuration.options import OptionCheck
 from ackctl.engines.mysql.configuration.tls_files import find_transition_error
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.server.process import resolve_program

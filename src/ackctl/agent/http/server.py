@@ -10,17 +10,17 @@ from aiohttp import web
 from ackctl.agent.http.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.http.option_routes import check_options
 from ackctl.agent.http.stream import ControllerStream
-from ackctl.agent.primary.admission import ADMISSION_PATH
-from ackctl.agent.primary.lease_channel import LeaseServer
+from ackctl.agent.instance.admission import ADMISSION_PATH
+from ackctl.agent.instance.instance import OPERATION_ERRORS, describe_error
+from ackctl.agent.leases.channel import LeaseServer
+from ackctl.agent.provisioning.donor import SOURCE_PATH, SourceRequest
+from ackctl.agent.provisioning.donor_keys import MASTER_KEYS_PATH, serve_master_keys
+from ackctl.agent.provisioning.throttle import FEEDBACK_PATH, get_local_feedback
 from ackctl.agent.replica.replica_monitor import CLOCK_PATH
 from ackctl.agent.supervision.host import Host
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, describe_error
 from ackctl.agent.takeover.routes import ImportRoutes
-from ackctl.agent.transfer.donor import SOURCE_PATH, SourceRequest
-from ackctl.agent.transfer.donor_keys import MASTER_KEYS_PATH, serve_master_keys
-from ackctl.agent.transfer.throttle import FEEDBACK_PATH, get_local_feedback
+from ackctl.config.mysql_options import OPTION_CHECK_PATH
 from ackctl.engines.interface import get_wall_time
-from ackctl.engines.mysql.configuration.options import OPTION_CHECK_PATH
 from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.headers import AGENT_ID_HEADER
 from ackctl.transport.server import create_application, start_server

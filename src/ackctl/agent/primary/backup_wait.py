@@ -2,8 +2,8 @@
 
 import time
 
+from ackctl.agent.instance.instance import Instance
 from ackctl.agent.replica.replica_monitor import end_blocking_sessions
-from ackctl.agent.supervision.instance import Instance
 from ackctl.protocol.configuration import PrimaryRole, Role, WriteMode
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.timeouts import TIMEOUTS

@@ -5,8 +5,8 @@ import contextlib
 import time
 from collections.abc import Callable
 
+from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance
 from ackctl.agent.shielding import shield_operation
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.node.lease import Lease, StatusSample, advance_lease
 from ackctl.protocol.timeouts import TIMEOUTS

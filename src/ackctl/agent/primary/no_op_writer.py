@@ -2,7 +2,7 @@
 
 import asyncio
 
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus

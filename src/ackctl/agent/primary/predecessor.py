@@ -2,7 +2,7 @@
 
 import asyncio
 
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance
+from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance
 from ackctl.protocol.configuration import Manifest, Predecessor, PrimaryRole, Role
 from ackctl.protocol.timeouts import TIMEOUTS
 

@@ -3,8 +3,8 @@
 import contextlib
 import math
 
+from ackctl.agent.instance.instance import Instance
 from ackctl.agent.replica.received_log import fetch_observation
-from ackctl.agent.supervision.instance import Instance
 from ackctl.protocol.configuration import Peer
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.instance.instance import Instance
 
 
 async def end_hold(instance: Instance, cause: str) -> None:

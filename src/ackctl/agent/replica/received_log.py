@@ -10,9 +10,9 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME, continue_log
-from ackctl.agent.storage.position_file import read_uptime
-from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.instance.instance import Instance
+from ackctl.agent.instance.log_continuity import TOKEN_FILE_NAME, continue_log
+from ackctl.agent.instance.position_file import read_uptime
 from ackctl.engines.backlog_file import clear_backlog, read_backlog
 from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import list_instance_files, load_layout

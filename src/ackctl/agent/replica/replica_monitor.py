@@ -6,9 +6,9 @@ import time
 
 import aiohttp
 
+from ackctl.agent.instance.instance import Instance
 from ackctl.agent.replica.applier_selection import ApplierSelector
 from ackctl.agent.replica.batch_permission import BatchPermission
-from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.instance.activity import ActivityKind

@@ -4,8 +4,8 @@ import time
 
 from msgspec.structs import replace
 
-from ackctl.agent.supervision.instance import Instance
-from ackctl.agent.supervision.roles import get_source_address, set_source
+from ackctl.agent.instance.instance import Instance
+from ackctl.agent.replica.source import get_source_address, set_source
 from ackctl.agent.timing import Backoff
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole, Role
 from ackctl.protocol.gtid import GtidSet

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.instance.instance import Instance
 from ackctl.engines.log_volumes import find_volume_error
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet

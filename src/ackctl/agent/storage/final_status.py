@@ -7,10 +7,10 @@ import asyncio
 import contextlib
 import time
 
+from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.instance.start_tracker import MAX_STARTUP_EXIT_COUNT
+from ackctl.agent.instance.state_file import FinalRead
 from ackctl.agent.storage.log_tail import cut_tail, track_commits
-from ackctl.agent.storage.state_file import FinalRead
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
-from ackctl.agent.supervision.start_tracker import MAX_STARTUP_EXIT_COUNT
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState

@@ -11,9 +11,9 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from ackctl.agent.storage.deletion import DeletionPacer
+from ackctl.agent.instance.instance import Instance
+from ackctl.agent.resources.deletion import DeletionPacer
 from ackctl.agent.storage.instance_monitor import InstanceDiskMonitor
-from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk, InstanceDisk
 from ackctl.protocol.log.purge import LogHold

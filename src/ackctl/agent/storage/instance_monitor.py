@@ -9,8 +9,8 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from ackctl.agent.storage.files import measure_directory
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.resources.files import measure_directory
 from ackctl.agent.timing import align_poll_interval, wait_for_event
 from ackctl.config.units import format_size
 from ackctl.engines.interface import EngineError, LogFile, LogInventory

@@ -7,9 +7,9 @@ from pathlib import Path
 
 from msgspec import UNSET
 
+from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.primary.gate_closure import close_gate
 from ackctl.agent.shielding import shield_operation
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, Instance, describe_error
-from ackctl.agent.supervision.roles import close_gate
 from ackctl.engines.interface import EngineError, LogTail, ProcessState
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import (

@@ -7,8 +7,8 @@ refuse all that it would have refused, because every configuration of its instan
 import contextlib
 from collections.abc import Iterable
 
-from ackctl.agent.storage.state_file import STATE_FILE_NAME
-from ackctl.agent.supervision.instance import Instance
+from ackctl.agent.instance.instance import Instance
+from ackctl.agent.instance.state_file import STATE_FILE_NAME
 from ackctl.protocol.configuration import Configuration, Lifecycle
 from ackctl.protocol.observation import InstanceState
 

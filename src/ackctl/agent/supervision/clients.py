@@ -3,8 +3,8 @@
 import math
 import time
 
+from ackctl.agent.instance.instance import Instance
 from ackctl.agent.replica.replica_monitor import end_blocking_sessions
-from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import ClientSession, EngineError
 from ackctl.protocol.configuration import Preparation, PreparationKind, ReplicaRole, Role
 from ackctl.protocol.node.engine_status import EngineStatus

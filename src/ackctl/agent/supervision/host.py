@@ -14,21 +14,21 @@ from typing import Any
 import aiohttp
 import structlog
 
-from ackctl.agent.cpu_priority import CpuMonitor
-from ackctl.agent.primary.leases import LeaseExchange
+from ackctl.agent.instance.instance import OPERATION_ERRORS, HostServices, Instance
+from ackctl.agent.instance.state_file import STATE_FILE_NAME, DamagedStateError, StateFile, StoredState
+from ackctl.agent.leases.exchange import LeaseExchange
+from ackctl.agent.provisioning.donor import CloneSources
+from ackctl.agent.provisioning.provisioner import maintain_bases
+from ackctl.agent.provisioning.start_pacer import pace_first_start
 from ackctl.agent.replica.controller_probe import ControllerProbe
+from ackctl.agent.resources.cpu_priority import CpuMonitor
+from ackctl.agent.resources.deletion import DeletionPacer
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.storage import tombstones
-from ackctl.agent.storage.deletion import DeletionPacer
 from ackctl.agent.storage.host_monitor import HostDiskMonitor
-from ackctl.agent.storage.state_file import STATE_FILE_NAME, DamagedStateError, StateFile, StoredState
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.supervision.ports import find_free_port
 from ackctl.agent.supervision.program_version import MysqldVersion
-from ackctl.agent.supervision.provisioning import maintain_bases
 from ackctl.agent.supervision.supervisor import Supervisor
-from ackctl.agent.transfer.donor import CloneSources
-from ackctl.agent.transfer.start_pacer import pace_first_start
 from ackctl.engines.interface import Engine, EngineError, InstanceContext
 from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration, Lifecycle

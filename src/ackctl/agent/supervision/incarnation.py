@@ -8,12 +8,19 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from ackctl.agent.instance.activities import ActivityTracker, select_reported_activities
+from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.instance.state_flusher import StateFlusher
+from ackctl.agent.leases.exchange import LeaseGrantor
 from ackctl.agent.primary.backup_wait import BackupWait
 from ackctl.agent.primary.commit_meter import CommitMeter
-from ackctl.agent.primary.leases import LeaseGrantor
+from ackctl.agent.primary.gate_closure import close_gate
 from ackctl.agent.primary.no_op_writer import NoOpWriter
 from ackctl.agent.primary.predecessor import PredecessorFence
 from ackctl.agent.primary.write_gate import WriteGate
+from ackctl.agent.provisioning.catch_up import CatchUpPacer
+from ackctl.agent.provisioning.clone_gaps import check_completed_clone
+from ackctl.agent.provisioning.provisioner import abort_abandoned_clones
 from ackctl.agent.replica.hold import end_hold
 from ackctl.agent.replica.received_log import RelayLogRepair, track_received_log
 from ackctl.agent.replica.receiver_progress import ReceiverProgress
@@ -24,21 +31,16 @@ from ackctl.agent.storage.log_tail import (
     needs_stop_for_demotion,
     track_commits,
 )
-from ackctl.agent.storage.state_flusher import StateFlusher
-from ackctl.agent.supervision.activities import ActivityTracker, select_reported_activities
 from ackctl.agent.supervision.clients import (
     PREPARATION_POLL_INTERVAL,
     ClientMonitor,
     get_branch_warnings,
     record_replica_commits,
 )
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
-from ackctl.agent.supervision.provisioning import abort_abandoned_clones
 from ackctl.agent.supervision.roles import (
     DemotionBlockedError,
     apply_role,
     begin_prepared_demotion,
-    close_gate,
     find_differences,
 )
 from ackctl.agent.supervision.unresponsive_timer import UNRESPONSIVE_TIMEOUT, UnresponsiveTimer
@@ -50,7 +52,6 @@ from ackctl.agent.timing import (
     align_poll_interval,
     get_wait_poll_interval,
 )
-from ackctl.agent.transfer.catch_up import CatchUpPacer
 from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
@@ -181,7 +182,7 @@ class IncarnationMonitor:
         self._instance.declare_secrets()
         await self._instance.engine.connect()
         await self._instance.mark_directory()
-        await self._instance.check_completed_clone()
+        await check_completed_clone(self._instance)
 
     async def _handle_failure(self, error: Exception) -> None:
         """Report the failure with a fresh status if the engine still answers."""

@@ -4,14 +4,15 @@ import asyncio
 import contextlib
 import time
 
-from ackctl.agent.primary.admission import wait_for_admission
+from ackctl.agent.instance.admission import wait_for_admission
+from ackctl.agent.instance.instance import Instance
+from ackctl.agent.primary.gate_closure import close_gate, disable_semi_sync
 from ackctl.agent.primary.predecessor import close_predecessor_gate
-from ackctl.agent.replica.hold import end_hold_if_applier_stopped
 from ackctl.agent.replica.received_log import expect_relay_log_reset
 from ackctl.agent.replica.replica_monitor import end_blocking_sessions
+from ackctl.agent.replica.source import get_source_address, set_source
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.supervision.clients import ROUTING_DELAY
-from ackctl.agent.supervision.instance import Instance
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.protocol.configuration import (
@@ -25,7 +26,7 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.node.engine_status import EngineStatus
-from ackctl.protocol.node.guarantee import AckGuarantee, find_guarantee_violation
+from ackctl.protocol.node.guarantee import AckGuarantee
 from ackctl.protocol.node.roles import (
     RoleAction,
     find_role_differences,
@@ -43,17 +44,6 @@ READ_ONLY_TIMEOUT = 0.25
 
 class DemotionBlockedError(EngineError):
     """Running writes have kept the primary from becoming read-only. It is still writable."""
-
-
-class LocalPeer(Peer, frozen=True):
-    """A source behind a proxy on this host, to whose address `peer_host_map` does not apply."""
-
-
-def get_source_address(settings: AgentSettings, role: Role) -> str | None:
-    if not isinstance(role, ReplicaRole) or role.source is None:
-        return None
-    address = role.source.address
-    return address if isinstance(role.source, LocalPeer) else settings.translate_address(address)
 
 
 def find_differences(settings: AgentSettings, role: Role, status: EngineStatus) -> list[str]:
@@ -138,60 +128,6 @@ async def _run_action(
         case _:
             raise AssertionError(f"action={action} does not apply to role={role}")
     return status
-
-
-async def set_source(instance: Instance, address: str | None, *, acking: bool) -> None:
-    """A held replica's applier stays stopped as long as its source is the same. Otherwise its hold ends."""
-    engine, is_held = instance.engine, instance.configuration.is_held
-    if not (is_held and address and await engine.try_restart_receiver(address, acking=acking)):
-        cause = "it is detached from its source" if address is None else "its source has changed"
-        if instance.is_receiver_paused:
-            cause = "its disk is nearly full"
-        await end_hold_if_applier_stopped(instance, cause)
-        await engine.set_source(address, acking=acking)
-
-
-async def close_gate(instance: Instance) -> EngineStatus:
-    """Return a status read after the gate closed, which is final for `find_guarantee_violation`."""
-    await instance.engine.set_gate(is_open=False)
-    return await instance.engine.read_status()
-
-
-async def disable_semi_sync(instance: Instance, status: EngineStatus, purpose: str) -> None:
-    """Release every waiting commit, with no success for its client. The engine can end read-only.
-
-    `status` must show a closed gate, or that no commit can wait.
-    """
-    engine = instance.engine
-    if status.is_gate_open:
-        assert is_quiescent(status)
-        await _release_commits(instance, status, purpose, has_running_writes=False)
-        return
-    async with engine.exclude_clients() as has_running_writes:
-        status = await engine.read_status()
-        await _release_commits(instance, status, purpose, has_running_writes=has_running_writes)
-
-
-async def _release_commits(
-    instance: Instance, status: EngineStatus, purpose: str, *, has_running_writes: bool
-) -> None:
-    _end_guarantee(instance, status)
-    if status.has_waiting_commits or has_running_writes:
-        instance.state_file.update(released_at=instance.configuration.version)
-        instance.add_notice("commits_released", f"released waiting commits behind the closed gate {purpose}")
-    # A full disk must not prevent a demotion. If this state is lost, the next agent reports an exposure.
-    try:
-        await instance.state_file.flush()
-    except OSError as error:
-        instance.log.error("state_not_stored", error=str(error))
-    await instance.engine.set_ack_count(None)
-
-
-def _end_guarantee(instance: Instance, status: EngineStatus) -> None:
-    guarantee = instance.state_file.current.guarantee
-    if guarantee and (cause := find_guarantee_violation(guarantee, status)):
-        instance.record_exposure(cause)
-    instance.state_file.update(guarantee=None, semi_sync_period=None)
 
 
 def _get_demotion(instance: Instance) -> Preparation | None:

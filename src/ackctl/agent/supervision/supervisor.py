@@ -8,18 +8,19 @@ from collections.abc import Callable
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from ackctl.agent.instance.fingerprint import create_fingerprint, find_fingerprint_mismatch
+from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.primary.gate_closure import close_gate
+from ackctl.agent.provisioning.donor_keys import fetch_donor_keys
+from ackctl.agent.provisioning.provisioner import provision_instance
 from ackctl.agent.storage.errant_export import export_errant_transactions
 from ackctl.agent.storage.final_status import read_final_status
-from ackctl.agent.storage.fingerprint import create_fingerprint, find_fingerprint_mismatch
 from ackctl.agent.storage.log_tail import cut_tail, examine_tail, is_recovery_deferred, track_commits
 from ackctl.agent.supervision.incarnation import IncarnationMonitor
-from ackctl.agent.supervision.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
-from ackctl.agent.supervision.provisioning import provision_instance
-from ackctl.agent.supervision.roles import apply_role, close_gate
+from ackctl.agent.supervision.release import observe_released_instance
+from ackctl.agent.supervision.roles import apply_role
 from ackctl.agent.supervision.unresponsive_timer import UNRESPONSIVE_TIMEOUT
-from ackctl.agent.takeover.release import observe_released_instance
 from ackctl.agent.timing import Backoff
-from ackctl.agent.transfer.donor_keys import fetch_donor_keys
 from ackctl.engines.log_volumes import find_volume_error, load_layout, may_be_unmounted
 from ackctl.protocol.configuration import FENCED_ROLE, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET

@@ -3,8 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
+from ackctl.agent.instance.instance import Instance
 from ackctl.agent.storage.log_tail import stop_when_deposed
-from ackctl.agent.supervision.instance import Instance
 from ackctl.protocol.configuration import PrimaryRole, Role
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.node.engine_status import EngineStatus

@@ -8,13 +8,14 @@ from collections.abc import AsyncIterator, Collection
 import asyncmy
 from asyncmy.errors import MySQLError
 
-from ackctl.agent.storage.state_file import StateFile, StoredState
+from ackctl.agent.instance.instance import create_instance_context
+from ackctl.agent.instance.state_file import StateFile, StoredState
 from ackctl.agent.supervision.host import Host
-from ackctl.agent.supervision.instance import create_instance_context
 from ackctl.agent.supervision.roles import find_differences
+from ackctl.config.mysql_options import DURABILITY_OPTIONS
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
+from ackctl.engines.mysql.configuration.imported import ImportedServer, load_imported_server
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     CLONE_USER,
@@ -25,10 +26,9 @@ from ackctl.engines.mysql.connection.credentials import (
 from ackctl.engines.mysql.connection.sessions import Session, StatementError, log_in
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.primary import ack_receiver, allow_list
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.primary.remote_gate import FENCE_USER
 from ackctl.engines.mysql.replica import replication
-from ackctl.engines.mysql.server.imported import ImportedServer, load_imported_server
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from ackctl.engines.mysql.server.read_only import open_local_writer
 from ackctl.engines.mysql.takeover import directory as takeover
 from ackctl.engines.mysql.takeover.inspection import read_variables

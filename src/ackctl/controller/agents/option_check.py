@@ -7,18 +7,18 @@ from collections.abc import Iterable
 import msgspec
 
 from ackctl.api import types as api
-from ackctl.config.spec import MysqlSettings
-from ackctl.config.validation import ValidationError
-from ackctl.controller.agents.client import AgentClient, FleetInventory
-from ackctl.controller.http.errors import RequestError
-from ackctl.controller.state.cache import StoreCache
-from ackctl.engines.mysql.configuration.options import (
+from ackctl.config.mysql_options import (
     INVALID_TLS_FILES_PREFIX,
     OPTION_CHECK_PATH,
     TLS_OPTION_NAMES,
     OptionCheck,
     normalize_option_name,
 )
+from ackctl.config.spec import MysqlSettings
+from ackctl.config.validation import ValidationError
+from ackctl.controller.agents.client import AgentClient, FleetInventory
+from ackctl.controller.http.errors import RequestError
+from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.inventory import Inventory

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from ackctl.config.mysql_log_paths import REDO_OPTION
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.engines.interface import (
@@ -28,14 +29,20 @@ from ackctl.engines.interface import (
     ServiceState,
 )
 from ackctl.engines.log_volumes import find_volume_error
+from ackctl.engines.mysql.accounts import password_rotation
 from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.log_gap import get_run_marker_path
 from ackctl.engines.mysql.batches.runner import BatchRunner, RetrySchedule, finish_batches
+from ackctl.engines.mysql.checks.maintenance import Maintenance
 from ackctl.engines.mysql.clients import client_sessions, locks, procedure_calls
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, deadlock, donor, page_check
-from ackctl.engines.mysql.configuration import files, option_check
-from ackctl.engines.mysql.configuration.log_paths import REDO_OPTION
+from ackctl.engines.mysql.configuration import files, keyring, option_check
+from ackctl.engines.mysql.configuration.imported import (
+    find_server_process,
+    load_imported_server,
+    remove_server_uuid,
+)
 from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
@@ -43,23 +50,28 @@ from ackctl.engines.mysql.connection.credentials import (
     derive_password,
     get_replica_user,
 )
-from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, StatementError
-from ackctl.engines.mysql.encryption import cloned_keys, keyring, keyring_file
+from ackctl.engines.mysql.connection.sessions import (
+    MISSING_TABLE_ERRORS,
+    Connector,
+    SerialSession,
+    StatementError,
+)
+from ackctl.engines.mysql.encryption import cloned_keys
+from ackctl.engines.mysql.formats import clone_files, keyring_file
 from ackctl.engines.mysql.log import export, log_tail, logs, omitted_xa
 from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
-from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache
-from ackctl.engines.mysql.primary.markers import MISSING_TABLE_ERRORS, MarkerWriter, are_markers
+from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
 from ackctl.engines.mysql.replica.delay import DELAY_SETTING, remove_delay
 from ackctl.engines.mysql.replica.readers import ReaderDrain
-from ackctl.engines.mysql.server import initialization, log_directories, password_rotation, standalone
-from ackctl.engines.mysql.server.imported import find_server_process, load_imported_server, remove_server_uuid
-from ackctl.engines.mysql.server.maintenance import Maintenance
+from ackctl.engines.mysql.server import initialization, log_directories
+from ackctl.engines.mysql.server.dump_threads import ReplicaThreadCache
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.read_only import remove_statement_channel
 from ackctl.engines.mysql.server.upgrade import finish_upgrade, record_program
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
+from ackctl.engines.mysql.takeover import standalone
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -163,10 +175,10 @@ class MysqlEngine(Engine):
         return self._process.read_start_sample()
 
     def has_complete_clone(self) -> bool:
-        return clone.has_complete_clone(self.context.data_directory)
+        return clone_files.has_complete_clone(self.context.data_directory)
 
     def list_page_files(self, *, is_receiving: bool) -> dict[str, Path]:
-        return clone.list_page_files(self.context.data_directory, is_receiving=is_receiving)
+        return clone_files.list_page_files(self.context.data_directory, is_receiving=is_receiving)
 
     def read_storage_error(self) -> str | None:
         return self._process.read_storage_error()

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from ackctl.config.mysql_options import DURABILITY_OPTIONS
 from ackctl.engines.commit_samples import CommitCounters, CommitSampler
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import load_layout
@@ -15,17 +16,15 @@ from ackctl.engines.mysql.batches.commit_fence import is_fence_count
 from ackctl.engines.mysql.clients import xa
 from ackctl.engines.mysql.cloning.write_volume import WriteVolume
 from ackctl.engines.mysql.configuration.files import read_earlier_uuids
-from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.connection.credentials import MARKER_USER, get_replica_instance
+from ackctl.engines.mysql.connection.redaction import redact_channel
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.log.write_failure import WriteFailureDetector
 from ackctl.engines.mysql.primary.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
 from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.primary.data_files import PENDING_COUNTERS, PROGRESS_COUNTER, DataFileMonitor
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.mysql.primary.semi_sync import create_change_tracker
 from ackctl.engines.mysql.primary.skipped_commits import SkippedCommitGuard, parse_owners
-from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.applier import ApplierReader
 from ackctl.engines.mysql.replica.applier_error import add_worker_error
 from ackctl.engines.mysql.replica.damaged_relay_log import is_replaceable
@@ -35,6 +34,7 @@ from ackctl.engines.mysql.replica.no_ops import NoOpReader
 from ackctl.engines.mysql.replica.readers import is_draining
 from ackctl.engines.mysql.replica.space_wait import SPACE_WAIT_STATE, shorten_space_wait
 from ackctl.engines.mysql.replica.unsynced import UNSYNCED_OPTIONS
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.page_cache import read_polled_file
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample

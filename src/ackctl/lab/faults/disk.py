@@ -8,8 +8,8 @@ from functools import partial
 from pathlib import Path
 from typing import ClassVar
 
-from ackctl.agent.replica.log_continuity import TOKEN_FILE_NAME
-from ackctl.agent.storage.position_file import LogPosition, PositionFile
+from ackctl.agent.instance.log_continuity import TOKEN_FILE_NAME
+from ackctl.agent.instance.position_file import LogPosition, PositionFile
 from ackctl.lab.faults.base import Fault, FaultInjector
 from ackctl.lab.faults.engine_hooks import deny_file_writes, get_engine_hooks
 from ackctl.lab.faults.targets import NoTargetError, Targets

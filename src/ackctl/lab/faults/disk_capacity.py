@@ -6,7 +6,7 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from ackctl.agent.storage.files import measure_directory
+from ackctl.agent.resources.files import measure_directory
 from ackctl.lab.faults.base import Fault, FaultInjector, repeat_in_background
 from ackctl.lab.faults.engine_hooks import get_engine_hooks
 from ackctl.lab.faults.targets import Targets

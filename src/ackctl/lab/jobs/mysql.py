@@ -8,8 +8,7 @@ import time
 import uuid
 from pathlib import Path
 
-from ackctl.engines.mysql.configuration.files import ROOT_OPTION_FILE_NAME, SOCKET_NAME
-from ackctl.engines.mysql.connection.sessions import connect_as_root
+from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME, connect_as_root
 from ackctl.lab.errors import LabError
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.load.mysql_session import connect_mysql, execute_statements

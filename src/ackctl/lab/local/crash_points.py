@@ -5,8 +5,8 @@ import sys
 from pathlib import Path
 from typing import Literal
 
+from ackctl.agent.instance.instance import Instance
 from ackctl.agent.storage import log_tail
-from ackctl.agent.supervision.instance import Instance
 from ackctl.engines.interface import LogTail
 from ackctl.protocol.log.tail import CutTail
 

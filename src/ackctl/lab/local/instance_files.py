@@ -7,8 +7,8 @@ from pathlib import Path
 
 import psutil
 
-from ackctl.agent.storage.state_file import STATE_FILE_NAME, StateFile
-from ackctl.agent.transfer.relay_process import list_relays
+from ackctl.agent.instance.state_file import STATE_FILE_NAME, StateFile
+from ackctl.agent.resources.relay_process import list_relays
 from ackctl.config.spec import EngineName, SimSettings
 from ackctl.engines.sim import process as sim_process
 from ackctl.lab.instances import InstanceLocation

@@ -5,8 +5,8 @@ from pathlib import Path
 import msgspec
 
 from ackctl.api.mysql_account import MysqlAccount
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import ClusterSpec
-from ackctl.engines.mysql.configuration.options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.transport.files import create_private_file
 from ackctl.transport.tokens import ensure_token
 

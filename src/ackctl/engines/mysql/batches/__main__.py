@@ -15,13 +15,13 @@ from ackctl.engines.mysql.batches.builder import (
     BatchBuilder,
 )
 from ackctl.engines.mysql.batches.commit import open_committer
-from ackctl.engines.mysql.batches.events import FORMAT_DESCRIPTION, TYPE_OFFSET, UnbatchableError
 from ackctl.engines.mysql.batches.messages import DISABLE_QUERY_LOGS, Order, Report
 from ackctl.engines.mysql.batches.pipeline import BatchPipeline, BatchTimeoutError
 from ackctl.engines.mysql.batches.prefetch import Prefetcher
 from ackctl.engines.mysql.batches.stream import open_stream
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Session, open_connection
+from ackctl.engines.mysql.formats.binlog_events import FORMAT_DESCRIPTION, TYPE_OFFSET, UnbatchableError
 from ackctl.protocol.gtid import GtidSet
 
 REPORT_INTERVAL = 0.1

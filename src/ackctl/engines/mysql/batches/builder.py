@@ -6,8 +6,9 @@ from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from ackctl.engines.mysql.batches import events
-from ackctl.engines.mysql.batches.events import (
+from ackctl.engines.mysql.batches.statements import Change, RowFormat, TableMap, create_event
+from ackctl.engines.mysql.formats import binlog_events as events
+from ackctl.engines.mysql.formats.binlog_events import (
     CHECKSUM_SIZE,
     FLAGS_OFFSET,
     HEADER_FLAGS_OFFSET,
@@ -19,7 +20,6 @@ from ackctl.engines.mysql.batches.events import (
     TYPE_OFFSET,
     UnbatchableError,
 )
-from ackctl.engines.mysql.batches.statements import Change, RowFormat, TableMap, create_event
 from ackctl.protocol.gtid import GtidSet
 
 BATCH_SIZE = 1024**2

@@ -12,10 +12,10 @@ import structlog
 from asyncmy.constants import ER
 
 from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.configuration.imported import find_server_process
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
 from ackctl.engines.mysql.primary import gate, semi_sync
-from ackctl.engines.mysql.server.imported import find_server_process
 
 _ACK_COUNT = "rpl_semi_sync_source_wait_for_replica_count"
 _LOGIN_TIMEOUT = 2.0

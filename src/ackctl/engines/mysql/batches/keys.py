@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from ackctl.engines.mysql.batches.rows import Image
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.formats.sql_tokens import quote_name
 
 Formatter = Callable[[bytearray], str]
 
@@ -54,10 +55,6 @@ def _create_formatter(column: Row) -> Formatter | None:
         padded_size = column["size"] if data_type == "binary" else 0
         return lambda data: prefix + data.ljust(padded_size, b"\0").hex() + "'"
     return {"date": _format_date, "datetime": _format_datetime, "timestamp": _format_timestamp}.get(data_type)
-
-
-def quote_name(name: str) -> str:
-    return "`" + name.replace("`", "``") + "`"
 
 
 @dataclass(frozen=True, eq=False)

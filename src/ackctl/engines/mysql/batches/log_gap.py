@@ -11,7 +11,7 @@ from pathlib import Path
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from ackctl.transport.files import sync_directory, write_private_file
 
 _SERVER_QUERY = "SELECT @@global.server_id AS server_id, @@global.gtid_executed AS executed_set"

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from ackctl.engines.mysql.batches import gtid_table
 from ackctl.engines.mysql.batches.builder import BATCH_SIZE, Batch, BatchBuilder
 from ackctl.engines.mysql.batches.commit import Committer, Transaction
-from ackctl.engines.mysql.batches.events import UnbatchableError
 from ackctl.engines.mysql.batches.messages import Report
 from ackctl.engines.mysql.batches.partition import is_table_independent, partition_changes
 from ackctl.engines.mysql.batches.prefetch import COLD_BATCH_SIZE, Prefetcher
@@ -15,6 +14,7 @@ from ackctl.engines.mysql.batches.statements import format_queries
 from ackctl.engines.mysql.batches.stream import EventStream
 from ackctl.engines.mysql.batches.table_shapes import check_table_shape
 from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.formats.binlog_events import UnbatchableError
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 
 BATCH_TIMEOUT = 3.0

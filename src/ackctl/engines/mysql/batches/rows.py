@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Iterator
 
-from ackctl.engines.mysql.batches import events
+from ackctl.engines.mysql.formats import binlog_events as events
 
 Image = dict[int, bytearray | None]
 """The columns that an event has of one row, by index. None is NULL."""

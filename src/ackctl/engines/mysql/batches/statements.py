@@ -4,7 +4,12 @@ import base64
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from ackctl.engines.mysql.batches.events import FLAGS_OFFSET, SIZE_FIELD, SIZE_OFFSET, STATEMENT_END_FLAG
+from ackctl.engines.mysql.formats.binlog_events import (
+    FLAGS_OFFSET,
+    SIZE_FIELD,
+    SIZE_OFFSET,
+    STATEMENT_END_FLAG,
+)
 
 
 class TableMap(NamedTuple):

@@ -6,9 +6,9 @@ import struct
 import uuid
 
 from ackctl.engines.mysql.batches.builder import MAX_TRANSACTION_SIZE
-from ackctl.engines.mysql.batches.events import UnbatchableError
 from ackctl.engines.mysql.batches.messages import Order
 from ackctl.engines.mysql.connection.wire import HEADER_SIZE, PacketConnection, log_in
+from ackctl.engines.mysql.formats.binlog_events import UnbatchableError
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.timeouts import TIMEOUTS
 

@@ -7,8 +7,8 @@ Add a shape here only together with a case in the differential test.
 
 import re
 
-from ackctl.engines.mysql.batches.events import UnbatchableError
 from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.formats.binlog_events import UnbatchableError
 
 _PATTERNS_BY_PROPERTY = {
     "table_schema": "(?!mysql$).*",

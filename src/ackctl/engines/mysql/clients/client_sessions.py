@@ -11,11 +11,10 @@ from ackctl.engines.mysql.clients.locks import (
 from ackctl.engines.mysql.clients.operators import read_privileges
 from ackctl.engines.mysql.clients.procedure_calls import list_running_calls
 from ackctl.engines.mysql.clients.xa import has_used_xa
-from ackctl.engines.mysql.configuration.options import IS_OWN_USER
-from ackctl.engines.mysql.connection.credentials import ADMIN_USER
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, IS_OWN_USER
+from ackctl.engines.mysql.connection.redaction import format_statement
 from ackctl.engines.mysql.connection.sessions import Row, Session
-from ackctl.engines.mysql.primary.dump_threads import IDLE_DUMP_STATE
-from ackctl.engines.mysql.redaction import format_statement
+from ackctl.engines.mysql.server.dump_threads import IDLE_DUMP_STATE
 from ackctl.engines.mysql.server.events import IS_EVENT_WORKER
 
 _READ_ONLY_ERRORS = (1290, 1836)

@@ -13,14 +13,11 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
+from ackctl.config.mysql_options import MAX_CONNECTION_COUNT
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.client_sessions import end_idle_sessions, list_sessions
 from ackctl.engines.mysql.clients.procedure_calls import HAS_NEVER_WRITTEN
-from ackctl.engines.mysql.configuration.options import (
-    IS_OWN_USER,
-    MAX_CONNECTION_COUNT,
-)
-from ackctl.engines.mysql.connection.credentials import ADMIN_USER
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, IS_OWN_USER
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Connector, SerialSession, Session
 from ackctl.transport.files import write_private_file
 

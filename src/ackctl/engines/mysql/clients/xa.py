@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.replica.no_ops import read_events_after_gtid
+from ackctl.engines.mysql.server.log_search import read_events_after_gtid
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.transport.files import write_private_file
 

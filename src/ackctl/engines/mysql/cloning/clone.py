@@ -1,8 +1,6 @@
 """The recipient's side of the clone plugin."""
 
 import asyncio
-import os
-import re
 from pathlib import Path
 
 from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
@@ -10,6 +8,9 @@ from ackctl.engines.mysql.cloning.clone_stream import MAX_NETWORK_TIMEOUT, Mysql
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.credentials import CLONE_USER, derive_password
 from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
+from ackctl.engines.mysql.formats.clone_files import (
+    has_complete_clone,
+)
 from ackctl.protocol.instance.activity import ActivitySample
 from ackctl.transport.addresses import parse_address
 
@@ -31,23 +32,6 @@ _BLOCKERS_BY_STAGE = {
     "FILE SYNC": "the sync of the copied files",
 }
 """What follows the last byte of a stage."""
-_CLONED_FILE_SUFFIX = ".#clone"
-"""A recipient adds it to the files that it already has, and renames them at its next start."""
-_PAGE_FILE_PATTERN = re.compile(r".*\.ib[du]|ibdata\d+|undo_\d+")
-_OWN_FILE_PATTERN = re.compile(r"mysql\.ibd|ibdata\d+|undo_00[12]")
-
-
-def list_page_files(data_directory: Path, *, is_receiving: bool) -> dict[str, Path]:
-    paths = {}
-    for parent, _, file_names in os.walk(data_directory):
-        prefix = Path(parent).relative_to(data_directory)
-        # A cloned file follows, and so replaces, the recipient's own.
-        for file_name in sorted(file_names):
-            name = str(prefix / file_name.removesuffix(_CLONED_FILE_SUFFIX))
-            is_own_file = _OWN_FILE_PATTERN.fullmatch(name) and not file_name.endswith(_CLONED_FILE_SUFFIX)
-            if _PAGE_FILE_PATTERN.fullmatch(name) and not (is_receiving and is_own_file):
-                paths[name] = Path(parent, file_name)
-    return paths
 
 
 def create_endpoint(context: InstanceContext) -> MysqlCloneEndpoint:
@@ -62,14 +46,6 @@ def create_endpoint(context: InstanceContext) -> MysqlCloneEndpoint:
         authority_path=resolve_path(files.get_authority_path(context)),
         certificate_path=resolve_path(options.get("ssl_cert", directory / files.CERTIFICATE_NAME)),
         key_path=resolve_path(options.get("ssl_key", directory / files.KEY_NAME)),
-    )
-
-
-def has_complete_clone(data_directory: Path) -> bool:
-    """InnoDB replaces the error file with the fix file after the copy, and that with the recovery file."""
-    names = {path.name for path in data_directory.glob("#clone/*")}
-    return "#status_error" not in names and (
-        {"#status_fix", "#replace_files"} <= names or "#status_recovery" in names
     )
 
 

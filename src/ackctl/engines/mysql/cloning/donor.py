@@ -10,8 +10,7 @@ from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.cloning.deadlock import DeadlockBreaker, abort_clones, end_orphaned_workers
 from ackctl.engines.mysql.cloning.redo_capacity import RedoCapacity
-from ackctl.engines.mysql.configuration.options import IS_OWN_USER
-from ackctl.engines.mysql.connection.credentials import ADMIN_USER, CLONE_USER
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, CLONE_USER, IS_OWN_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.encryption.monitor import ENCRYPTION_FLAG
 from ackctl.engines.mysql.server.read_only import open_local_writer

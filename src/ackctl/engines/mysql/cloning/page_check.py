@@ -13,9 +13,9 @@ from pathlib import Path
 import google_crc32c
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from ackctl.engines.mysql.cloning.clone import list_page_files
-from ackctl.engines.mysql.cloning.legacy_checksum import find_legacy_mismatch
-from ackctl.engines.mysql.encryption.key_record import KEY_RECORD_PREFIX, decrypt_key_record
+from ackctl.engines.mysql.formats.clone_files import list_page_files
+from ackctl.engines.mysql.formats.key_record import KEY_RECORD_PREFIX, decrypt_key_record
+from ackctl.engines.mysql.formats.legacy_checksum import find_legacy_mismatch
 
 _HEADER = struct.Struct(">I4xIIQH")
 """The checksum, the previous and the next page, the LSN and the type."""

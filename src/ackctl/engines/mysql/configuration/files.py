@@ -6,15 +6,10 @@ import uuid
 from collections.abc import Mapping
 from pathlib import Path
 
-from ackctl.config.spec import MysqlSettings
-from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.log_volumes import load_layout
-from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS, REDO_OPTION
-from ackctl.engines.mysql.configuration.options import (
+from ackctl.config.mysql_log_paths import DEFAULT_LOG_PATHS, REDO_OPTION
+from ackctl.config.mysql_options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
-    IS_OWN_USER,
-    IS_REPLICA_USER,
     MAX_CONNECTION_COUNT,
     REPLICATION_OPTIONS,
     SERVER_ID_OFFSET,
@@ -25,10 +20,17 @@ from ackctl.engines.mysql.configuration.options import (
     remove_refused_values,
     validate_stored_options,
 )
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.mysql.configuration.imported import load_imported_server
+from ackctl.engines.mysql.configuration.keyring import get_linked_options
 from ackctl.engines.mysql.configuration.script_variables import format_assignments
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     CLONE_USER,
+    IS_OWN_USER,
+    IS_REPLICA_USER,
     MARKER_USER,
     ROOT_USER,
     derive_certificate,
@@ -36,15 +38,12 @@ from ackctl.engines.mysql.connection.credentials import (
     get_instance_number,
 )
 from ackctl.engines.mysql.connection.password_hash import format_identification
-from ackctl.engines.mysql.encryption.keyring import get_linked_options
-from ackctl.engines.mysql.server.imported import load_imported_server
+from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.files import sync_directory, write_private_file
 
 OPTION_FILE_NAME = "my.cnf"
-ROOT_OPTION_FILE_NAME = "root.cnf"
 INIT_FILE_NAME = "init.sql"
-SOCKET_NAME = "mysqld.sock"
 ERROR_LOG_NAME = "error.log"
 CERTIFICATE_NAME = "cluster.pem"
 KEY_NAME = "cluster.key"

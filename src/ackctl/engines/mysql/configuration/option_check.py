@@ -6,16 +6,16 @@ import tempfile
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
-from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS
-from ackctl.engines.mysql.configuration.options import (
+from ackctl.config.mysql_log_paths import DEFAULT_LOG_PATHS
+from ackctl.config.mysql_options import (
     TLS_OPTION_NAMES,
     normalize_option_name,
     validate_mysql_options,
 )
+from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.configuration.keyring import find_keyring_conflict
 from ackctl.engines.mysql.configuration.tls_files import TlsFiles, find_cipher_error, find_handshake_error
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.encryption.keyring import find_keyring_conflict
 
 _EXTENSION_VARIABLE_QUERY = """
     SELECT variable_name AS name FROM performance_schema.global_variables;

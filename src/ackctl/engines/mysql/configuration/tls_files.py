@@ -9,14 +9,14 @@ from typing import NamedTuple
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.rsa import RSAPublicKey
 
-from ackctl.engines.interface import InstanceContext
-from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.configuration.options import (
+from ackctl.config.mysql_options import (
     INVALID_TLS_FILES_PREFIX,
     TLS_OPTION_NAMES,
     normalize_option_name,
     remove_loose_prefixes,
 )
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.configuration import files
 
 
 class TlsFiles(NamedTuple):

@@ -3,7 +3,6 @@
 import hmac
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.connection.secret_file import read_secrets
 from ackctl.transport.certificates import derive_pinned_certificates
 
@@ -13,6 +12,15 @@ MARKER_USER = "ackctl_marker"
 CLONE_USER = "ackctl_clone"
 MAX_PASSWORD_LENGTH = 32
 """The limit of SOURCE_PASSWORD."""
+
+
+REPLICA_USER_PREFIX = "ackctl_replica_"
+IS_REPLICA_USER = f"REGEXP_LIKE(user, '^{REPLICA_USER_PREFIX}[0-9]+$', 'c')"
+IS_OWN_USER = (
+    f"(user IN ('ackctl_admin', 'ackctl_clone', 'ackctl_fence', 'ackctl_gate', 'ackctl_marker') "
+    f"OR {IS_REPLICA_USER})"
+)
+"""By exact name, because a DBA's account can have the same prefix."""
 
 
 def derive_password(context: InstanceContext, user: str, secret: str | None = None) -> str:

@@ -18,9 +18,12 @@ from asyncmy.cursors import DictCursor, SSDictCursor
 from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.configuration.files import ROOT_OPTION_FILE_NAME, SOCKET_NAME
 from ackctl.engines.mysql.connection import processlist
-from ackctl.engines.mysql.connection.credentials import ADMIN_USER, ROOT_USER, derive_password
+from ackctl.engines.mysql.connection.credentials import (
+    ADMIN_USER,
+    ROOT_USER,
+    derive_password,
+)
 from ackctl.engines.mysql.connection.secret_file import read_secrets
 
 Row = dict[str, Any]
@@ -48,6 +51,13 @@ _TEXT_CODEC = codecs.CodecInfo(
 )
 """The server returns clients' statements unconverted, and asyncmy has no option for decoding errors."""
 codecs.register({_TEXT_CODEC.name: _TEXT_CODEC}.get)
+
+
+ROOT_OPTION_FILE_NAME = "root.cnf"
+SOCKET_NAME = "mysqld.sock"
+
+MISSING_TABLE_ERRORS = (1049, 1146)
+"""An unknown database, and an unknown table."""
 
 
 class StatementError(EngineError):

@@ -11,7 +11,7 @@ import msgspec
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.encryption import keyring_file
+from ackctl.engines.mysql.formats import keyring_file
 from ackctl.transport.files import write_private_file
 
 POLL_INTERVAL = 0.02

@@ -1,7 +1,7 @@
 """Keeps the rows that an applier or an event fails to write out of the error log of an encrypted cluster."""
 
+from ackctl.config.mysql_options import needs_keyring, normalize_option_name
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.configuration.options import needs_keyring, normalize_option_name
 from ackctl.engines.mysql.connection.sessions import Session
 
 _FILTER = "log_filter_dragnet"

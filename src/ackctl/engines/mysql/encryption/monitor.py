@@ -9,11 +9,11 @@ from pathlib import Path
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.clients.locks import require_no_backup_lock
+from ackctl.engines.mysql.configuration.imported import load_imported_server
+from ackctl.engines.mysql.configuration.installation import FILE_COMPONENT
+from ackctl.engines.mysql.configuration.keyring import LINK_DIRECTORY_NAME, ensure_keyring_directory
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
-from ackctl.engines.mysql.encryption import keyring_file
-from ackctl.engines.mysql.encryption.installation import FILE_COMPONENT
-from ackctl.engines.mysql.encryption.keyring import LINK_DIRECTORY_NAME, ensure_keyring_directory
-from ackctl.engines.mysql.server.imported import load_imported_server
+from ackctl.engines.mysql.formats import keyring_file
 from ackctl.engines.mysql.server.read_only import open_local_writer
 from ackctl.transport.files import sync_directory
 

@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
-from ackctl.engines.mysql.batches import events
-from ackctl.engines.mysql.encryption.log_files import READ_BUFFER_SIZE, get_header_size, open_log
+from ackctl.engines.mysql.formats import binlog_events as events
+from ackctl.engines.mysql.formats.log_files import READ_BUFFER_SIZE, get_header_size, open_log
 
 PAGE_SIZE = 4096
 

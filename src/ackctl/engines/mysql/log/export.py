@@ -12,8 +12,8 @@ from subprocess import PIPE
 from typing import IO, NamedTuple
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.encryption.export_files import create_export
-from ackctl.engines.mysql.encryption.log_files import open_log
+from ackctl.engines.mysql.formats.export_files import create_export
+from ackctl.engines.mysql.formats.log_files import open_log
 from ackctl.engines.mysql.log.log_tail import is_log_in_use
 from ackctl.protocol.gtid import GtidSet
 

@@ -19,7 +19,7 @@ import zstandard
 from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError, LogTail
-from ackctl.engines.mysql.encryption.log_files import get_header_size, open_log
+from ackctl.engines.mysql.formats.log_files import get_header_size, open_log
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import CutTail
 

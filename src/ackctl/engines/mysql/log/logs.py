@@ -7,9 +7,9 @@ from pathlib import Path
 
 from ackctl.engines.interface import EngineError, LogFile, LogInventory
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.configuration.options import IS_OWN_USER
+from ackctl.engines.mysql.connection.credentials import IS_OWN_USER
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.primary.dump_threads import IDLE_DUMP_STATE, IS_DUMP_THREAD
+from ackctl.engines.mysql.server.dump_threads import IDLE_DUMP_STATE, IS_DUMP_THREAD
 from ackctl.protocol.gtid import GtidSet
 
 

@@ -11,10 +11,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.batches import events
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Row, Session
-from ackctl.engines.mysql.encryption.log_files import open_log
+from ackctl.engines.mysql.formats import binlog_events as events
+from ackctl.engines.mysql.formats.log_files import open_log
 
 _SEARCHED_FILE_COUNT = 16
 _SEARCHED_SIZE = 1024**2

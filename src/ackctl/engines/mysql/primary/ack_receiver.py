@@ -7,13 +7,11 @@ Disabling semi-sync is no repair, because the dump thread then frees the connect
 
 import asyncio
 import contextlib
-import ctypes
 import math
-import re
 import signal
 import struct
 import time
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Set
 from pathlib import Path
 
 from asyncmy.constants import COMMAND
@@ -21,7 +19,13 @@ from asyncmy.constants import COMMAND
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Connector, Session
-from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_dump_threads
+from ackctl.engines.mysql.server.dump_threads import ReplicaThreadCache, read_dump_threads
+from ackctl.engines.mysql.server.thread_interrupts import (
+    _LIBC,
+    MAX_INTERRUPT_DURATION,
+    _can_interrupt,
+    interrupt_polls,
+)
 from ackctl.protocol.node.engine_status import EngineStatus
 
 DUMP_EXIT_TIMEOUT = 0.5
@@ -32,7 +36,6 @@ STUCK_READ_TIMEOUT = 0.5
 MIN_STUCK_SAMPLE_COUNT = 4
 """Two samples could enclose a pause of the whole server."""
 PARTIAL_ACK_TIMEOUT = 0.2
-MAX_INTERRUPT_DURATION = 0.2
 MARKER_WRITE_TIMEOUT = 0.05
 """Seconds for which a stalled volume may delay an interrupt."""
 MIN_REFRESH_INTERVAL = 3.0
@@ -43,42 +46,12 @@ _FROM_ACK_RECEIVER = "FROM performance_schema.threads WHERE name = 'thread/semis
 _IS_READING_QUERY = f"SELECT LEFT(processlist_state, 7) = 'Reading' {_FROM_ACK_RECEIVER}"
 _FIRST_EVENT_REQUEST = struct.pack("<IHI", 4, 0, 0)
 """Position, flags and server ID. A dump begins with an ack of that position, here in no file."""
-_LIBC = ctypes.CDLL(None)
 
 
 async def read_os_thread_id(session: Session) -> int | None:
     """Return None while semi-sync is disabled."""
     thread_id: int | None = await session.read_value(f"SELECT thread_os_id {_FROM_ACK_RECEIVER}")
     return thread_id
-
-
-def _can_interrupt(pid: int | None, thread_id: int | None) -> bool:
-    """mysqld interrupts its own threads with SIGALRM, whose handler is empty."""
-    if pid is None or thread_id is None or not hasattr(_LIBC, "tgkill"):
-        return False
-    try:
-        match = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{pid}/task/{thread_id}/status").read_text())
-    except OSError:
-        return False
-    return bool(match and int(match[1], 16) >> (signal.SIGALRM - 1) & 1)
-
-
-async def interrupt_thread(pid: int | None, thread_id: int | None) -> None:
-    """Repeat until cancelled."""
-    if _can_interrupt(pid, thread_id):
-        while True:
-            await asyncio.sleep(POLL_INTERVAL)
-            _LIBC.tgkill(pid, thread_id, signal.SIGALRM)
-
-
-@contextlib.contextmanager
-def interrupt_polls(server_pid: int | None, os_thread_id: int | None) -> Iterator[None]:
-    """The thread sees a change only after its poll, whose timeout is 1 s."""
-    interrupts = asyncio.create_task(interrupt_thread(server_pid, os_thread_id))
-    try:
-        yield
-    finally:
-        interrupts.cancel()
 
 
 async def disconnect_sessions(

@@ -3,21 +3,16 @@
 import asyncio
 from collections.abc import Collection, Set
 
+from ackctl.config.mysql_options import UNLIMITED_CONNECTIONS
 from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.accounts.password_rotation import add_second_password
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.configuration.options import (
-    IS_OWN_USER,
-    IS_REPLICA_USER,
-    UNLIMITED_CONNECTIONS,
-)
-from ackctl.engines.mysql.connection.credentials import derive_password
+from ackctl.engines.mysql.connection.credentials import IS_OWN_USER, IS_REPLICA_USER, derive_password
 from ackctl.engines.mysql.connection.password_hash import format_identification
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
-from ackctl.engines.mysql.primary.dump_threads import ReplicaThreadCache, read_replica_threads
-from ackctl.engines.mysql.server.password_rotation import add_second_password
+from ackctl.engines.mysql.server.dump_threads import DumpThread, ReplicaThreadCache, read_replica_threads
 from ackctl.engines.mysql.server.read_only import StatementWriter, open_local_writer
-from ackctl.engines.mysql.takeover.messages import DumpThread
 
 LOGIN_TIMEOUT = 0.5
 """How long a login that began before an account was locked may take before it is killed."""

@@ -5,10 +5,14 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 
 from ackctl.engines.mysql.clients import xa
-from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
-from ackctl.engines.mysql.connection.credentials import ADMIN_USER, CLONE_USER, MARKER_USER
+from ackctl.engines.mysql.connection.credentials import (
+    ADMIN_USER,
+    CLONE_USER,
+    MARKER_USER,
+    REPLICA_USER_PREFIX,
+)
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, SerialSession, Session
-from ackctl.engines.mysql.primary.dump_threads import IS_DUMP_THREAD
+from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 
 RUNNING_WRITE_TIMEOUT = 0.05
 """Seconds for which a write may delay super_read_only before its session is killed, and again afterward."""

@@ -9,13 +9,16 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.configuration.files import MARKER_TABLE_STATEMENTS
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
-from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
-from ackctl.engines.mysql.replica.no_ops import read_events_after_gtid
+from ackctl.engines.mysql.connection.sessions import (
+    Connector,
+    SerialSession,
+    Session,
+    StatementError,
+)
+from ackctl.engines.mysql.server.log_search import read_events_after_gtid
 from ackctl.protocol.gtid import GtidSet
 
 IDLE_SESSION_COUNT = 2
-MISSING_TABLE_ERRORS = (1049, 1146)
-"""An unknown database, and an unknown table."""
 
 # The condition holds the marker back on a replica whose super_read_only is OFF.
 _INSERT_MARKER = (

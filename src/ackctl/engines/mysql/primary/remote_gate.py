@@ -2,14 +2,14 @@
 
 import contextlib
 
+from ackctl.config.mysql_options import UNLIMITED_CONNECTIONS
 from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.accounts.password_rotation import add_second_password
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
-from ackctl.engines.mysql.configuration.options import UNLIMITED_CONNECTIONS
 from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.connection.password_hash import format_identification
-from ackctl.engines.mysql.connection.remote import open_remote_session
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.server.password_rotation import add_second_password
+from ackctl.engines.mysql.server.remote import open_remote_session
 from ackctl.transport.addresses import parse_address
 
 FENCE_USER = "ackctl_fence"

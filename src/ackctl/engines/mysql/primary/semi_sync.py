@@ -2,12 +2,13 @@
 
 import asyncio
 
+from ackctl.config.mysql_options import DURABILITY_OPTIONS
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
 from ackctl.engines.mysql.primary import ack_receiver
 from ackctl.engines.mysql.server.manual_changes import ChangeTracker
+from ackctl.engines.mysql.server.thread_interrupts import interrupt_polls
 
 _MANUAL_CHANGE_QUERY = f"""
     SELECT UNIX_TIMESTAMP(MAX(set_time)) FROM performance_schema.variables_info
@@ -44,7 +45,7 @@ async def set_ack_count(session: Session, ack_count: int | None, server_pid: int
 
 async def _disable_plugin(session: Session, server_pid: int | None) -> None:
     """The statement blocks every login until the ack receiver leaves its poll, whose timeout is 1 s."""
-    with ack_receiver.interrupt_polls(server_pid, await ack_receiver.read_os_thread_id(session)):
+    with interrupt_polls(server_pid, await ack_receiver.read_os_thread_id(session)):
         await session.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
     # A released commit waits again if the plugin is enabled before its thread has run.
     while await session.list_threads("state LIKE %s", "Waiting for semi-sync ACK%"):

@@ -7,9 +7,9 @@ from pathlib import Path
 
 from ackctl.engines.interface import get_wall_time
 from ackctl.engines.mysql.clients.locks import list_applier_blockers
+from ackctl.engines.mysql.connection.redaction import format_statement
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
-from ackctl.engines.mysql.redaction import format_statement
 from ackctl.engines.mysql.replica.skipped_transactions import SkipDetector
 from ackctl.protocol.instance.activity import ActivitySample
 

@@ -2,9 +2,9 @@
 
 import re
 
+from ackctl.engines.mysql.connection.redaction import format_statement, redact_applier_error
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
-from ackctl.engines.mysql.redaction import format_statement, redact_applier_error
 
 _QUERY = f"""
     SELECT applying_transaction AS gtid, last_error_number AS code, last_error_message AS message

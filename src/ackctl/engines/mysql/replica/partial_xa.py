@@ -15,9 +15,9 @@ from typing import BinaryIO
 from asyncmy.constants import ER
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.batches import events
 from ackctl.engines.mysql.connection.sessions import Row, Session
-from ackctl.engines.mysql.encryption.log_files import get_header_size, open_log
+from ackctl.engines.mysql.formats import binlog_events as events
+from ackctl.engines.mysql.formats.log_files import get_header_size, open_log
 from ackctl.engines.mysql.log.log_tail import iterate_events
 
 _XA_PREPARE = 38

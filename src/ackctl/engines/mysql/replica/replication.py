@@ -10,11 +10,10 @@ from ackctl.engines.backlog_file import add_backlog
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration.files import get_authority_path
-from ackctl.engines.mysql.configuration.options import REPLICA_USER_PREFIX
-from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
+from ackctl.engines.mysql.connection.credentials import REPLICA_USER_PREFIX, derive_password, get_replica_user
+from ackctl.engines.mysql.connection.redaction import redact_channel
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
-from ackctl.engines.mysql.redaction import redact_channel
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
 from ackctl.engines.mysql.replica.partial_xa import cut_partial_transaction
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet

@@ -7,7 +7,7 @@ import asyncio
 import time
 
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Session
-from ackctl.engines.mysql.primary.ack_receiver import MAX_INTERRUPT_DURATION, interrupt_polls
+from ackctl.engines.mysql.server.thread_interrupts import MAX_INTERRUPT_DURATION, interrupt_polls
 
 SPACE_WAIT_STATE = "Waiting for disk space"
 _WAITING_RECEIVER_QUERY = (

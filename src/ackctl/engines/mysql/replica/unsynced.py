@@ -5,9 +5,9 @@ import contextlib
 import os
 from pathlib import Path
 
+from ackctl.config.mysql_options import DURABILITY_OPTIONS
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.configuration.files import get_default_options, get_user_options
-from ackctl.engines.mysql.configuration.options import DURABILITY_OPTIONS
 from ackctl.engines.mysql.connection.sessions import Session, StatementError
 from ackctl.engines.mysql.replica.replication import read_channel
 

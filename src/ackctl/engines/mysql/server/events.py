@@ -17,8 +17,14 @@ from msgspec import Struct
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import MARKER_USER
-from ackctl.engines.mysql.connection.sessions import Connector, Row, SerialSession, Session, StatementError
-from ackctl.engines.mysql.primary.markers import MISSING_TABLE_ERRORS
+from ackctl.engines.mysql.connection.sessions import (
+    MISSING_TABLE_ERRORS,
+    Connector,
+    Row,
+    SerialSession,
+    Session,
+    StatementError,
+)
 from ackctl.engines.mysql.server.event_schedules import find_awaited_schedule, read_schedules
 from ackctl.transport.files import write_private_file
 

@@ -8,11 +8,11 @@ from pathlib import Path
 
 import msgspec
 
+from ackctl.config.mysql_options import normalize_option_name
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.cloning.clone import has_complete_clone
 from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.configuration.options import normalize_option_name
+from ackctl.engines.mysql.formats.clone_files import has_complete_clone
 from ackctl.engines.mysql.server.log_directories import create_log_directories
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.transport.files import sync_directory

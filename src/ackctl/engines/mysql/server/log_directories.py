@@ -9,12 +9,12 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
+from ackctl.config.mysql_log_paths import DEFAULT_LOG_PATHS, REDO_OPTION, split_log_path
 from ackctl.engines import log_volumes
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import LogLayout
 from ackctl.engines.mysql.configuration.files import get_declared_log_paths
-from ackctl.engines.mysql.configuration.log_paths import DEFAULT_LOG_PATHS, REDO_OPTION, split_log_path
-from ackctl.engines.mysql.server.imported import ImportedServer, load_imported_server
+from ackctl.engines.mysql.configuration.imported import ImportedServer, load_imported_server
 from ackctl.transport.files import sync_directory
 
 FSTAB_PATH = Path("/etc/fstab")

@@ -16,16 +16,15 @@ import psutil
 from asyncmy.constants import ER
 
 from ackctl.engines.interface import EngineError, InstanceContext, ProcessState
-from ackctl.engines.mysql.configuration.files import (
-    ERROR_LOG_NAME,
-    OPTION_FILE_NAME,
-    SOCKET_NAME,
-    get_server_options,
+from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME, OPTION_FILE_NAME, get_server_options
+from ackctl.engines.mysql.configuration.imported import (
+    ImportedServer,
+    find_server_process,
+    load_imported_server,
 )
-from ackctl.engines.mysql.connection.sessions import StatementError
-from ackctl.engines.mysql.encryption.keyring import get_linked_program, prepare_keyring
-from ackctl.engines.mysql.redaction import redact_applier_error
-from ackctl.engines.mysql.server.imported import ImportedServer, find_server_process, load_imported_server
+from ackctl.engines.mysql.configuration.keyring import get_linked_program, prepare_keyring
+from ackctl.engines.mysql.connection.redaction import redact_applier_error
+from ackctl.engines.mysql.connection.sessions import SOCKET_NAME, StatementError
 from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
 from ackctl.engines.mysql.server.upgrade import RecoveryRun, find_plugin_directory, prepare_recovery_run
 from ackctl.engines.page_cache import is_range_readable

@@ -17,10 +17,14 @@ from pathlib import Path
 import psutil
 
 from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql.configuration.imported import load_imported_server, restore_program_link
+from ackctl.engines.mysql.configuration.installation import (
+    FILE_COMPONENT,
+    inspect_installation,
+    list_keyrings,
+)
+from ackctl.engines.mysql.configuration.keyring import LINK_DIRECTORY_NAME, get_linked_program
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.encryption.installation import FILE_COMPONENT, inspect_installation, list_keyrings
-from ackctl.engines.mysql.encryption.keyring import LINK_DIRECTORY_NAME, get_linked_program
-from ackctl.engines.mysql.server.imported import load_imported_server, restore_program_link
 from ackctl.transport.files import sync_directory, write_private_file
 
 PROGRAM_RECORD_NAME = "last-program"

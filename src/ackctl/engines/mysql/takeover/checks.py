@@ -2,13 +2,13 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from ackctl.engines.mysql.configuration.effective_settings import select_visible_values
-from ackctl.engines.mysql.configuration.options import (
+from ackctl.config.mysql_options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
     REPLICATION_OPTIONS,
     TLS_OPTION_NAMES,
 )
+from ackctl.engines.mysql.checks.effective_settings import select_visible_values
 from ackctl.engines.mysql.takeover import options
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 from ackctl.engines.mysql.takeover.options import has_own_certificate

@@ -10,12 +10,13 @@ import msgspec
 
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.server.imported import (
+from ackctl.engines.mysql.configuration.imported import (
     ImportedServer,
     load_imported_server,
     remove_server_uuid,
     store_imported_server,
 )
+from ackctl.engines.mysql.connection.sessions import SOCKET_NAME
 from ackctl.engines.mysql.takeover.inspection import find_process
 from ackctl.engines.mysql.takeover.messages import ServerPlan
 from ackctl.transport.files import sync_directory
@@ -49,7 +50,7 @@ def link_server_files(context: InstanceContext, plan: ServerPlan, variables: Map
     error_log_path = data_directory / variables["log_error"]
     for link, target in (
         (context.data_directory, data_directory),
-        (directory / files.SOCKET_NAME, data_directory / variables["socket"]),
+        (directory / SOCKET_NAME, data_directory / variables["socket"]),
         (directory / files.ERROR_LOG_NAME, error_log_path),
     ):
         if not os.path.lexists(link):

@@ -11,18 +11,19 @@ import msgspec
 import psutil
 from cryptography import x509
 
+from ackctl.config.mysql_options import normalize_option_name
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.configuration.effective_settings import NATIVE_PASSWORD_QUERY
+from ackctl.engines.mysql.checks.effective_settings import NATIVE_PASSWORD_QUERY
 from ackctl.engines.mysql.configuration.files import PLUGIN_LIBRARIES
+from ackctl.engines.mysql.configuration.imported import Account, find_server_process
 from ackctl.engines.mysql.configuration.option_check import find_option_error, read_extension_variables
-from ackctl.engines.mysql.configuration.options import IS_OWN_USER, normalize_option_name
+from ackctl.engines.mysql.connection.credentials import IS_OWN_USER
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.connection.variables import read_whole_values
-from ackctl.engines.mysql.primary.dump_threads import read_dump_threads
 from ackctl.engines.mysql.replica.replication import get_unapplied_set
-from ackctl.engines.mysql.server.imported import find_server_process
+from ackctl.engines.mysql.server.dump_threads import read_dump_threads
 from ackctl.engines.mysql.status import find_log_number_error
-from ackctl.engines.mysql.takeover.messages import Account, AccountFacts, Channel, ServerFacts
+from ackctl.engines.mysql.takeover.messages import AccountFacts, Channel, ServerFacts
 from ackctl.engines.mysql.takeover.option_lines import read_option_lines
 from ackctl.engines.mysql.takeover.options import GENERATED_CERTIFICATE_NAME, get_cluster_options
 from ackctl.protocol.gtid import GtidSet

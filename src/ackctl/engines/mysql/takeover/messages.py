@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from ackctl.engines.mysql.configuration.imported import Account, OwnOption
+from ackctl.engines.mysql.server.dump_threads import DumpThread
 from ackctl.engines.mysql.takeover.report import StepKind
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
@@ -9,14 +11,6 @@ from ackctl.protocol.gtid import GtidSet
 INSPECTION_PATH = "/v1/adoption/inspect"
 STEP_PATH = "/v1/adoption/step"
 STEP_TIMEOUT = 60.0
-
-
-class Account(Struct, frozen=True, order=True):
-    user: str
-    host: str
-
-    def __str__(self) -> str:
-        return f"{self.user}@{self.host}"
 
 
 class AccountFacts(Struct, frozen=True):
@@ -35,22 +29,6 @@ class Channel(Struct, frozen=True, kw_only=True):
     has_auto_position: bool
     delay_seconds: int
     unapplied_set: GtidSet
-
-
-class OwnOption(Struct, frozen=True):
-    """A replica's option that differed from the primary's. It holds until the declared value changes."""
-
-    name: str
-    value: str
-    declared_value: str | None
-
-
-class DumpThread(Struct, frozen=True):
-    user: str
-    client_address: str
-    replica_uuid: str | None
-    is_acking: bool
-    """Also true for a thread that performance_schema does not instrument."""
 
 
 class ServerFacts(Struct, frozen=True, kw_only=True):

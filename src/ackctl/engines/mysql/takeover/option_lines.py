@@ -6,8 +6,8 @@ import subprocess
 
 import psutil
 
+from ackctl.config.mysql_options import normalize_option_name
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.configuration.options import normalize_option_name
 
 _FILE_ARGUMENTS = ("--defaults-file", "--defaults-extra-file")
 _ARGUMENT_SEPARATOR = re.compile(r" (?=--[A-Za-z])")

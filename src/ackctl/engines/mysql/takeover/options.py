@@ -3,14 +3,14 @@
 import posixpath
 import re
 
-from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS
-from ackctl.engines.mysql.configuration.options import (
+from ackctl.config.mysql_options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
     REPLICATION_OPTIONS,
     TLS_OPTION_NAMES,
     is_option_permitted,
 )
+from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS
 from ackctl.engines.mysql.configuration.script_variables import SCRIPT_VARIABLE_DEFAULTS
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 

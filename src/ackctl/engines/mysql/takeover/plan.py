@@ -2,18 +2,19 @@
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
-from ackctl.config.spec import ClusterSpec, MysqlSettings
-from ackctl.config.validation import ValidationError, validate_fleet
-from ackctl.engines.mysql.configuration.options import (
+from ackctl.config.mysql_options import (
     DURABILITY_OPTIONS,
-    REPLICA_USER_PREFIX,
     SERVER_ID_OFFSET,
     TLS_OPTION_NAMES,
     remove_loose_prefixes,
 )
+from ackctl.config.spec import ClusterSpec, MysqlSettings
+from ackctl.config.validation import ValidationError, validate_fleet
+from ackctl.engines.mysql.configuration.imported import OwnOption
+from ackctl.engines.mysql.connection.credentials import REPLICA_USER_PREFIX
 from ackctl.engines.mysql.takeover import checks, options
 from ackctl.engines.mysql.takeover.checks import REPLICATION_PRIVILEGE
-from ackctl.engines.mysql.takeover.messages import OwnOption, ServerFacts, ServerPlan
+from ackctl.engines.mysql.takeover.messages import ServerFacts, ServerPlan
 from ackctl.engines.mysql.takeover.report import Finding, ImportReport, ImportStep, StepKind
 from ackctl.protocol.commands import CommandError
 

@@ -1,0 +1,1 @@
+"""The exchange of leases between the agents of a primary and its replicas."""

@@ -1,0 +1,131 @@
+"""Connects the recipient of a clone to its chain."""
+
+import asyncio
+import time
+
+import aiohttp
+import msgspec
+
+from ackctl.agent.instance.instance import Instance
+from ackctl.agent.provisioning.donor import SOURCE_PATH, SourceRequest, start_relay
+from ackctl.agent.resources.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
+from ackctl.engines.interface import EngineError
+from ackctl.protocol.configuration import ChainMember, CloneChain, CloneOrder
+from ackctl.relay.messages import RelayLimits, RelayStatus, RelayUpdate
+from ackctl.transport.client import get_base_url
+from ackctl.transport.settings import SettingsError
+
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
+REQUEST_INTERVAL = 1.0
+
+
+class ChainMembership:
+    def __init__(self, instance: Instance, order: CloneOrder) -> None:
+        self.status = RelayStatus()
+        self._source_error: str | None = None
+        """Why the donor's agent cannot serve the chain."""
+        self._instance = instance
+        self._donor = order.donor
+        self._request = self._create_request(order)
+        self._relay = RelayProcess(instance.engine.context.runtime_directory, MEMBER_DIRECTORY_NAME)
+        self._has_new_request = asyncio.Event()
+        self._needs_source = asyncio.Event()
+        self._source_address: str | None = None
+        self.has_basis = bool(instance.bases.list_directories(order.attempt))
+        self._attempt = order.attempt
+        self._unanswered_since: float | None = None
+
+    def set_order(self, order: CloneOrder) -> None:
+        if (request := self._create_request(order)) != self._request:
+            self._request, self._donor = request, order.donor
+            self._has_new_request.set()
+
+    def has_relay(self) -> bool:
+        return self._relay.is_started()
+
+    def is_stream_consumed(self) -> bool:
+        """Return whether it is too late for the engine to start its clone."""
+        return self.has_relay() and (self.status.offset > 0 or not self._relay.is_running())
+
+    def ensure_relay(self) -> str | None:
+        """Return the address from which the engine clones, or None until the donor's agent has answered."""
+        if not self.has_relay():
+            self._needs_source.set()
+            if self._source_address is None:
+                return None
+            instance = self._instance
+            for other in instance.list_colocated_instances():
+                if other.state_file.current.provisioning.has_had_data:
+                    instance.bases.refer_to_directory(other.name, other.engine.context.data_directory)
+            directories = instance.bases.list_directories(self._attempt)
+            self.has_basis = bool(directories)
+            start_relay(
+                instance,
+                self._relay,
+                self._request,
+                self._source_address,
+                is_member=True,
+                basis_directories=directories,
+            )
+        return self._relay.read_settings().engine_address
+
+    async def update_relay(self, share: float) -> None:
+        if self.has_relay():
+            self._needs_source.set()
+            update = RelayUpdate(self._request.limits, share)
+            status = await self._relay.exchange_update(update)
+            self.status = status or self.status
+            if status and not status.is_source_silent:
+                self._unanswered_since = None
+            elif self._unanswered_since is None:
+                self._unanswered_since = time.monotonic()
+
+    def is_relay_unresponsive(self) -> bool:
+        """Return whether this relay or the donor's has not answered for the order's `stall_timeout`."""
+        since = self._unanswered_since
+        return since is not None and time.monotonic() - since >= self._request.limits.stall_timeout
+
+    def get_error(self) -> str | None:
+        """The source also ends after a complete stream, but then later than this instance's relay."""
+        has_ended = self.has_relay() and not self._relay.is_running()
+        return self.status.error or (None if has_ended else self._source_error)
+
+    async def request_source_forever(self) -> None:
+        """The repeated request delivers new limits, and detects the end of the source."""
+        await self._needs_source.wait()
+        while True:
+            self._has_new_request.clear()
+            try:
+                if (address := await self._request_source()) != self._source_address:
+                    self._source_address = address
+                    self._instance.wake_up()
+                async with asyncio.timeout(REQUEST_INTERVAL):
+                    await self._has_new_request.wait()
+            except TimeoutError:
+                continue
+            except aiohttp.ClientError:
+                await asyncio.sleep(REQUEST_INTERVAL)
+            except (EngineError, OSError, SettingsError) as error:
+                self._source_error = str(error)
+                await asyncio.sleep(REQUEST_INTERVAL)
+
+    def _create_request(self, order: CloneOrder) -> SourceRequest:
+        configuration = self._instance.configuration
+        chain = order.chain or CloneChain.from_members((ChainMember(configuration.instance, order.attempt),))
+        limits = RelayLimits(
+            version=configuration.version,
+            max_rate=order.max_rate,
+            stall_timeout=order.stall_timeout,
+            members=tuple(member.instance for member in chain.members),
+        )
+        return SourceRequest(configuration.cluster_id, chain.chain_id, limits)
+
+    async def _request_source(self) -> str:
+        host, donor = self._instance.host, self._donor
+        url = get_base_url(host.settings.translate_address(donor.agent_address), host.settings.security.tls)
+        url += SOURCE_PATH.format(instance=donor.instance)
+        body = msgspec.json.encode(self._request)
+        async with host.http_session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
+            if not response.ok:
+                raise EngineError((await response.json())["error"])
+            return str(await response.json())

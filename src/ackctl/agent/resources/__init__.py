@@ -1,0 +1,1 @@
+"""Limits on what background work takes of a host's disk, link and CPU."""

@@ -1,1 +1,0 @@
-"""Forwarding and pacing of clones and catch-up."""

@@ -1,0 +1,1 @@
+"""The accounts of a running server, and their passwords."""

@@ -1,0 +1,1 @@
+"""What the driver examines periodically in a running server."""

@@ -1,0 +1,239 @@
+"""What the driver does by itself for one run of a server, whatever the instance's role."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+
+import msgspec
+
+from ackctl.config.spec import EngineSettings, MysqlSettings
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.accounts.password_rotation import PasswordUpdater
+from ackctl.engines.mysql.checks.effective_settings import SettingsReader
+from ackctl.engines.mysql.checks.failed_spills import FailedSpillGuard
+from ackctl.engines.mysql.checks.foreign_keys import ForeignKeyCheck
+from ackctl.engines.mysql.checks.omitted_data import OmittedDataScan
+from ackctl.engines.mysql.checks.periodic import PeriodicTask
+from ackctl.engines.mysql.checks.redo_log import ensure_redo_log
+from ackctl.engines.mysql.checks.renumbered_rows import RenumberingCheck, read_alter_count
+from ackctl.engines.mysql.checks.tablespaces import TablespaceCheck
+from ackctl.engines.mysql.checks.time_zone_columns import list_time_zone_warnings
+from ackctl.engines.mysql.checks.unmanaged_copies import CopyDetector
+from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
+from ackctl.engines.mysql.cloning import donor
+from ackctl.engines.mysql.cloning.blocked_ddl import BlockedDdlWatchdog
+from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
+from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.configuration.imported import load_imported_server
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
+from ackctl.engines.mysql.encryption.error_log import ensure_row_filter, has_encryption_option
+from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
+from ackctl.engines.mysql.primary import allow_list
+from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
+from ackctl.engines.mysql.replica import replication
+from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
+from ackctl.engines.mysql.server.events import EventScheduler
+from ackctl.engines.mysql.server.log_directories import list_path_warnings
+from ackctl.engines.mysql.server.process import ServerProcess
+from ackctl.engines.mysql.server.upgrade import read_program_version
+from ackctl.protocol.node.engine_status import EngineStatus, EngineWarning
+from ackctl.protocol.observation import SettingsReport
+
+
+def is_scheduler_declared_on(context: InstanceContext) -> bool:
+    options = files.get_user_options(context)
+    return options.get("event_scheduler", options.get("loose_event_scheduler", "ON")).upper() in ("ON", "1")
+
+
+class Maintenance:
+    def __init__(
+        self,
+        context: InstanceContext,
+        connector: Connector,
+        session: SerialSession,
+        limiter: ConnectionLimiter,
+        commit_reader: CommitHistogramReader,
+        process: ServerProcess,
+    ) -> None:
+        self._context = context
+        self._connector = connector
+        self._session = session
+        self._limiter = limiter
+        self._ddl_watchdog = BlockedDdlWatchdog(connector)
+        self._process = process
+        self._spill_guard = FailedSpillGuard(context, process)
+        self._settings_reader = SettingsReader(context)
+        self._path_warnings = list_path_warnings(context)
+        self._program_identity: tuple[int, int] | None = None
+        self._program_version = ""
+        self._tasks: dict[str, PeriodicTask] = {}
+        self._renumbering_check: RenumberingCheck | None = None
+        self.events = EventScheduler(
+            connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
+        )
+        self.buffer_pool = BufferPool(session)
+        self.backlog_tuner = BacklogTuner(context, session, process.find_process)
+        self.commit_reader = commit_reader
+        self.keyring_monitor = KeyringMonitor(context, session)
+        self.tablespaces = TablespaceCheck(context, connector, process)
+        self.omitted_data = OmittedDataScan(session)
+        self.copy_detector = CopyDetector(context.runtime_directory / files.ERROR_LOG_NAME)
+
+    async def start_tasks(self, control: SerialSession, password_updater: PasswordUpdater) -> None:
+        # A server that its former service started has other values.
+        async with self._session.acquire() as session:
+            await session.execute(
+                "SET GLOBAL log_error_suppression_list = %s, GLOBAL log_error_verbosity = %s",
+                files.LOG_OPTIONS["log_error_suppression_list"],
+                int(files.LOG_OPTIONS["log_error_verbosity"]),
+            )
+            await donor.ensure_relay_privilege(session)
+        # This precedes the first start of the applier. The periodic task reports a failure.
+        with contextlib.suppress(StatementError):
+            await self._filter_error_log()
+        # A scan of all columns can take seconds, and a change of the role waits for `_session`.
+        dictionary = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
+        # A failover loses rows if it precedes the mark of a renumbering, so no other task may delay that.
+        renumbering = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
+        self._renumbering_check = RenumberingCheck(self._context, renumbering)
+        await self._renumbering_check.examine_previous_run()
+        self._tasks = {
+            kind: PeriodicTask(kind, run_once)
+            for kind, run_once in (
+                ("connection_limit", lambda: self._limiter.enforce_limits(self._session)),
+                ("scheduled_event", self.events.reconcile_events),
+                ("receiver", lambda: self._repair_receiver(control)),
+                ("clone_blocks_ddl", self._ddl_watchdog.abort_blocking_clones),
+                ("buffer_pool", self.buffer_pool.dump_page_list),
+                ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
+                ("backlog_tuning", self.backlog_tuner.reconcile_settings),
+                ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
+                ("renumbered_rows", self._renumbering_check.examine_log),
+                ("unmanaged_copy", self._find_copies),
+                ("passwords", lambda: password_updater.detect_replaced_accounts(self._session)),
+                ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
+                ("shutdown_guard", self._check_shutdown_guard),
+                ("keyring", lambda: self.keyring_monitor.save_keys(control)),
+                ("encryption", self.keyring_monitor.find_clear_tablespaces),
+                ("error_log_filter", self._filter_error_log),
+                ("commit_histogram", self.commit_reader.update_histogram),
+            )
+        }
+        self._tasks["omitted_data"] = PeriodicTask(
+            "omitted_data", self.omitted_data.list_warnings, is_scan=True
+        )
+        self._tasks["time_zone"] = PeriodicTask(
+            "time_zone", lambda: list_time_zone_warnings(dictionary), is_scan=True
+        )
+        self._tasks["tablespace"] = PeriodicTask("tablespace", self.tablespaces.update_error, is_scan=True)
+        if load_imported_server(self._context.runtime_directory):
+            self._tasks["program"] = PeriodicTask("program", self._update_program_version)
+
+    async def _filter_error_log(self) -> list[str]:
+        settings = self.keyring_monitor.settings
+        if isinstance(settings, MysqlSettings) and has_encryption_option(settings):
+            async with self._session.acquire() as session:
+                await ensure_row_filter(session)
+        return []
+
+    async def _update_program_version(self) -> list[str]:
+        status = os.stat(program := self._process.find_program())
+        if (identity := (status.st_ino, status.st_mtime_ns)) != self._program_identity:
+            self._program_version = await asyncio.to_thread(read_program_version, program)
+            self._program_identity = identity if self._program_version else None
+        return []
+
+    def get_data_error(self) -> str | None:
+        return self.tablespaces.error or self.keyring_monitor.error
+
+    async def read_examined_status(
+        self, session: Session, read_status: Callable[[], Awaitable[EngineStatus]]
+    ) -> EngineStatus:
+        """Set `has_unexamined_log`. Unless an ALTER TABLE is new, that needs no scan."""
+        if (check := self._renumbering_check) is None:
+            return await read_status()
+        # A mark can follow the read of the GTID sets, so the progress is taken first.
+        progress, status = check.get_progress(), await read_status()
+        if await self._spill_guard.examine_errors(session, status):
+            status = await read_status()
+        if not status.is_read_only:
+            check.report_writable()
+        elif not progress.is_complete and await read_alter_count(session) != progress.alter_count:
+            self._tasks["renumbered_rows"].wake_up()
+            return msgspec.structs.replace(status, has_unexamined_log=True)
+        return status
+
+    def cancel_tasks(self) -> None:
+        self._renumbering_check = None
+        self.events.cancel_recording()
+        for task in self._tasks.values():
+            task.cancel()
+
+    async def restore_user_settings(self, session: Session) -> None:
+        """The last statement of a cancelled task can still be running, so every other admin session ends."""
+        self.cancel_tasks()
+        await session.end_threads(
+            await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
+        )
+        await self._limiter.restore_user_limits(session)
+        await self.backlog_tuner.apply_settings(session, is_tuned=False)
+        await set_load_throttle(session, is_enabled=True)
+
+    def handle_gate_change(self, *, is_open: bool) -> None:
+        if is_open:
+            self.events.request_start()
+        if task := self._tasks.get("scheduled_event"):
+            task.wake_up()
+
+    def declare_settings(self, settings: EngineSettings) -> None:
+        if settings != self._settings_reader.settings:
+            context = replace(self._context, settings=settings)
+            self._settings_reader = SettingsReader(context)
+            self._path_warnings = list_path_warnings(context)
+            self.keyring_monitor.settings = settings
+            self.events.declare_scheduler(is_on=is_scheduler_declared_on(context))
+
+    async def read_settings(self, session: Session) -> SettingsReport:
+        return msgspec.structs.replace(
+            await self._settings_reader.read_report(session, self._limiter.get_user_variables()),
+            program_version=self._program_version,
+            uses_installed_keyring=self.keyring_monitor.uses_installed_keyring,
+        )
+
+    def get_warnings(self) -> tuple[EngineWarning, ...]:
+        path_warnings = (EngineWarning("log_paths", message) for message in self._path_warnings)
+        return (*path_warnings, *(warning for task in self._tasks.values() for warning in task.warnings))
+
+    async def _repair_receiver(self, control: SerialSession) -> list[str]:
+        async with self._session.acquire() as session:
+            if not await replication.is_receiver_without_password(session):
+                return []
+        async with control.acquire() as session:
+            if await replication.is_receiver_without_password(session):
+                await session.execute("STOP REPLICA IO_THREAD")
+                await replication.start_receiver(session, self._context)
+        return []
+
+    async def _check_shutdown_guard(self) -> list[str]:
+        guard = self._process.guard
+        if guard.is_running():
+            return []
+        effect = (
+            "SIGTERM or SHUTDOWN can report success without acks"
+            if guard.read_guarded_pid() is None
+            else "max_execution_time and a clean shutdown do not work"
+        )
+        return [f"mysqld has no shutdown guard, so {effect}; run `ackctl restart`"]
+
+    async def _find_copies(self) -> list[str]:
+        async with self._session.acquire() as session:
+            users = await allow_list.list_unlocked_users(session)
+        return [
+            f"a server on {host} tries to replicate as {get_replica_instance(self._context, user)} and is "
+            "refused; if it is a copy of that instance, run STOP REPLICA and RESET REPLICA ALL on it"
+            for user, host in await asyncio.to_thread(self.copy_detector.find_copies, users, time.monotonic())
+        ]

@@ -1,0 +1,1 @@
+"""The formats of files, events and statements. Nothing here opens a session."""

@@ -1,0 +1,40 @@
+"""A member's pipeline: it answers offers, and restores the donor's blocks in threads and in order."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from ackctl.engines.threaded_socket import Buffer
+from ackctl.relay import codec
+from ackctl.relay.basis import BasisReader
+from ackctl.relay.codec import BasisBlock, Offer
+
+DECODING_THREAD_COUNT = 2
+
+
+class FrameDecoder:
+    def __init__(self, basis: BasisReader, send_answer: Callable[[int, frozenset[int]], None]) -> None:
+        """`send_answer` gets a block's offset and the indexes of its verified pages."""
+        self._basis = basis
+        self._send_answer = send_answer
+        self._decoding_executor = ThreadPoolExecutor(DECODING_THREAD_COUNT)
+        self._lookups: dict[int, asyncio.Task[BasisBlock]] = {}
+
+    def submit_frame(self, body: Buffer) -> asyncio.Future[Buffer] | None:
+        """Return the next block of the donor's stream, or None for an offer."""
+        frame = codec.decode_frame(body)
+        if isinstance(frame, Offer):
+            self._lookups[frame.block_offset] = asyncio.create_task(self._answer_offer(frame))
+            return None
+        basis_block = None
+        if lookup := self._lookups.pop(frame.block_offset, None):
+            # The source omits nothing if it has not waited for the answer.
+            basis_block = None if lookup.cancel() or not frame.omitted_spans else lookup.result()
+        return asyncio.get_running_loop().run_in_executor(
+            self._decoding_executor, codec.restore_block, frame, basis_block
+        )
+
+    async def _answer_offer(self, offer: Offer) -> BasisBlock:
+        block = await self._basis.read_block(offer)
+        self._send_answer(offer.block_offset, frozenset(block.verified_pages))
+        return block

@@ -1,0 +1,138 @@
+"""The source's pipeline: it reads blocks from the donor, encodes them in threads, and keeps their order."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from time import monotonic
+from typing import Protocol
+
+from ackctl.engines.clone_stream import StreamParser
+from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
+from ackctl.relay import codec
+from ackctl.relay.codec import PAGE_SIZE, Extent, ExtentFinder, Span
+from ackctl.relay.offers import OfferTracker
+from ackctl.relay.pacing import TokenBucket
+
+THREAD_COUNT = 4
+MAX_BLOCK_SIZE = 1024**2
+BLOCK_DURATION = 0.02
+"""A block is at most this many seconds of the cap, so that a slow clone progresses evenly."""
+COMPRESSION_WINDOW = 2 * THREAD_COUNT
+DELTA_WINDOW = 48
+"""Blocks between the donor and the link. The source holds them, and each member holds their basis pages."""
+MAX_DATA_RATE_FACTOR = 16
+"""The donor is read at up to this multiple of the link's limit, so commit latency also bounds its disk."""
+READ_BURST_DURATION = 0.05
+FAILURES_PER_SKIP = 16
+MAX_SKIP_COUNT = 31
+
+
+class FrameSink(Protocol):
+    def get_max_rate(self) -> float:
+        """Return the bytes per second that the cap and commit latency permit on the link."""
+
+    def append_frame(self, frame: bytes) -> None: ...
+
+    async def wait_for_capacity(self) -> None:
+        """Return when the link needs another frame, and the chain can buffer it."""
+
+
+class Backoff:
+    """Skips attempts while they fail. The first success is late by at most 1/16 of the failures before it."""
+
+    def __init__(self) -> None:
+        self._failure_count = self._skip_count = 0
+
+    def begin_attempt(self) -> bool:
+        """Return whether to make this attempt."""
+        is_skipped = self._skip_count < min(self._failure_count // FAILURES_PER_SKIP, MAX_SKIP_COUNT)
+        self._skip_count = self._skip_count + 1 if is_skipped else 0
+        return not is_skipped
+
+    def add_result(self, is_success: bool) -> None:
+        self._failure_count = 0 if is_success else self._failure_count + 1
+
+
+class StreamEncoder:
+    def __init__(self, sink: FrameSink, offers: OfferTracker, parser: StreamParser) -> None:
+        self.data_offset = 0
+        """The bytes of the donor's stream whose frames the sink has."""
+        self._sink = sink
+        self._offers = offers
+        self._finder = ExtentFinder(parser)
+        self._key = os.urandom(codec.KEY_SIZE)
+        self._executor = ThreadPoolExecutor(THREAD_COUNT)
+        self._compression_backoff, self._offer_backoff = Backoff(), Backoff()
+        self._has_appended = asyncio.Event()
+
+    async def encode_stream(self, donor: ThreadedSocket, *, is_raw: bool) -> OSError:
+        """Return why the donor's stream ended, once the sink has all of it. `is_raw` passes it unchanged."""
+        frames: asyncio.Queue[tuple[int, Awaitable[bytes]] | None] = asyncio.Queue()
+        async with asyncio.TaskGroup() as task_group:
+            task_group.create_task(self._append_frames(frames))
+
+            def submit_block(block: Buffer, offset: int) -> None:
+                extents = self._finder.find_extents(block)
+                encoding = (
+                    asyncio.sleep(0, bytes(block)) if is_raw else self._encode_block(block, offset, extents)
+                )
+                frames.put_nowait((len(block), task_group.create_task(encoding)))
+
+            try:
+                await self._read_blocks(donor, submit_block)
+            except OSError as error:
+                return error
+            finally:
+                frames.put_nowait(None)
+        return ConnectionResetError("the donor closed it")
+
+    async def _read_blocks(self, donor: ThreadedSocket, submit_block: Callable[[Buffer, int], None]) -> None:
+        offset, bucket = 0, TokenBucket()
+        while True:
+            max_rate = self._sink.get_max_rate()
+            block_size = max(PAGE_SIZE, min(int(max_rate * BLOCK_DURATION), MAX_BLOCK_SIZE))
+            window = DELTA_WINDOW if self._offers.is_delta_possible else COMPRESSION_WINDOW
+            # In a delta, reading ahead lowered the rate (journal/copy-rate.md).
+            reads_ahead = not self._offers.is_delta_possible
+            data_rate = MAX_DATA_RATE_FACTOR * max_rate
+            if offset - self.data_offset >= window * block_size:
+                self._has_appended.clear()
+                await self._has_appended.wait()
+            elif bucket.refill_tokens(data_rate, data_rate * READ_BURST_DURATION, monotonic()) < 0:
+                await asyncio.sleep(READ_BURST_DURATION / 10)
+            elif block := await donor.read_block(block_size, reads_ahead=reads_ahead):
+                submit_block(block, offset)
+                offset += len(block)
+                bucket.token_count -= len(block)
+            else:
+                return
+
+    async def _append_frames(self, frames: asyncio.Queue[tuple[int, Awaitable[bytes]] | None]) -> None:
+        while item := await frames.get():
+            block_size, frame = item[0], await item[1]
+            await self._sink.wait_for_capacity()
+            self._sink.append_frame(frame)
+            self.data_offset += block_size
+            self._has_appended.set()
+
+    async def _encode_block(self, block: Buffer, offset: int, extents: list[Extent]) -> bytes:
+        omitted_spans: list[Span] = []
+        if extents and self._offers.is_delta_possible and self._offer_backoff.begin_attempt():
+            omitted_spans = await self._offer_block(block, offset, extents)
+            self._offer_backoff.add_result(bool(omitted_spans))
+        may_compress = self._compression_backoff.begin_attempt()
+        delta = await asyncio.get_running_loop().run_in_executor(
+            self._executor, codec.create_delta, block, offset, omitted_spans, may_compress
+        )
+        if may_compress and (delta.is_compressed or len(delta.payload) >= PAGE_SIZE):
+            self._compression_backoff.add_result(delta.is_compressed)
+        return codec.encode_frame(delta)
+
+    async def _offer_block(self, block: Buffer, offset: int, extents: list[Extent]) -> list[Span]:
+        """Return what every member holds. An offer is small, so it passes the frames that wait."""
+        # Hashing releases the GIL for every page, so it stays in the thread that runs TLS.
+        offer = codec.create_offer(block, offset, extents, self._key)
+        self._sink.append_frame(codec.encode_frame(offer))
+        indexes, pages = await self._offers.add_offer(offset), codec.list_pages(extents)
+        return codec.merge_spans(pages[index] for index in indexes)
