@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ackctl.agent.resources.deletion import DeletionPacer
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.load import summarize_latency
@@ -36,7 +36,7 @@ def list_logs(experiment: Experiment, instance: str) -> list[Path]:
 
 async def execute_statements(experiment: Experiment, statements: list[str]) -> None:
     directory = experiment.fleet.get_instance("bench-1").runtime_directory
-    with contextlib.closing(await connect_as_root(directory)) as connection:
+    with contextlib.closing(await connect_as_superuser(directory)) as connection:
         for statement in statements:
             await Session(connection).execute(statement)
 

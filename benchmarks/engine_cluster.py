@@ -14,7 +14,7 @@ from ackctl.api.mysql_account import MysqlAccount
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import EngineName, MysqlSettings, SimSettings
 from ackctl.engines.interface import Engine, EngineError, InstanceContext
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.sim.engine import EVIDENCE_DIRECTORY_VARIABLE, SimEngine
 from ackctl.lab.checker import Checker, Report
@@ -111,7 +111,7 @@ class Member:
 
     @contextlib.asynccontextmanager
     async def open_root_session(self) -> AsyncIterator[Session]:
-        with contextlib.closing(await connect_as_root(self.context.runtime_directory)) as connection:
+        with contextlib.closing(await connect_as_superuser(self.context.runtime_directory)) as connection:
             yield Session(connection)
 
     async def write_filler_rows(self, size: int) -> None:

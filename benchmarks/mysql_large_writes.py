@@ -13,7 +13,7 @@ from pathlib import Path
 
 import tomli_w
 
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.lab import faults
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
@@ -47,7 +47,7 @@ def start_experiment(replica_count: int, ack_count: int) -> Iterator[Experiment]
 def execute_on_primary(experiment: Experiment, *statements: str) -> None:
     async def execute_statements() -> None:
         directory = experiment.fleet.get_instance(experiment.select_name("primary")).runtime_directory
-        with contextlib.closing(Session(await connect_as_root(directory))) as session:
+        with contextlib.closing(Session(await connect_as_superuser(directory))) as session:
             for statement in statements:
                 await session.execute(statement)
 

@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ackctl.config.units import format_size
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.local.processes import send_signal
@@ -39,7 +39,7 @@ LOG_SLACK = 3 * 128 * 1024**2
 
 async def insert_rows(runtime_directory: Path, row_count: int) -> None:
     async def fill_table(table: str) -> None:
-        with contextlib.closing(Session(await connect_as_root(runtime_directory))) as session:
+        with contextlib.closing(Session(await connect_as_superuser(runtime_directory))) as session:
             await session.execute(
                 "SET binlog_transaction_compression = ON; CREATE DATABASE IF NOT EXISTS bulk; "
                 f"CREATE TABLE {table} (id INT PRIMARY KEY, value VARBINARY(3600) NOT NULL)"
@@ -61,7 +61,7 @@ def run_updates(runtime_directory: Path, row_count: int, row_rate: float) -> Ite
     is_stopped = threading.Event()
 
     async def update_table(table: str) -> None:
-        with contextlib.closing(Session(await connect_as_root(runtime_directory))) as session:
+        with contextlib.closing(Session(await connect_as_superuser(runtime_directory))) as session:
             scheduled_at = time.monotonic()
             while not is_stopped.is_set():
                 ids = tuple(int(row_count * random.random() ** 2) for _ in range(UPDATE_BATCH_SIZE))

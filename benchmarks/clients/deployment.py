@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import pymysql
 
 from ackctl.api.mysql_account import MysqlAccount
-from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.connection.sessions import SOCKET_NAME, SUPERUSER_OPTION_FILE_NAME
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
@@ -68,7 +68,7 @@ class Deployment(NamedTuple):
         try:
             return pymysql.connect(
                 unix_socket=f"/proc/self/fd/{descriptor}/{SOCKET_NAME}",
-                read_default_file=str(directory / ROOT_OPTION_FILE_NAME),
+                read_default_file=str(directory / SUPERUSER_OPTION_FILE_NAME),
                 autocommit=True,
             )
         finally:

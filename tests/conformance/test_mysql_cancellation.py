@@ -2,13 +2,13 @@
 
 import asyncio
 
-from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, connect_as_root
+from ackctl.engines.mysql.connection.sessions import SUPERUSER_OPTION_FILE_NAME, connect_as_superuser
 
 
 async def test_cancellation_is_not_lost_when_the_connection_fails_at_the_same_time(tmp_path):
-    (tmp_path / ROOT_OPTION_FILE_NAME).write_text('[client]\npassword = "unused"\n')
+    (tmp_path / SUPERUSER_OPTION_FILE_NAME).write_text('[client]\nuser = "unused"\npassword = "unused"\n')
     for iteration_count in range(10):
-        task = asyncio.create_task(connect_as_root(tmp_path))
+        task = asyncio.create_task(connect_as_superuser(tmp_path))
         for _ in range(iteration_count):
             await asyncio.sleep(0)
         was_running = task.cancel()

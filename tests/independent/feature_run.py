@@ -79,7 +79,7 @@ class FeatureRun:
         return self.fleet.directory / "nodes" / host / "state" / "instances" / name
 
     def read_root_login(self, name: str) -> dict[str, str]:
-        return read_login_file(self.get_instance_directory(name) / "run" / "root.cnf")
+        return read_login_file(self.get_instance_directory(name) / "run" / "superuser.cnf")
 
     def call_as_root(self, name: str, operation: Callable, login: dict[str, str] | None = None):
         """Run the coroutine function `operation` on the cursor of a new session."""

@@ -67,9 +67,11 @@ class PrivilegedLoad(ProductionLoad):
 
     @contextlib.asynccontextmanager
     async def open_root_session(self, instance: str) -> AsyncIterator[MysqlSession]:
-        if not (paths := list(self.fleet_directory.glob(f"nodes/*/state/instances/{instance}/run/root.cnf"))):
-            raise ConnectionError(f"{instance} has no root.cnf")
-        account = {"user": "root", "password": read_login_file(paths[0])["password"], "database": "app"}
+        pattern = f"nodes/*/state/instances/{instance}/run/superuser.cnf"
+        if not (paths := list(self.fleet_directory.glob(pattern))):
+            raise ConnectionError(f"{instance} has no superuser.cnf")
+        login = read_login_file(paths[0])
+        account = {"user": login["user"], "password": login["password"], "database": "app"}
         # The socket's absolute path can exceed the limit of 107 bytes.
         descriptor = os.open(paths[0].parent, os.O_RDONLY)
         account["unix_socket"] = f"/proc/self/fd/{descriptor}/mysqld.sock"

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import pytest
 
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from benchmarks.clients.deployment import EXAMPLE_DIRECTORY, TIMEOUT, run_haproxy, run_process
@@ -52,7 +52,7 @@ def get_longest_stall(writes: list[Write], start: float, end: float) -> float:
 
 
 async def read_row_ids(runtime_directory: Path) -> set[int]:
-    with contextlib.closing(await connect_as_root(runtime_directory)) as connection:
+    with contextlib.closing(await connect_as_superuser(runtime_directory)) as connection:
         return {row["id"] for row in await Session(connection).execute("SELECT id FROM app.recorded")}
 
 

@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.lab import faults
 from tests.support.scenario import assert_throughout
 
@@ -20,7 +20,7 @@ LOCK_QUERY = (
 @contextlib.contextmanager
 def hold_backup_lock(scenario, instance):
     with asyncio.Runner() as runner:
-        connection = runner.run(connect_as_root(scenario.fleet.get_instance(instance).runtime_directory))
+        connection = runner.run(connect_as_superuser(scenario.fleet.get_instance(instance).runtime_directory))
         with contextlib.closing(Session(connection)) as session:
             runner.run(session.execute("LOCK INSTANCE FOR BACKUP"))
             yield

@@ -16,7 +16,7 @@ from asyncmy.errors import MySQLError
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings, SimSettings
 from ackctl.engines.interface import CloneStatus, Engine, EngineError, InstanceContext
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.sim.engine import SimEngine
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -213,7 +213,7 @@ class MysqlInstance(EngineInstance):
 
     @contextlib.asynccontextmanager
     async def open_root_session(self) -> AsyncIterator[Session]:
-        with contextlib.closing(await connect_as_root(self.context.runtime_directory)) as connection:
+        with contextlib.closing(await connect_as_superuser(self.context.runtime_directory)) as connection:
             yield Session(connection)
 
     async def execute_as_root(self, statements: str, *parameters: object):

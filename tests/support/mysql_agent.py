@@ -4,7 +4,7 @@ import contextlib
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.connection.sessions import Session, connect_as_root
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from tests.support.agent_harness import PRIMARY, AgentHarness
 from tests.support.engine_cluster import BOOTSTRAP_SCRIPT
 
@@ -24,5 +24,5 @@ async def run_mysql_agent(directory, mysqld_path):
 
 @contextlib.asynccontextmanager
 async def open_root_session(agent, name=PRIMARY):
-    with contextlib.closing(await connect_as_root(agent.get_directory(name) / "run")) as connection:
+    with contextlib.closing(await connect_as_superuser(agent.get_directory(name) / "run")) as connection:
         yield Session(connection)

@@ -11,7 +11,7 @@ import redis
 from asyncmy.errors import MySQLError
 
 from ackctl.api.client import ApiError
-from ackctl.engines.mysql.connection.sessions import connect_as_root
+from ackctl.engines.mysql.connection.sessions import connect_as_superuser
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.relay.encoder import MAX_DATA_RATE_FACTOR
@@ -149,7 +149,7 @@ class Scenario:
 
     def run_as_root(self, instance, statement):
         async def run_statement():
-            connection = await connect_as_root(self.fleet.get_instance(instance).runtime_directory)
+            connection = await connect_as_superuser(self.fleet.get_instance(instance).runtime_directory)
             try:
                 async with connection.cursor() as cursor:
                     await cursor.execute(statement)

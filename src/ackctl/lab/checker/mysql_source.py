@@ -13,7 +13,7 @@ from typing import Any
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.batches.commit_fence import ACK_COUNT_OFFSET, is_fence_count
-from ackctl.engines.mysql.connection.sessions import connect_as_root
+from ackctl.engines.mysql.connection.sessions import connect_as_superuser
 from ackctl.lab.checker.evidence import ASYNC, AckCountChange, Checksums, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load.sessions import SESSION_ERRORS
@@ -51,7 +51,7 @@ async def read_checksums(location: InstanceLocation, database: str) -> Checksums
 
 
 async def query_as_root(location: InstanceLocation, statement: str, *parameters: object) -> Any:
-    connection: Any = await connect_as_root(Path(location.runtime_directory))
+    connection: Any = await connect_as_superuser(Path(location.runtime_directory))
     with contextlib.closing(connection):
         async with connection.cursor() as cursor:
             await cursor.execute(statement, parameters or None)
@@ -110,7 +110,7 @@ class MysqlSampler:
         self._sampled_at, self._state, self._held_set = started, state, self._held_set | new_set
 
     async def _sample_process(self) -> None:
-        connection: Any = await connect_as_root(Path(self._location.runtime_directory))
+        connection: Any = await connect_as_superuser(Path(self._location.runtime_directory))
         try:
             while True:
                 started = monotonic()

@@ -173,13 +173,13 @@ class MysqlHooks(EngineHooks):
     def _hold_session(self, *statements: str, final_statements: tuple[str, ...] = ()) -> Iterator[None]:
         from asyncmy.errors import MySQLError
 
-        from ackctl.engines.mysql.connection.sessions import connect_as_root
+        from ackctl.engines.mysql.connection.sessions import connect_as_superuser
 
         connections: list[Any] = []
 
         async def run_statements(texts: tuple[str, ...]) -> None:
             async with asyncio.timeout(SESSION_TIMEOUT):
-                connections.append(await connect_as_root(self.instance.runtime_directory))
+                connections.append(await connect_as_superuser(self.instance.runtime_directory))
                 for text in texts:
                     await connections[-1].query(text)
 

@@ -8,7 +8,7 @@ import time
 import uuid
 from pathlib import Path
 
-from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME, connect_as_root
+from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME, connect_as_superuser
 from ackctl.lab.errors import LabError
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.load.mysql_session import connect_mysql, execute_statements
@@ -49,7 +49,7 @@ class MysqlJobs:
 
     async def replicate_checksum(self) -> None:
         """As with pt-table-checksum, each replica runs the statement itself and stores its own result."""
-        with contextlib.closing(await connect_as_root(self._instance.runtime_directory)) as connection:
+        with contextlib.closing(await connect_as_superuser(self._instance.runtime_directory)) as connection:
             await execute_statements(
                 connection,
                 f"USE {self._account.database};"

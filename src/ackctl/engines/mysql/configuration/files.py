@@ -38,7 +38,11 @@ from ackctl.engines.mysql.connection.credentials import (
     get_instance_number,
 )
 from ackctl.engines.mysql.connection.password_hash import format_identification
-from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME
+from ackctl.engines.mysql.connection.sessions import (
+    ROOT_OPTION_FILE_NAME,
+    SOCKET_NAME,
+    SUPERUSER_OPTION_FILE_NAME,
+)
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.files import sync_directory, write_private_file
 
@@ -221,6 +225,7 @@ def write_credential_files(context: InstanceContext) -> None:
         "socket": directory / SOCKET_NAME,
     }
     write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
+    write_option_file(directory / SUPERUSER_OPTION_FILE_NAME, "client", root_options)
 
 
 def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
@@ -328,7 +333,14 @@ def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = F
 def write_unfenced_option_files(context: InstanceContext, script: str, options: Mapping[str, object]) -> None:
     """No agent writes these files again after a power loss, so they are synced."""
     _write_server_files(context, script, {**_get_fixed_options(context), **options})
-    for name in (OPTION_FILE_NAME, ROOT_OPTION_FILE_NAME, INIT_FILE_NAME, CERTIFICATE_NAME, KEY_NAME):
+    for name in (
+        OPTION_FILE_NAME,
+        ROOT_OPTION_FILE_NAME,
+        SUPERUSER_OPTION_FILE_NAME,
+        INIT_FILE_NAME,
+        CERTIFICATE_NAME,
+        KEY_NAME,
+    ):
         with (context.runtime_directory / name).open("rb") as file:
             os.fsync(file.fileno())
     sync_directory(context.runtime_directory)

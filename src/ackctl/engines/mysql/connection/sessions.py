@@ -21,7 +21,6 @@ from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.connection import processlist
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
-    ROOT_USER,
     derive_password,
 )
 from ackctl.engines.mysql.connection.secret_file import read_secrets
@@ -54,6 +53,7 @@ codecs.register({_TEXT_CODEC.name: _TEXT_CODEC}.get)
 
 
 ROOT_OPTION_FILE_NAME = "root.cnf"
+SUPERUSER_OPTION_FILE_NAME = "superuser.cnf"
 SOCKET_NAME = "mysqld.sock"
 
 MISSING_TABLE_ERRORS = (1049, 1146)
@@ -120,13 +120,25 @@ async def open_connection(runtime_directory: Path, user: str, password: str) -> 
     return connection
 
 
+def read_login(path: Path) -> tuple[str, str]:
+    """Return the user and the password in a client option file that the driver has written."""
+    options = configparser.ConfigParser(interpolation=None)
+    options.read_string(path.read_text())
+    if not options.has_option("client", "password"):
+        raise OSError(f"{path} has no password")
+    return options["client"]["user"].strip('"'), options["client"]["password"].strip('"')
+
+
 async def connect_as_root(runtime_directory: Path) -> asyncmy.Connection:
     """Open the same session as `mysql --defaults-file=RUNTIME_DIRECTORY/root.cnf`."""
-    options = configparser.ConfigParser(interpolation=None)
-    options.read_string((runtime_directory / ROOT_OPTION_FILE_NAME).read_text())
-    if not options.has_option("client", "password"):
-        raise OSError(f"{runtime_directory / ROOT_OPTION_FILE_NAME} has no password")
-    return await open_connection(runtime_directory, ROOT_USER, options["client"]["password"].strip('"'))
+    return await open_connection(runtime_directory, *read_login(runtime_directory / ROOT_OPTION_FILE_NAME))
+
+
+async def connect_as_superuser(runtime_directory: Path) -> asyncmy.Connection:
+    """Open a session with every privilege. Under an agent that writes no superuser.cnf, root has them."""
+    if not (path := runtime_directory / SUPERUSER_OPTION_FILE_NAME).exists():
+        return await connect_as_root(runtime_directory)
+    return await open_connection(runtime_directory, *read_login(path))
 
 
 class Session:
