@@ -138,7 +138,7 @@ def test_hold_delays_a_switchover_until_it_expires():
 
 
 def test_drain_moves_to_another_replica_when_ack_count_needs_the_drained_one():
-    cluster = ClusterWithClients(PreparationKind.STOP, hosts="a1 b1 c1 b2", replicas=3, cross_zone_acks=True)
+    cluster = ClusterWithClients(PreparationKind.STOP, hosts="a1 b1 a2 b2", replicas=3, cross_zone_acks=True)
     ackers = cluster.record.durability.instance_names
     (local_name,) = cluster.record.instances.keys() - ackers - {"db-1"}
     cluster.record = commands.hold_instance(cluster.record, local_name, 5, cluster.now)

@@ -62,6 +62,21 @@ def test_reports_lead_to_the_expected_steps(ack_floor, duration, changes, expect
     assert kinds & (FAILOVER | DEGRADATION) == expected_kinds
 
 
+@pytest.mark.parametrize("is_detached", [False, True])
+@pytest.mark.parametrize(("duration", "expected_kinds"), [(8, set()), (9, FAILOVER)])
+def test_disconnected_replica_without_a_quorum_waits_for_the_other_agents(
+    is_detached, duration, expected_kinds
+):
+    cluster = PlannedCluster(replicas=3)
+    record = steps.BeginRemoval("db-4").apply(cluster.record, 100) if is_detached else cluster.record
+    observations = {"db-4": replace(cluster.get_observations()["db-4"], **DISCONNECTED)}
+    kinds = set()
+    for now in (100, 100 + duration):
+        progress = advance_record(record, observations, now, RecordingResources(cluster.resources, now))
+        record, kinds = progress.record, kinds | {step.kind for step in progress.steps}
+    assert kinds & FAILOVER == expected_kinds
+
+
 def test_refused_step_is_reported_and_does_not_hold_up_a_failover(monkeypatch):
     cluster, plan_tracking = PlannedCluster(), tracking.plan_tracking
     monkeypatch.setattr(

@@ -35,7 +35,7 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
         for replica, live in replicas
     )
     if has_attached_replica and not receivers:
-        return StartFailover(f"the controller and the replicas have lost {primary.name}")
+        return _plan_lost_primary(view, primary)
     cause = "replicas are still connected to it" if receivers else "no attached replica is reachable either"
     reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
     if not receivers:
@@ -54,6 +54,25 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
         return Wait(reason, deadline)
     loss = "no agent has a session with" if is_unsupervised else "the controller has lost the read-only"
     return StartFailover(f"{loss} {primary.name}", is_primary_running=True)
+
+
+def _plan_lost_primary(view: ClusterView, primary: InstanceRecord) -> Decision:
+    """Plan for a primary from which no observed replica receives.
+
+    An acker without a report may still receive and ack. If the observed replicas cannot meet rule 9, a
+    failover would promote nothing and only fence that acker, so it waits for the agents to return.
+    """
+    unobserved_names = [
+        replica.name
+        for replica in view.replicas
+        if view.is_acker(replica) and replica.name not in view.observations
+    ]
+    deadline = (primary.unhealthy_since or view.now) + TIMEOUTS.agent_return
+    if unobserved_names and view.now < deadline and not _has_replica_quorum(view):
+        cause = f"{', '.join(unobserved_names)} may still replicate from it"
+        reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
+        return (Blocked if view.is_past_grace_period(primary) else Wait)(reason, deadline)
+    return StartFailover(f"the controller and the replicas have lost {primary.name}")
 
 
 def is_unconfigurable(view: ClusterView, primary: InstanceRecord) -> bool:

@@ -11,7 +11,7 @@ from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_
 from ackctl.protocol.planner.preparation import plan_reader_drain
 from ackctl.protocol.planner.rejoin import plan_lost_commits
 from ackctl.protocol.planner.settings import is_withheld_from_clients
-from ackctl.protocol.planner.surplus import choose_surplus_replica
+from ackctl.protocol.planner.surplus import awaits_failed_replica, choose_surplus_replica
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import (
     AwaitingBarrier,
@@ -55,7 +55,8 @@ def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
         )
         yield _plan_detachment(view, replica) if has_successor else Wait(RemovalHeld(replica.name))
     if surplus := choose_surplus_replica(view):
-        yield _plan_detachment(view, surplus)
+        is_held = awaits_failed_replica(view, surplus)
+        yield Wait(RemovalHeld(surplus.name)) if is_held else _plan_detachment(view, surplus)
     if primary.replacement_cause and not view.record.switchover:
         has_target = any(not target.replacement_cause for target in get_switchover_targets(view))
         yield (

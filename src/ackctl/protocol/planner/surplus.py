@@ -22,8 +22,8 @@ class RetentionRank(NamedTuple):
     """It has its budgets and a donor."""
     copied_size: int
     """The clone that has copied least wastes least."""
-    is_ready: bool
-    """Only a healthy replica that has caught up can ack and serve."""
+    is_ready_or_awaited: bool
+    """Only a ready replica can ack and serve. A failed one that preserves a zone is awaited."""
     may_serve: bool
     """A replica with other settings than the primary serves no client."""
     is_needed_as_acker: bool
@@ -32,6 +32,8 @@ class RetentionRank(NamedTuple):
     """The switchover would be rolled back."""
     has_current_version: bool
     """A replica that is older than the primary may be unable to follow it."""
+    preserves_zone: bool
+    """It is its zone's only member, lags by at most `replace_after`, and another zone has a surplus."""
     is_held: bool
     """An operator's job runs on it."""
     has_readers: bool
@@ -53,21 +55,30 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
     zone_sizes = Counter(instance.placement.zone for instance in retained)
     has_spare_acker = sum(map(view.is_ack_eligible, replicas)) > view.record.spec.ack_count
     requested_hosts, switchover = get_requested_hosts(view), view.record.switchover
+    # The removal of a successor on a requested host would start that replacement again.
+    candidates = [replica for replica in replicas if replica.placement.host not in requested_hosts]
+    has_zone_surplus = any(zone_sizes[replica.placement.zone] > 1 for replica in candidates)
 
     def get_rank(replica: InstanceRecord) -> RetentionRank:
         observation = view.observations.get(replica.name)
         clone = observation.clone if observation and not replica.has_data else None
         is_ack_eligible = view.is_ack_eligible(replica)
+        is_only_member = zone_sizes[replica.placement.zone] == 1
+        is_far_behind = view.get_lag(replica) > view.record.spec.replace_after
+        preserves_zone = has_zone_surplus and is_only_member and not is_far_behind
+        # A replica of the unfinished resize may never catch up, and a cancellation must remove it.
+        is_awaited = preserves_zone and replica.added_generation <= view.record.completed_generation
         return RetentionRank(
             has_data=replica.has_data,
             is_in_first_recovery=view.is_in_first_recovery(replica),
             is_cloning=replica.clone_order is not None,
             copied_size=clone.copied_bytes if clone else 0,
-            is_ready=replica.is_caught_up and view.is_healthy(replica),
+            is_ready_or_awaited=_is_caught_up_and_healthy(view, replica) or is_awaited,
             may_serve=not is_withheld_from_clients(view, replica),
             is_needed_as_acker=is_ack_eligible and not has_spare_acker,
             is_switchover_target=switchover is not None and replica.name == switchover.target,
             has_current_version=not is_older(view, replica, view.primary),
+            preserves_zone=preserves_zone,
             is_held=replica.configuration.is_held,
             has_readers=not replica.get_preparation(PreparationKind.STOP),
             is_within_lag_limit=not view.is_lagging(replica),
@@ -75,6 +86,17 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             negated_zone_size=-zone_sizes[replica.placement.zone],
         )
 
-    # The removal of a successor on a requested host would start that replacement again.
-    candidates = (replica for replica in replicas if replica.placement.host not in requested_hosts)
     return min(candidates, key=get_rank, default=None)
+
+
+def awaits_failed_replica(view: ClusterView, surplus: InstanceRecord) -> bool:
+    """Return whether `surplus` must stay until a failed replica that outranks it returns or is replaced."""
+    others = [
+        item for item in view.get_retained_instances() if item is not view.primary and item is not surplus
+    ]
+    ready_count = sum(_is_caught_up_and_healthy(view, replica) for replica in others)
+    return _is_caught_up_and_healthy(view, surplus) and ready_count < view.record.spec.replicas
+
+
+def _is_caught_up_and_healthy(view: ClusterView, replica: InstanceRecord) -> bool:
+    return replica.is_caught_up and view.is_healthy(replica)
