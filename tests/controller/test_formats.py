@@ -24,7 +24,7 @@ from tests.support.etcd_cluster import EtcdCluster
 CLUSTER = schema.StoredCluster(record=create_placed_record("pay", "a1"))
 CLUSTER_JSON = msgspec.json.encode(CLUSTER)
 NEWER_VALUES = {
-    "format_version=5": CLUSTER_JSON.replace(b'"format_version":4', b'"format_version":5'),
+    "format_version=6": CLUSTER_JSON.replace(b'"format_version":5', b'"format_version":6'),
     "unknown field `future`": CLUSTER_JSON.replace(b'"lifecycle"', b'"future":1,"lifecycle"'),
 }
 
@@ -93,8 +93,8 @@ async def test_value_of_a_newer_release_is_neither_rewritten_nor_restored(store,
         await create_cluster(store, "pay")
     with pytest.raises(SettingsError, match=message):
         await restore_values(config_path, {"clusters/pay": NEWER_VALUES[message]}, overwrites=True)
-    with pytest.raises(SettingsError, match="format_version=5"):
-        await restore_values(config_path, {}, format_version=5, overwrites=True)
+    with pytest.raises(SettingsError, match="format_version=6"):
+        await restore_values(config_path, {}, format_version=6, overwrites=True)
     assert await store.read_prefix("") == snapshot
 
 

@@ -10,7 +10,7 @@ from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.local.processes import is_process_alive
 from ackctl.lab.waiting import wait_until
 
-RELEASE_COMMITS = {1: "f8b3790", 2: "ce01863", 3: "82f6450"}
+RELEASE_COMMITS = {1: "f8b3790", 2: "ce01863", 3: "82f6450", 4: "d77f6bb0"}
 """By the format version that the release wrote."""
 REPOSITORY = Path(__file__).parents[2]
 

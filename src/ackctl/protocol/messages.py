@@ -9,7 +9,7 @@ from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.recovery.summary import RecordSummary
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 """A controller ignores an agent with a lower version, which would confirm fields that it does not apply."""
 LEASE_PROBE = b"lease"
 """The payload of a ping that a controller answers only while it holds its lease in the store."""

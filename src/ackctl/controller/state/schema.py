@@ -35,15 +35,15 @@ INCOMPLETE_RESTORE_MESSAGE = (
     "a restore of the store is running or was interrupted; complete `ackctl store restore` first"
 )
 
-FORMAT_VERSION: Final = 4
-"""Versions 3 and 4 add only fields with defaults to version 2, which therefore needs no migration."""
+FORMAT_VERSION: Final = 5
+"""Versions 3 to 5 add only fields with defaults to version 2, which therefore needs no migration."""
 RESIZED_FIELDS = ("replicas", "ack_count", "ack_floor")
 
 
 class StoredValue(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Unknown fields are refused at every depth of a value that is rewritten, so no rewrite drops one."""
 
-    format_version: Literal[4] = FORMAT_VERSION
+    format_version: Literal[5] = FORMAT_VERSION
 
     @staticmethod
     def migrate_v1(document: Document) -> None:
