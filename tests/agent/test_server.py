@@ -209,12 +209,12 @@ async def test_host_shutdown_stops_a_process_that_does_not_answer(agent, tmp_pat
 async def test_newer_state_file_stops_the_agent(agent, tmp_path):
     await agent.stop_agent()
     agent.get_directory(PRIMARY).mkdir()
-    (agent.get_directory(PRIMARY) / "state.json").write_text('{"format_version": 5}')
+    (agent.get_directory(PRIMARY) / "state.json").write_text('{"format_version": 6}')
 
     exit_code, error_output = await run_agent_command(agent, tmp_path)
 
     assert exit_code == 2
-    assert "format_version=5" in error_output
+    assert "format_version=6" in error_output
 
 
 @pytest.mark.parametrize(

@@ -22,7 +22,7 @@ from ackctl.protocol.recovery.summary import RecordSummary
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 
-STATE_FORMAT_VERSION = 4
+STATE_FORMAT_VERSION = 5
 STATE_FILE_NAME = "state.json"
 RESERVE_FILE_NAME = "state.reserve"
 
@@ -109,9 +109,9 @@ class StateFile:
             if document.get("format_version") == 1:
                 _migrate_provisioning_v1(document)
                 document["format_version"] = 2
-            if document.get("format_version") in (2, 3):
-                # Versions 3 and 4 add only fields with defaults.
-                document["format_version"] = 4
+            if document.get("format_version") in (2, 3, 4):
+                # Versions 3 to 5 add only fields with defaults.
+                document["format_version"] = 5
             if (format_version := document.get("format_version")) != STATE_FORMAT_VERSION:
                 raise SettingsError(
                     f"{path}: format_version={format_version}; this agent reads {STATE_FORMAT_VERSION}"
