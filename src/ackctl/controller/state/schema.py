@@ -80,6 +80,8 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     discard_count: int = 0
     """Failed clones, and copies that became unusable."""
     failed_over_at: float | None = None
+    incident_times: dict[str, float] | msgspec.UnsetType = msgspec.UNSET
+    """By kind of incident, when its last event was stored."""
     summary_number: int = 0
     """The writer raises it for each change that `needs_new_summary`."""
 
@@ -126,6 +128,8 @@ class StoredHost(StoredValue, frozen=True, kw_only=True):
     is_draining: bool = False
     has_failed_before_drain: bool | msgspec.UnsetType = msgspec.UNSET
     """Its agent did not answer at the `drain`, so the host still counts toward a mass failure."""
+    unconfirmed_after: Literal["empty_store", "restore"] | msgspec.UnsetType = msgspec.UNSET
+    """Rule R2. While every host has a value, the store may lack hosts, so a creation needs a confirmation."""
     agent_id: str | None = None
     """The agent that last answered at the address. No other host name may use it.
 
