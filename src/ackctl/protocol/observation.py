@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.commit_statistics import CommitStatistics
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
+from ackctl.protocol.findings import SuspectTable
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
@@ -184,6 +185,13 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     verification_progress: VerificationProgress | None = None
     notices: tuple[Notice, ...] = ()
     """The most recent ones, oldest first."""
+    suspect_tables: tuple[SuspectTable, ...] = ()
+    """Oldest first. Each is fsynced and outlives the role and the incarnation.
+
+    A primary reports each one no later than its confirmation of a read-only role.
+    """
+    nondeterministic_tables: frozenset[str] = frozenset()
+    """On a primary, each `SCHEMA.TABLE` in which any write can leave other rows on a replica."""
     exposure: Exposure | None = None
     """The most recent one. It outlives the incarnation, and is reported no later than the exit."""
     lost_set: GtidSet = EMPTY_GTID_SET
