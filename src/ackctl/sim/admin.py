@@ -178,6 +178,16 @@ class Admin:
     def read_clone_status(self) -> CloneStatus | None:
         return self._stored_clone_status if self._recipient is None else self._recipient.status
 
+    async def change_first_row(self) -> bool:
+        """Give the lowest key another value without a transaction. Return whether a row exists."""
+        storage = self._database.storage
+        if not (rows := storage.table.copy_rows()):
+            return False
+        key = min(rows)
+        storage.table.set_value(key, (b"1" if rows[key].startswith(b"0") else b"0") + rows[key][1:])
+        await storage.write_snapshot()
+        return True
+
     def set_faults(self, faults: dict[str, bool]) -> None:
         database = self._database
         known_names = database.faults.__struct_fields__

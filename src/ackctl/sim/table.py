@@ -47,6 +47,13 @@ class Table:
         value = self._recent_rows.get(key)
         return self.rows.get(key) if value is None else value
 
+    def copy_rows(self) -> dict[bytes, bytes]:
+        return self.rows.copy() if self._recent_rows is self.rows else self.rows | self._recent_rows
+
+    def set_value(self, key: bytes, value: bytes) -> None:
+        """Change a row without a transaction, as a fault does."""
+        self._recent_rows[key] = value
+
     def apply_batch(self, batch: Batch) -> None:
         self._recent_rows.update(zip(batch.keys, batch.values, strict=True))
         self.applied.add_range(batch.origin, batch.first_number, batch.count)

@@ -1,7 +1,16 @@
 """Faults on the processes, disks and connections of a fleet. docs/development/lab.md lists the targets."""
 
 from ackctl.lab.faults.base import ActiveFault, Fault, FaultInjector
-from ackctl.lab.faults.disk import Destroy, FullDisk, PowerLoss, RestoreDisk, SnapshotDisk, StallDisk, Wipe
+from ackctl.lab.faults.disk import (
+    ChangeRow,
+    Destroy,
+    FullDisk,
+    PowerLoss,
+    RestoreDisk,
+    SnapshotDisk,
+    StallDisk,
+    Wipe,
+)
 from ackctl.lab.faults.disk_capacity import LimitDisk
 from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
 from ackctl.lab.faults.process import (
@@ -52,6 +61,7 @@ __all__ = [
     "ActiveFault",
     "AnyFault",
     "BackUpStore",
+    "ChangeRow",
     "ClockSkew",
     "CorruptDisk",
     "CrashDuringCut",

@@ -137,6 +137,21 @@ class RestoreDisk(DiskFault, frozen=True):
             copy_directory(injector.snapshots[name], directory, kept_names)
 
 
+class ChangeRow(Fault, frozen=True):
+    """A value in the first row of `table` changes on the running targets, without a transaction."""
+
+    table: str = ""
+    """`SCHEMA.TABLE`. By default it is the first table that has a row. The simulator has only one."""
+
+    destroys_data: ClassVar[bool] = True
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        for instance in targets.instances:
+            get_engine_hooks(instance).change_row(self.table)
+        yield
+
+
 class FullDisk(Fault, frozen=True):
     """Writes to files fail, for instances also after a restart."""
 

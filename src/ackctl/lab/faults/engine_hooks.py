@@ -64,6 +64,9 @@ class EngineHooks(ABC):
         """The process must have exited."""
 
     @abstractmethod
+    def change_row(self, table: str) -> None: ...
+
+    @abstractmethod
     def fill_disk(self) -> AbstractContextManager[None]: ...
 
     @abstractmethod
@@ -79,6 +82,10 @@ class EngineHooks(ABC):
 class SimHooks(EngineHooks):
     def drop_unsynced_data(self) -> None:
         sim_faults.drop_unsynced_data(self.instance.data_directory)
+
+    def change_row(self, table: str) -> None:
+        if not sim_faults.call_admin(self.instance.runtime_directory, "change_first_row"):
+            raise NoTargetError(f"{self.instance.name} has no row to change")
 
     def fill_disk(self) -> AbstractContextManager[None]:
         return self._enable_switch("full_disk")
@@ -129,6 +136,14 @@ class MysqlHooks(EngineHooks):
         if relay_logs:
             size = relay_logs[-1].stat().st_size
             os.truncate(relay_logs[-1], max(size // 2, min(size, read_relay_header_size(relay_logs[-1]))))
+
+    def change_row(self, table: str) -> None:
+        from ackctl.lab.faults.mysql_rows import change_first_row
+
+        with ThreadPoolExecutor(1) as executor:
+            change = change_first_row(self.instance.runtime_directory, table)
+            if not executor.submit(asyncio.run, change).result():
+                raise NoTargetError(f"{self.instance.name} has no row to change in {table=}")
 
     def fill_disk(self) -> AbstractContextManager[None]:
         return deny_file_writes(self.instance.find_process)
