@@ -9,6 +9,7 @@ import pytest
 
 from ackctl.agent.leases.channel import LeaseChannel
 from ackctl.agent.leases.exchange import LeaseReply, LeaseRequest
+from ackctl.agent.peers import PeerClient
 from ackctl.agent.timing import POLL_PERIODS, TIMER_RESOLUTION, align_interval
 from ackctl.transport.client import create_session
 
@@ -16,7 +17,7 @@ REQUEST = msgspec.msgpack.encode(LeaseRequest("", []))
 
 
 def create_channel(agent, session):
-    return LeaseChannel(agent.settings, session, agent.base_url.removeprefix("http://"))
+    return LeaseChannel(PeerClient(agent.settings, session), agent.base_url.removeprefix("http://"))
 
 
 @pytest.fixture

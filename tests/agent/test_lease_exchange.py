@@ -15,7 +15,7 @@ from ackctl.protocol.timeouts import TIMEOUTS
 def test_answer_delay_decays_only_when_a_report_arrives(monkeypatch):
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(leases, "time", clock)
-    exchange = leases.LeaseExchange(settings=None, http_session=None)
+    exchange = leases.LeaseExchange(peers=None)
     content = exchange.answer_request(msgspec.msgpack.encode(leases.LeaseRequest("", [])))
     agent_run = msgspec.msgpack.decode(content, type=leases.LeaseReply).timestamp.agent_run
     report = leases.ReplicaReport("b", "a", ReplicaProgress(granted_at=-math.inf, held_set=GtidSet()))

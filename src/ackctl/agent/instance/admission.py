@@ -3,12 +3,8 @@
 import asyncio
 import contextlib
 
-import aiohttp
-
-from ackctl.agent.settings import AgentSettings
+from ackctl.agent.peers import PeerClient, PeerError
 from ackctl.protocol.configuration import Peer
-from ackctl.transport.client import get_base_url
-from ackctl.transport.settings import SettingsError
 
 ADMISSION_PATH = "/v1/instances/{instance}/admissions/{replica}"
 ADMISSION_TIMEOUT = 1.0
@@ -36,12 +32,8 @@ class AdmissionList:
         return replica in self._replicas
 
 
-async def wait_for_admission(
-    settings: AgentSettings, http_session: aiohttp.ClientSession, source: Peer, replica: str
-) -> None:
+async def wait_for_admission(peers: PeerClient, source: Peer, replica: str) -> None:
     """Return after any answer or failure, because the receiver retries by itself."""
-    with contextlib.suppress(aiohttp.ClientError, TimeoutError, SettingsError):
-        base_url = get_base_url(settings.translate_address(source.agent_address), settings.security.tls)
-        url = base_url + ADMISSION_PATH.format(instance=source.instance, replica=replica)
-        async with asyncio.timeout(ADMISSION_TIMEOUT), http_session.get(url) as response:
-            await response.read()
+    with contextlib.suppress(PeerError):
+        path = ADMISSION_PATH.format(instance=source.instance, replica=replica)
+        await peers.call_route(source.agent_address, path, bool, timeout=ADMISSION_TIMEOUT)

@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import aiohttp
 import structlog
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -28,6 +27,7 @@ from ackctl.agent.instance.start_tracker import StartTracker
 from ackctl.agent.instance.state_file import StateFile
 from ackctl.agent.instance.watches import WatchList
 from ackctl.agent.leases.exchange import LeaseExchange
+from ackctl.agent.peers import PeerClient
 from ackctl.agent.resources.deletion import DeletionPacer
 from ackctl.agent.resources.latency import AckWaitHistory
 from ackctl.agent.resources.relay_process import stop_relays
@@ -72,7 +72,7 @@ def describe_error(error: BaseException) -> str:
 @dataclass(frozen=True, kw_only=True)
 class HostServices:
     settings: AgentSettings
-    http_session: aiohttp.ClientSession
+    peers: PeerClient
     leases: LeaseExchange
     create_engine: Callable[[InstanceContext], Engine]
     allocate_port: Callable[[], int]

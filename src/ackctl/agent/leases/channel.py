@@ -11,8 +11,7 @@ import aiohttp
 import msgspec
 from aiohttp import WSCloseCode, WSMsgType, web
 
-from ackctl.agent.settings import AgentSettings
-from ackctl.transport.client import get_base_url
+from ackctl.agent.peers import PeerClient
 
 LEASE_PATH = "/v1/leases"
 EXCHANGE_TIMEOUT = 5.0
@@ -24,10 +23,9 @@ PING_INTERVAL = 60.0
 class LeaseChannel:
     """The end of the replicas' agent. It connects on demand, and again after any failure."""
 
-    def __init__(self, settings: AgentSettings, http_session: aiohttp.ClientSession, address: str) -> None:
-        self._settings = settings
+    def __init__(self, peers: PeerClient, address: str) -> None:
+        self._peers = peers
         self._address = address
-        self._http_session = http_session
         self._socket: aiohttp.ClientWebSocketResponse | None = None
 
     async def send_request(self, request: bytes) -> bytes:
@@ -37,7 +35,9 @@ class LeaseChannel:
                 # A reset of the idle connection must not cost a round.
                 with contextlib.suppress(ConnectionError):
                     return await self._exchange_frames(self._socket, request)
-            self._socket = await self._connect()
+            self._socket = await self._peers.open_socket(
+                self._address, LEASE_PATH, close_timeout=CLOSE_TIMEOUT
+            )
             return await self._exchange_frames(self._socket, request)
 
     async def _exchange_frames(self, socket: aiohttp.ClientWebSocketResponse, request: bytes) -> bytes:
@@ -52,11 +52,6 @@ class LeaseChannel:
             raise
         reply: bytes = frame.data
         return reply
-
-    async def _connect(self) -> aiohttp.ClientWebSocketResponse:
-        url = get_base_url(self._settings.translate_address(self._address), self._settings.security.tls)
-        timeout = aiohttp.ClientWSTimeout(ws_close=CLOSE_TIMEOUT)
-        return await self._http_session.ws_connect(url + LEASE_PATH, timeout=timeout)
 
     async def close(self) -> None:
         socket, self._socket = self._socket, None

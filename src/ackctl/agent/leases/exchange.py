@@ -19,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ackctl.agent.leases.channel import LeaseChannel
-from ackctl.agent.settings import AgentSettings
+from ackctl.agent.peers import PeerClient
 from ackctl.agent.timing import align_interval
 from ackctl.protocol.configuration import Role
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -106,9 +106,8 @@ class LeaseGrantor:
 class LeaseExchange:
     """Both ends for one host. One request serves all the replicas whose primaries share an agent."""
 
-    def __init__(self, settings: AgentSettings, http_session: aiohttp.ClientSession) -> None:
-        self._settings = settings
-        self._http_session = http_session
+    def __init__(self, peers: PeerClient) -> None:
+        self._peers = peers
         self._agent_run = uuid.uuid4().hex
         self._grantors: defaultdict[str, set[LeaseGrantor]] = defaultdict(set)
         """By the address of their sources' agent."""
@@ -191,7 +190,7 @@ class LeaseExchange:
 
     async def _exchange_with_agent(self, address: str) -> None:
         round_trip, last_error = RoundTrip(), None
-        channel = LeaseChannel(self._settings, self._http_session, address)
+        channel = LeaseChannel(self._peers, address)
         try:
             while grantors := list(self._grantors[address]):
                 reports = [grantor.grant_lease(round_trip) for grantor in grantors]

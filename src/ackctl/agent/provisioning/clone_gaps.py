@@ -7,16 +7,13 @@ later ones. Replication would then run an old DROP TABLE IF EXISTS after the tab
 import asyncio
 import contextlib
 
-import aiohttp
-import msgspec
-
 from ackctl.agent.instance.instance import Instance
+from ackctl.agent.peers import PeerError
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import CloneOrder, Manifest
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.recovery.inventory import InventoryEntry
-from ackctl.transport.client import get_base_url
 
 DONOR_TIMEOUT = 5.0
 DONOR_POLL_INTERVAL = 0.1
@@ -92,13 +89,17 @@ async def _read_donor(instance: Instance, cloned_set: GtidSet) -> InventoryEntry
     host, order = instance.host, instance.configuration.provisioning
     if not isinstance(order, CloneOrder):
         return None
-    url = get_base_url(host.settings.translate_address(order.donor.agent_address), host.settings.security.tls)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(DONOR_TIMEOUT):
             while True:
-                with contextlib.suppress(aiohttp.ClientError):
-                    async with host.http_session.post(f"{url}/v1/inventory", raise_for_status=True) as reply:
-                        entries = msgspec.json.decode(await reply.read(), type=list[InventoryEntry])
+                with contextlib.suppress(PeerError):
+                    entries = await host.peers.call_route(
+                        order.donor.agent_address,
+                        "/v1/inventory",
+                        list[InventoryEntry],
+                        timeout=DONOR_TIMEOUT,
+                        body=b"",
+                    )
                     for entry in entries:
                         if (
                             entry.observation.instance == order.donor.instance

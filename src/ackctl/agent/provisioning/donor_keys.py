@@ -3,15 +3,15 @@
 import asyncio
 from collections.abc import Mapping
 
-import aiohttp
+import msgspec
 from aiohttp import web
 
 from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.peers import PeerError
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.configuration.keyring import request_keyring
 from ackctl.engines.mysql.encryption import cloned_keys
 from ackctl.protocol.configuration import CloneOrder
-from ackctl.transport.client import get_base_url
 
 MASTER_KEYS_PATH = "/v1/instances/{instance}/master-keys"
 
@@ -32,14 +32,12 @@ async def serve_master_keys(instances: Mapping[str, Instance], request: web.Requ
 
 
 async def _read_donor_keys(instance: Instance, order: CloneOrder) -> bytes:
-    host = instance.host
-    url = get_base_url(host.settings.translate_address(order.donor.agent_address), host.settings.security.tls)
-    url += MASTER_KEYS_PATH.format(instance=order.donor.instance)
-    async with (
-        asyncio.timeout(OPERATION_TIMEOUT),
-        host.http_session.post(url, data=instance.configuration.cluster_id, raise_for_status=True) as reply,
-    ):
-        return await reply.read()
+    path = MASTER_KEYS_PATH.format(instance=order.donor.instance)
+    body = (instance.configuration.cluster_id or "").encode()
+    keys = await instance.host.peers.call_route(
+        order.donor.agent_address, path, msgspec.Raw, timeout=OPERATION_TIMEOUT, body=body
+    )
+    return bytes(keys)
 
 
 async def match_donor_keyring(instance: Instance) -> None:
@@ -50,7 +48,7 @@ async def match_donor_keyring(instance: Instance) -> None:
     try:
         if not context.settings.encryption and await _read_donor_keys(instance, order) != b"[]":
             request_keyring(context)
-    except (aiohttp.ClientError, *OPERATION_ERRORS) as error:
+    except (PeerError, *OPERATION_ERRORS) as error:
         instance.log.warning("donor_keys_unavailable", error=describe_error(error))
 
 
@@ -61,5 +59,5 @@ async def fetch_donor_keys(instance: Instance) -> None:
         return
     try:
         await asyncio.to_thread(cloned_keys.add_master_keys, context, await _read_donor_keys(instance, order))
-    except (aiohttp.ClientError, *OPERATION_ERRORS) as error:
+    except (PeerError, *OPERATION_ERRORS) as error:
         instance.log.warning("donor_keys_unavailable", error=describe_error(error))

@@ -3,19 +3,16 @@
 import asyncio
 import time
 
-import aiohttp
 import msgspec
 
 from ackctl.agent.instance.instance import Instance
+from ackctl.agent.peers import PeerError, PeerRefusalError
 from ackctl.agent.provisioning.donor import SOURCE_PATH, SourceRequest, start_relay
 from ackctl.agent.resources.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
-from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import ChainMember, CloneChain, CloneOrder
 from ackctl.relay.messages import RelayLimits, RelayStatus, RelayUpdate
-from ackctl.transport.client import get_base_url
-from ackctl.transport.settings import SettingsError
 
-REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
+REQUEST_TIMEOUT = 5.0
 REQUEST_INTERVAL = 1.0
 
 
@@ -103,10 +100,9 @@ class ChainMembership:
                     await self._has_new_request.wait()
             except TimeoutError:
                 continue
-            except aiohttp.ClientError:
-                await asyncio.sleep(REQUEST_INTERVAL)
-            except (EngineError, OSError, SettingsError) as error:
-                self._source_error = str(error)
+            except PeerError as error:
+                if isinstance(error, PeerRefusalError):
+                    self._source_error = str(error)
                 await asyncio.sleep(REQUEST_INTERVAL)
 
     def _create_request(self, order: CloneOrder) -> SourceRequest:
@@ -121,11 +117,7 @@ class ChainMembership:
         return SourceRequest(configuration.cluster_id, chain.chain_id, limits)
 
     async def _request_source(self) -> str:
-        host, donor = self._instance.host, self._donor
-        url = get_base_url(host.settings.translate_address(donor.agent_address), host.settings.security.tls)
-        url += SOURCE_PATH.format(instance=donor.instance)
-        body = msgspec.json.encode(self._request)
-        async with host.http_session.post(url, data=body, timeout=REQUEST_TIMEOUT) as response:
-            if not response.ok:
-                raise EngineError((await response.json())["error"])
-            return str(await response.json())
+        path, body = SOURCE_PATH.format(instance=self._donor.instance), msgspec.json.encode(self._request)
+        return await self._instance.host.peers.call_route(
+            self._donor.agent_address, path, str, timeout=REQUEST_TIMEOUT, body=body
+        )

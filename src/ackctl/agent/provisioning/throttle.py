@@ -5,19 +5,15 @@ import heapq
 import time
 from collections.abc import Callable
 
-import aiohttp
-import msgspec
-
 from ackctl.agent.instance.instance import Instance
+from ackctl.agent.peers import PeerError
 from ackctl.agent.resources.latency import LatencyFeedback, LatencyState
 from ackctl.agent.resources.rate_control import MIN_SHARE, LatencyController
 from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.configuration import CloneOrder, Peer, PrimaryRole, ReplicaRole
-from ackctl.transport.client import get_base_url
-from ackctl.transport.settings import SettingsError
 
 FEEDBACK_PATH = "/v1/instances/{instance}/latency-verdict"
-REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+REQUEST_TIMEOUT = 1.0
 POLL_INTERVAL = 0.1
 IDLE_POLL_INTERVAL = 0.5
 CLONE_START_SHARE = 1 / 2
@@ -99,19 +95,15 @@ class Throttle:
         return feedback_by_cluster
 
     async def _fetch_feedback(self, primary: Peer) -> LatencyFeedback | None:
-        host = self._instance.host
+        path = FEEDBACK_PATH.format(instance=primary.instance)
         try:
-            address = host.settings.translate_address(primary.agent_address)
-            url = get_base_url(address, host.settings.security.tls)
-            url += FEEDBACK_PATH.format(instance=primary.instance)
-            async with host.http_session.get(url, timeout=REQUEST_TIMEOUT, raise_for_status=True) as response:
-                return msgspec.json.decode(await response.read(), type=LatencyFeedback)
-        except (aiohttp.ClientError, TimeoutError, SettingsError, msgspec.DecodeError) as error:
+            return await self._instance.host.peers.call_route(
+                primary.agent_address, path, LatencyFeedback, timeout=REQUEST_TIMEOUT
+            )
+        except PeerError as error:
             if not self._has_logged_failure:
                 self._has_logged_failure = True
-                # The text of an aiohttp response error omits the request's headers; its repr does not.
-                cause = str(error) or type(error).__name__
-                self._instance.log.warning("no_clone_feedback", primary=primary.instance, error=cause)
+                self._instance.log.warning("no_clone_feedback", primary=primary.instance, error=str(error))
             return None
 
 

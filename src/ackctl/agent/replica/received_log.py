@@ -6,13 +6,12 @@ MySQL deletes the relay log on RESET REPLICA, and on a change of the source whil
 import asyncio
 import contextlib
 
-import aiohttp
-import msgspec
 from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import Instance
 from ackctl.agent.instance.log_continuity import TOKEN_FILE_NAME, continue_log
 from ackctl.agent.instance.position_file import read_uptime
+from ackctl.agent.peers import PeerError
 from ackctl.engines.backlog_file import clear_backlog, read_backlog
 from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import list_instance_files, load_layout
@@ -28,10 +27,8 @@ from ackctl.protocol.log.continuity import (
 )
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.transport.client import get_base_url
-from ackctl.transport.settings import SettingsError
 
-SOURCE_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
+SOURCE_REQUEST_TIMEOUT = 0.25
 
 
 async def track_received_log(instance: Instance, status: EngineStatus) -> None:
@@ -90,14 +87,12 @@ def expect_relay_log_reset(instance: Instance, role: Role, unapplied_set: GtidSe
 
 
 async def fetch_observation(instance: Instance, source: Peer) -> Observation | None:
-    settings = instance.host.settings
-    with contextlib.suppress(aiohttp.ClientError, TimeoutError, SettingsError, msgspec.DecodeError):
-        url = get_base_url(settings.translate_address(source.agent_address), settings.security.tls)
-        request = instance.host.http_session.get(f"{url}/v1/instances", timeout=SOURCE_REQUEST_TIMEOUT)
-        async with request as response:
-            for observation in msgspec.json.decode(await response.read(), type=list[Observation]):
-                if observation.instance == source.instance and observation.state is InstanceState.RUNNING:
-                    return observation
+    with contextlib.suppress(PeerError):
+        for observation in await instance.host.peers.call_route(
+            source.agent_address, "/v1/instances", list[Observation], timeout=SOURCE_REQUEST_TIMEOUT
+        ):
+            if observation.instance == source.instance and observation.state is InstanceState.RUNNING:
+                return observation
     return None
 
 

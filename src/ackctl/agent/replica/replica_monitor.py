@@ -4,9 +4,8 @@ import contextlib
 import math
 import time
 
-import aiohttp
-
 from ackctl.agent.instance.instance import Instance
+from ackctl.agent.peers import PeerError
 from ackctl.agent.replica.applier_selection import ApplierSelector
 from ackctl.agent.replica.batch_permission import BatchPermission
 from ackctl.engines.interface import ApplierMode, get_wall_time
@@ -15,11 +14,9 @@ from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.instance.lag_limit import exceeds_lag_limit
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.timeouts import TIMEOUTS
-from ackctl.transport.client import get_base_url
-from ackctl.transport.settings import SettingsError
 
 CLOCK_PATH = "/v1/clock"
-CLOCK_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.25)
+CLOCK_REQUEST_TIMEOUT = 0.25
 CLOCK_REQUEST_INTERVAL = 1.0
 MAX_UNVERIFIED_LAG = 0.5
 """A lag beyond this many seconds, in either direction, can be an offset between the hosts' clocks."""
@@ -123,12 +120,11 @@ class ReplicaMonitor:
     async def _measure_clock_offset(self, source: Peer) -> None:
         """Keep the last offset if the source's agent does not answer."""
         host, sent_at = self._instance.host, get_wall_time()
-        with contextlib.suppress(aiohttp.ClientError, TimeoutError, SettingsError):
-            address = host.settings.translate_address(source.agent_address)
-            url = get_base_url(address, host.settings.security.tls) + CLOCK_PATH
-            request = host.http_session.get(url, timeout=CLOCK_REQUEST_TIMEOUT, raise_for_status=True)
-            async with request as response:
-                self._clock_offset = (sent_at + get_wall_time()) / 2 - await response.json()
+        with contextlib.suppress(PeerError):
+            source_time = await host.peers.call_route(
+                source.agent_address, CLOCK_PATH, float, timeout=CLOCK_REQUEST_TIMEOUT
+            )
+            self._clock_offset = (sent_at + get_wall_time()) / 2 - source_time
 
 
 async def end_blocking_sessions(instance: Instance, blocked_work: str) -> None:

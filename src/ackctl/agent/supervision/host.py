@@ -17,6 +17,7 @@ import structlog
 from ackctl.agent.instance.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.instance.state_file import STATE_FILE_NAME, DamagedStateError, StateFile, StoredState
 from ackctl.agent.leases.exchange import LeaseExchange
+from ackctl.agent.peers import PeerClient
 from ackctl.agent.provisioning.donor import CloneSources
 from ackctl.agent.provisioning.provisioner import maintain_bases
 from ackctl.agent.provisioning.start_pacer import pace_first_start
@@ -66,11 +67,12 @@ class Host:
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
         self.cpu = CpuMonitor(settings.cpu_shortage_percent)
-        self.leases = LeaseExchange(settings, http_session)
+        peers = PeerClient(settings, http_session)
+        self.leases = LeaseExchange(peers)
         self.mysqld_version = MysqldVersion(settings.mysqld_path)
         self._services = HostServices(
             settings=settings,
-            http_session=http_session,
+            peers=peers,
             leases=self.leases,
             create_engine=engine_factory,
             allocate_port=self._allocate_port,

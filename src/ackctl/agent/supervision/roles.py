@@ -186,9 +186,7 @@ async def _make_read_only(instance: Instance, status: EngineStatus) -> EngineSta
 
 async def _switch_source(instance: Instance, source: Peer, address: str, *, acking: bool) -> None:
     host = instance.host
-    admission = asyncio.create_task(
-        wait_for_admission(host.settings, host.http_session, source, instance.name)
-    )
+    admission = asyncio.create_task(wait_for_admission(host.peers, source, instance.name))
     try:
         await instance.engine.switch_source(address, acking=acking, admission=admission)
     finally:
