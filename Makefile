@@ -15,13 +15,18 @@ TEST_DIRECTORY ?= $(shell df --output=avail /dev/shm | awk 'END { print ($$1 > 2
 # Runs an installer, and prints its output only if it fails.
 run_quietly = output=$$($(1) 2>&1) || { printf '%s\n' "$$output" >&2; exit 1; }
 
-.PHONY: demo test lint bench tools
+.PHONY: demo test test-quick lint bench tools
 
 demo: .venv/installed
 	$(BIN)/ackctl lab run examples/demo.toml --engine $(ENGINE)
 
+run_tests = TMPDIR=$(TEST_DIRECTORY) $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist load --maxschedchunk 1 $(PYTEST_ARGUMENTS)
+
 test: lint tools
-	TMPDIR=$(TEST_DIRECTORY) $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist load --maxschedchunk 1 $(PYTEST_ARGUMENTS)
+	$(run_tests)
+
+test-quick: tools
+	$(run_tests) --quick
 
 bench: .venv/installed
 	$(BIN)/python -m benchmarks $(BENCHMARKS)

@@ -1,4 +1,4 @@
-"""The order of the tests, and shared fixtures. Their imports are local, to keep collection fast."""
+"""Rules for all tests, and shared fixtures. Imports of ackctl are local, to keep collection fast."""
 
 import contextlib
 import tempfile
@@ -8,15 +8,37 @@ from typing import TYPE_CHECKING
 
 import pytest
 
+from tests.support.processes import kill_processes_in
+
 if TYPE_CHECKING:
     from ackctl.lab.fleet import LocalFleet
 
-QUICK_DIRECTORIES = {"agent", "checker", "config", "protocol", "sim", "store", "transport"}
+pytest_plugins = ["tests.support.schedule"]
 
 
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Run the quick tests last, so that all workers finish at about the same time."""
-    items.sort(key=lambda item: item.path.parent.name in QUICK_DIRECTORIES)
+def pytest_itemcollected(item: pytest.Item) -> None:
+    for marker in item.iter_markers("xfail"):
+        if not {"raises", "strict"} <= marker.kwargs.keys():
+            raise pytest.UsageError(
+                f"{item.nodeid}: use a marker of tests/support/known_issues.py, not xfail"
+            )
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(call: pytest.CallInfo):
+    """A failure of a fixture is never the expected failure."""
+    report = yield
+    if call.when != "call" and hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        del report.wasxfail
+    return report
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path) -> Iterator[Path]:
+    """Extends pytest's fixture: no process in the directory outlives the test."""
+    yield tmp_path
+    kill_processes_in(tmp_path)
 
 
 @pytest.fixture(scope="session")

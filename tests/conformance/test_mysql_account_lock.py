@@ -11,6 +11,7 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import get_result, wait_until
+from tests.support.known_issues import mark_known_issue
 
 NEW_SECRET = "new-secret-of-the-test-cluster"
 
@@ -90,7 +91,7 @@ async def test_acker_postpones_its_reconnection_during_ddl(mysql_cluster, monkey
         await wait_until(lambda: root.list_threads(IS_DUMP_THREAD), lambda ids: ids - dump_thread_ids)
 
 
-@pytest.mark.xfail(reason="the statement's ACL lock blocks the login", raises=TimeoutError)
+@mark_known_issue("the statement's ACL lock blocks the login", raises=TimeoutError, is_deterministic=False)
 async def test_needed_acker_can_reconnect_while_an_account_statement_waits(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)

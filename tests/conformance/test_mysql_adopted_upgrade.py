@@ -13,6 +13,7 @@ from ackctl.engines.mysql.configuration.imported import IMPORT_FILE_NAME, Import
 from ackctl.engines.mysql.takeover.directory import _follows_mysqld_path
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster, get_result
+from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
 
@@ -70,9 +71,7 @@ async def test_server_of_a_released_instance_gets_the_plugins_of_its_new_program
     assert Path(await member.execute_as_root("SELECT @@plugin_dir"), "user_library.so").is_file()
 
 
-UNIMPORTED_KEYS = pytest.mark.xfail(
-    strict=True, raises=EngineError, reason="only the new program's manifest locates the keys"
-)
+UNIMPORTED_KEYS = mark_known_issue("only the new program's manifest locates the keys", raises=EngineError)
 
 
 @pytest.mark.parametrize("has_restarted", [True, pytest.param(False, marks=UNIMPORTED_KEYS)])

@@ -8,6 +8,7 @@ from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
 from tests.support.engine_cluster import EngineCluster, wait_until
+from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
 
@@ -57,7 +58,7 @@ async def test_error_log_omits_the_row_of_a_failed_event(encrypted_cluster):
     assert not [line for line in path.read_text().splitlines() if CARD_NUMBER in line]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="InnoDB cannot encrypt a temporary tablespace")
+@mark_known_issue("InnoDB cannot encrypt a temporary tablespace")
 async def test_temporary_tablespace_has_no_row_in_clear_text(encrypted_cluster):
     settings = create_settings(innodb_buffer_pool_size="16M")
     (primary,) = await encrypted_cluster.start_copies(1, settings=settings)

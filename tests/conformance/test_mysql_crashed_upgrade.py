@@ -10,6 +10,7 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.server.upgrade import PROGRAM_RECORD_NAME
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import EngineCluster, get_result, wait_until
+from tests.support.known_issues import mark_mysql_limit
 
 pytestmark = pytest.mark.mysql
 
@@ -51,10 +52,10 @@ async def start_recovered_member(member):
         raise
 
 
-UNREADABLE_DICTIONARY = pytest.mark.xfail(
-    reason="MySQL sometimes cannot recover a crash in the last transaction of its dictionary upgrade",
+UNREADABLE_DICTIONARY = mark_mysql_limit(
+    "MySQL sometimes cannot recover a crash in the last transaction of its dictionary upgrade",
     raises=UnreadableDictionaryError,
-    strict=False,
+    is_deterministic=False,
 )
 
 

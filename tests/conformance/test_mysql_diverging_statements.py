@@ -63,11 +63,7 @@ async def test_renumbered_rows_give_the_primary_one_gtid_that_no_replica_can_rec
 
 
 @pytest.mark.mysql
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the log lacks the time zone in which a generated column was computed",
-)
+@mark_known_issue("the log lacks the time zone in which a generated column was computed")
 async def test_stored_generated_column_of_a_timestamp_is_equal_on_all_copies(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)

@@ -5,6 +5,7 @@ import re
 import pytest
 
 from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.known_issues import mark_known_issue
 
 
 async def test_former_primary_does_not_run_an_event_that_became_due_under_another_one(mysql_cluster):
@@ -46,7 +47,7 @@ async def test_planned_demotion_waits_for_a_running_event(mysql_cluster):
     assert await server.read_row("credit") == "1"
 
 
-@pytest.mark.xfail(strict=True, reason="MySQL schedules a recurring event from the start of its scheduler")
+@mark_known_issue("MySQL schedules a recurring event from the start of its scheduler")
 async def test_recurring_event_that_is_due_during_a_switchover_runs(mysql_cluster):
     (server,) = await mysql_cluster.start_members(0, ack_count=None)
     await server.engine.set_read_only(is_read_only=True)

@@ -189,9 +189,10 @@ async def test_replica_has_the_rows_if_the_primary_is_lost_before_the_next_statu
     assert await replica.execute_as_root("SELECT amount FROM app.payments") == -1
 
 
-@pytest.mark.xfail(
+@mark_known_issue(
+    "MySQL ignores a failed write of the cache file of a later member of a commit group",
     raises=(AssertionError, pytest.fail.Exception),
-    reason="MySQL ignores a failed write of the cache file of a later member of a commit group",
+    is_deterministic=False,
 )
 async def test_primary_commits_no_transaction_that_its_log_lacks(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)

@@ -8,6 +8,7 @@ import pytest
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.formats import keyring_file
 from tests.conformance.test_mysql_encryption import CARD_NUMBER, ROTATION, start_encrypted_primary
+from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
 
@@ -63,7 +64,7 @@ async def test_server_is_failed_until_its_keys_are_saved(primary):
     await assert_row_survives_restart(primary)
 
 
-@pytest.mark.xfail(reason="without chattr +S, MySQL uses a new key before anything can sync it", strict=True)
+@mark_known_issue("without chattr +S, MySQL uses a new key before anything can sync it", raises=EngineError)
 async def test_power_loss_just_after_a_rotation_loses_no_key(primary):
     await primary.engine.disconnect()
     synced_content = primary.context.keyring_path.read_bytes()

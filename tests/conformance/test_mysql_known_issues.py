@@ -23,6 +23,7 @@ from tests.conformance.test_mysql_donor import stall_thread
 from tests.conformance.test_mysql_procedure_calls import READ
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import QUIET_PERIOD, UNLIMITED_RATE, get_result, wait_until
+from tests.support.known_issues import mark_known_issue, mark_mysql_limit
 from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
@@ -38,7 +39,9 @@ async def get_engine_error(operation):
     return None
 
 
-@pytest.mark.xfail(reason="MySQL fixes the size of the redo archive when the page copy starts")
+@mark_mysql_limit(
+    "MySQL fixes the size of the redo archive when the page copy starts", is_deterministic=False
+)
 async def test_clone_survives_a_redo_burst_in_its_page_copy(mysql_cluster):
     (donor,), recipient = await asyncio.gather(
         mysql_cluster.start_members(0, ack_count=None), mysql_cluster.start_recipient()
@@ -63,7 +66,9 @@ async def test_clone_survives_a_redo_burst_in_its_page_copy(mysql_cluster):
     assert status.error is None
 
 
-@pytest.mark.xfail(reason="KILL closes the descriptor of an acker while MySQL's ack receiver reads it")
+@mark_mysql_limit(
+    "KILL closes the descriptor of an acker while MySQL's ack receiver reads it", is_deterministic=False
+)
 async def test_ack_receiver_does_not_read_a_clients_socket_after_a_kill(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
@@ -89,9 +94,8 @@ async def test_ack_receiver_does_not_read_a_clients_socket_after_a_kill(mysql_cl
                 assert get_read_socket() in (acker_socket, None)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="MySQL reads no other ack until the agent interrupts the read of a partial one",
+@mark_mysql_limit(
+    "MySQL reads no other ack until the agent interrupts the read of a partial one", is_deterministic=False
 )
 async def test_partial_ack_delays_no_commit(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
@@ -103,8 +107,8 @@ async def test_partial_ack_delays_no_commit(mysql_cluster):
         assert time.monotonic() - started_at < PARTIAL_ACK_TIMEOUT
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="only the donor's agent ends a clone that has pinned the table's file"
+@mark_known_issue(
+    "only the donor's agent ends a clone that has pinned the table's file", is_deterministic=False
 )
 async def test_rename_does_not_wait_for_a_stalled_clone_without_the_agent(mysql_cluster):
     donor, _, proxy = await start_table_copy(mysql_cluster)
@@ -117,9 +121,8 @@ async def test_rename_does_not_wait_for_a_stalled_clone_without_the_agent(mysql_
     assert task.done()
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="after 100 queries, the history no longer shows whether a CALL has committed",
+@mark_known_issue(
+    "after 100 queries, the history no longer shows whether a CALL has committed", is_deterministic=False
 )
 async def test_call_that_only_reads_keeps_a_session_that_has_written_earlier(mysql_cluster):
     (server,) = await mysql_cluster.start_members(0, ack_count=None)

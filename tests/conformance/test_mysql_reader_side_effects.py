@@ -3,6 +3,7 @@
 import pytest
 
 from ackctl.engines.mysql.replica.no_ops import is_no_op_statement
+from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
 
@@ -18,9 +19,7 @@ async def test_partition_maintenance_of_a_temporary_table_is_a_no_op(mysql_clust
     assert not is_no_op_statement("ALTER TABLE repair PARTITION BY KEY (id)")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="MySQL sends a commit to every reader before its acks"
-)
+@mark_known_issue("MySQL sends a commit to every reader before its acks")
 async def test_log_reader_with_a_discarded_commit_gets_an_error_from_the_successor(mysql_cluster):
     primary, successor, reader = await mysql_cluster.start_members(2, ack_count=1)
     await reader.attach_to(primary, acking=False)

@@ -8,6 +8,7 @@ from ackctl.engines.mysql.clients.xa import MAX_EXAMINED_COUNT
 from ackctl.engines.mysql.connection.sessions import StatementError
 from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import wait_until
+from tests.support.known_issues import mark_known_issue
 
 BEGIN_BRANCH = "XA START 'a'; INSERT INTO app.items VALUES ('key', ''); XA END 'a'"
 
@@ -40,9 +41,7 @@ async def test_gate_of_a_read_only_primary_ends_the_xa_transaction_of_root(mysql
             await root.execute("XA PREPARE 'a'")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="MySQL has no privilege or setting that refuses XA COMMIT on a replica"
-)
+@mark_known_issue("MySQL has no privilege or setting that refuses XA COMMIT on a replica")
 async def test_serving_replica_refuses_xa_commit(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
@@ -61,7 +60,7 @@ async def test_serving_replica_refuses_xa_commit(mysql_cluster):
     assert await wait_until(get_commit_error_code, lambda code: code != ER.XAER_NOTA)
 
 
-@pytest.mark.xfail(strict=True, reason="a kept session could commit the next XA transaction without acks")
+@mark_known_issue("a kept session could commit the next XA transaction without acks")
 async def test_switchover_can_keep_sessions_after_a_completed_xa_transaction(mysql_cluster):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)

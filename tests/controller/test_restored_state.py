@@ -31,6 +31,7 @@ from tests.controller.test_restore import kill_controllers
 from tests.model.test_store_loss import create_world_that_missed_a_forced_promotion, heal_nodes
 from tests.support.controller_records import SPEC, create_resources
 from tests.support.fleet_files import format_fleet_file
+from tests.support.known_issues import mark_known_issue
 from tests.support.stored_records import get_config_path, read_host, read_record
 
 
@@ -194,7 +195,7 @@ def test_transaction_count_of_a_history_is_unknown_until_its_servers_run():
     assert describe_history().endswith(f"transactions={world.nodes['db-3'].held.bit_count()})")
 
 
-@pytest.mark.xfail(strict=True, reason="a lost store whose hosts are all omitted equals a first installation")
+@mark_known_issue("a lost store whose hosts are all omitted equals a first installation")
 def test_fleet_file_without_any_host_of_a_lost_cluster_creates_no_second_one():
     world = liveness.create_ready_world(2, 1, 1)
     restore.restore_store(world, None)

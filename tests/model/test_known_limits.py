@@ -6,11 +6,8 @@ from ackctl.lab.model import commands, controller, faults, liveness, restore
 from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.lab.model.state import PAUSED
 from ackctl.protocol.configuration import WriteMode
+from tests.support.known_issues import mark_known_issue
 from tests.support.model_schedules import iterate_actions, send_write
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def can_reach_state(world, predicate):
@@ -22,7 +19,7 @@ def prepare_state(world, predicate):
         pytest.fail("the cluster has become idle during the set-up")
 
 
-@expect_failure("the agent cannot roll back, because the target may have been promoted")
+@mark_known_issue("the agent cannot roll back, because the target may have been promoted")
 def test_gated_switchover_ends_without_a_controller():
     world = liveness.create_ready_world(2, 1, 1)
     commands.request_switchover(world, "db-2")
@@ -35,7 +32,7 @@ def test_gated_switchover_ends_without_a_controller():
     assert world.nodes["db-1"].role.write_mode is WriteMode.WRITABLE
 
 
-@expect_failure("a recovered record is exposed, so a failover needs the primary's log")
+@mark_known_issue("a recovered record is exposed, so a failover needs the primary's log")
 def test_failover_follows_the_loss_of_the_store_and_the_primary():
     world = liveness.create_ready_world(2, 1, 1)
     send_write(world, "db-2", "db-3")
@@ -47,7 +44,7 @@ def test_failover_follows_the_loss_of_the_store_and_the_primary():
     assert can_reach_state(world, lambda: world.record.primary.instance != "db-1")
 
 
-@expect_failure("a restarted primary may have an old disk, so it resumes only with every acker")
+@mark_known_issue("a restarted primary may have an old disk, so it resumes only with every acker")
 def test_restarted_primary_with_its_whole_log_resumes_without_a_suspended_acker():
     world = liveness.create_ready_world(2, 1, 1)
     send_write(world, "db-2", "db-3")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.model import agent, commands, controller, database, faults, liveness, restore, state
 from ackctl.lab.model.execution import Execution, list_system_actions
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
@@ -15,7 +16,7 @@ def run_until(world, predicate):
             Execution(world).run_action(action)
             if predicate():
                 return
-    raise AssertionError("the predicate is still false after 100 rounds")
+    raise WaitTimeoutError("the predicate is still false after 100 rounds")
 
 
 def commit_write(world):

@@ -7,11 +7,10 @@ from ackctl.lab.model import agent, commands, controller, faults, liveness
 from ackctl.lab.model.state import AGENT_DOWN
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.reasons import FailoverUnsafe
+from tests.support.known_issues import mark_known_issue
 from tests.support.model_schedules import run_until, run_until_idle, send_write
 
-UNDETECTABLE = pytest.mark.xfail(
-    strict=True, reason="a rollback between two polls of a running agent looks like a crash"
-)
+UNDETECTABLE = mark_known_issue("a rollback between two polls of a running agent looks like a crash")
 
 
 @pytest.mark.parametrize("is_agent_down", [True, pytest.param(False, marks=UNDETECTABLE)])

@@ -13,6 +13,7 @@ from ackctl.engines.log_volumes import DATA_STAMP_NAME, find_volume_error, load_
 from ackctl.engines.mysql.configuration.files import get_log_paths
 from ackctl.engines.mysql.server.log_directories import create_log_directories
 from tests.support.fleet_files import format_fleet_file
+from tests.support.known_issues import mark_known_issue
 
 
 def create_instance(tmp_path, name="pay-1", **options):
@@ -154,7 +155,7 @@ def test_rollback_of_one_directory_stays_a_mismatch_until_it_is_undone(tmp_path,
     assert find_volume_error(context) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only MySQL could put a stamp in each commit")
+@mark_known_issue("only MySQL could put a stamp in each commit")
 def test_rollback_to_a_snapshot_after_the_last_renewal_is_a_mismatch(tmp_path, context):
     (directory,) = tmp_path.glob("pay-1-*")
     (directory / "binlog.000001").write_bytes(b"first commit")

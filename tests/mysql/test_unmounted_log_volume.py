@@ -6,6 +6,7 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import find_volume_error, load_layout
 from ackctl.engines.mysql.server import log_directories
 from tests.mysql.test_log_directories import create_instance
+from tests.support.known_issues import mark_known_issue
 
 
 @pytest.fixture(autouse=True)
@@ -36,9 +37,7 @@ def test_other_fstab_entries_do_not_matter(tmp_path, fstab_path):
     assert directory.is_dir() and directory.parent == tmp_path / "volume"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a mount point that fstab omits looks like any other directory"
-)
+@mark_known_issue("a mount point that fstab omits looks like any other directory")
 def test_later_mount_without_an_fstab_entry_hides_no_logs(tmp_path):
     try:
         context = create_instance(tmp_path, log_bin=f"{tmp_path}/volume/binlog")

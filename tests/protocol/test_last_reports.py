@@ -6,8 +6,9 @@ from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.reasons import Blocked
 from tests.protocol.test_incomplete_replicas import FAILOVER, REPLICA_NAMES, create_report, run_planner
 from tests.support.guard_refusals import NOW, create_state
+from tests.support.known_issues import mark_known_issue
 
-UNREPORTED = pytest.mark.xfail(strict=True, reason="only the lost primary has evidence of the import")
+UNREPORTED = mark_known_issue("only the lost primary has evidence of the import")
 
 
 @pytest.mark.parametrize("is_import_reported", [True, pytest.param(False, marks=UNREPORTED)])

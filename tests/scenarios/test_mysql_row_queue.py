@@ -9,6 +9,7 @@ from ackctl.engines.mysql.connection.sessions import Session, StatementError
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import parse_address
+from tests.support.known_issues import mark_known_issue
 from tests.support.scenario import CLUSTER, TIMEOUT
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
@@ -28,7 +29,7 @@ async def write_until_refused(session):
 
 
 # Not strict: a stall of the host can close the gate, which ends the queue.
-@pytest.mark.xfail(raises=AssertionError, reason="time in the queue for a row counts as part of a long write")
+@mark_known_issue("time in the queue for a row counts as part of a long write", is_deterministic=False)
 def test_switchover_completes_while_clients_are_queued_for_one_row(start_scenario):
     mysql = {"options": {"max_connections": "500", "innodb_deadlock_detect": "OFF"}}
     with start_scenario(replicas=2, ack_floor=1, host_count=3, drain_timeout="5s", mysql=mysql) as scenario:

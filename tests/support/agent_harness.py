@@ -17,6 +17,8 @@ from ackctl.agent.settings import AgentSettings
 from ackctl.agent.supervision.host import open_host
 from ackctl.config.spec import EngineSettings, SimSettings
 from ackctl.engines.registry import create_engine
+from ackctl.lab.errors import WaitTimeoutError
+from ackctl.lab.local.addresses import reserve_host
 from ackctl.protocol.configuration import (
     Bootstrap,
     CloneOrder,
@@ -37,17 +39,13 @@ from ackctl.transport.settings import SecuritySettings
 CLUSTER = "orders"
 PRIMARY, REPLICA, SECOND_REPLICA = "orders-1", "orders-2", "orders-3"
 WAIT_TIMEOUT = 60.0
-
-
-def get_private_loopback_host() -> str:
-    """Return a loopback address unique to this process, so that parallel tests cannot share a port."""
-    pid = os.getpid()
-    return f"127.{128 + (pid >> 16)}.{(pid >> 8) & 255}.{pid & 255}"
+HOSTS = [f"127.255.{index // 250}.{index % 250 + 1}" for index in range(2000)]
 
 
 class AgentHarness:
     def __init__(self, directory: Path, **settings: Any) -> None:
-        bind_host = get_private_loopback_host()
+        self._host_reservation = reserve_host(HOSTS)
+        bind_host = self._host_reservation.getsockname()[0]
         with socket.create_server((bind_host, 0)) as probe:
             listen_port = probe.getsockname()[1]
         self.settings = AgentSettings(
@@ -94,6 +92,7 @@ class AgentHarness:
     async def close(self) -> None:
         await self.stop_agent()
         await asyncio.gather(*(instance.engine.stop() for instance in self.host.instances.values()))
+        self._host_reservation.close()
 
     async def _read_reports(self) -> None:
         async for frame in self._socket:
@@ -142,7 +141,7 @@ class AgentHarness:
                     lambda: name in self.observations and predicate(self.observations[name])
                 )
         except TimeoutError:
-            raise AssertionError(
+            raise WaitTimeoutError(
                 f"timed out; the last observation is {self.observations.get(name)}"
             ) from None
         return self.observations[name]

@@ -6,6 +6,7 @@ import random
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from ackctl.lab.errors import WaitTimeoutError
 from ackctl.relay.bottleneck import Interval, StreamLimits
 from ackctl.relay.chain import Chain
 from ackctl.relay.messages import MemberReport
@@ -79,4 +80,4 @@ class ChainModel:
                     Interval(EVALUATION_INTERVAL, link_seconds, permitted_rate), limits, now
                 )
                 link_seconds = 0
-        raise AssertionError(f"the clone has not finished after {now} s")
+        raise WaitTimeoutError(f"the clone has not finished after {now} s")

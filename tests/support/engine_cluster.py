@@ -19,6 +19,7 @@ from ackctl.engines.interface import CloneStatus, Engine, EngineError, InstanceC
 from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.sim.engine import SimEngine
+from ackctl.lab.errors import WaitTimeoutError
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.sim.faults import call_admin, set_faults
 from tests.support.sim_cluster import RespClient
@@ -44,7 +45,7 @@ async def wait_until(read_value: Callable[[], Awaitable], predicate: Callable[..
             while not predicate(value := await read_value()):
                 await asyncio.sleep(POLL_INTERVAL)
     except TimeoutError:
-        raise AssertionError(f"timed out after {TIMEOUT} s; the last value was {value}") from None
+        raise WaitTimeoutError(f"timed out after {TIMEOUT} s; the last value was {value}") from None
     return value
 
 

@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from ackctl.config.fleet_file import Fleet
 from ackctl.config.spec import MAX_REPLICA_COUNT, HostSpec
 from ackctl.lab.errors import InvalidLabInputError, LabError
+from ackctl.lab.local.addresses import reserve_subnet
 from ackctl.transport.addresses import format_address, parse_address
 
 LAYOUT_FORMAT_VERSION = 1
@@ -181,7 +182,7 @@ def create_layout(fleet: Fleet, options: FleetOptions) -> Layout:
             raise InvalidLabInputError(
                 f"{name}: replicas={spec.replicas} needs {spec.replicas + 1} hosts, not {len(hosts)}"
             )
-    layout = Layout(options=options, subnet=f"127.{random.SystemRandom().randint(1, 254)}")
+    layout = Layout(options=options, subnet=reserve_subnet() if options.has_own_subnet else "127.0")
     for index in range(options.etcd_member_count if options.store == "etcd" else 0):
         layout.add_node(f"store-{index + 1}", "store", extra_port_count=1)
     for name, host in hosts.items():
