@@ -13,9 +13,12 @@ from ackctl.protocol.node import gate_policy
 from ackctl.protocol.node.gate_policy import (
     CloseGate,
     ClosureCause,
+    CommitReleaseCause,
+    DisconnectReplicas,
     GateState,
     GateStatus,
     OpenGate,
+    ReleaseCommits,
     WriteMarker,
 )
 from ackctl.protocol.node.lease import ReplicaProgress, advance_lease
@@ -266,3 +269,22 @@ def test_old_report_from_a_healed_partition_releases_no_commit():
     for _ in range(2):
         assert not any(has_released(index * POLL_INTERVAL) for index in range(160))
     assert any(has_released(0.0) for _ in range(160))
+
+
+@pytest.mark.parametrize(
+    ("is_donor", "receiving_names", "silent_names"),
+    [(True, "", "ab"), (True, "a", "b"), (True, "ab", ""), (False, "", "")],
+)
+def test_donor_disconnects_the_replicas_that_receive_nothing(is_donor, receiving_names, silent_names):
+    primary = Primary()
+    primary.role, primary.grantors = replace(primary.role, is_donor=is_donor), receiving_names
+    primary.set_log(21, 20)
+    actions = []
+    for position in range(12):
+        for name in receiving_names:
+            primary.update_replica(name, received_position=position)
+        actions += [
+            action for action in primary.decide(1.0) if not isinstance(action, CloseGate | WriteMarker)
+        ]
+    release = [DisconnectReplicas(frozenset(silent_names)), ReleaseCommits(CommitReleaseCause.CLONE_BLOCKED)]
+    assert actions == (release if silent_names else [])

@@ -25,6 +25,9 @@ def report_late(*names):
 # The changes to the observations of db-1 (the primary), db-2 and db-3. None makes the instance unreachable.
 CASES = {
     "only the controller has lost the primary": (1, 60, (None, {}, {}), set()),
+    "the controller and a needed acker have lost the primary": (1, 9, (None, DISCONNECTED, {}), FAILOVER),
+    "the needed acker may reconnect": (1, 8, (None, DISCONNECTED, {}), set()),
+    "the floor needs the primary that an acker has lost": (2, 60, (None, DISCONNECTED, {}), set()),
     "the agent restarts": (1, 8, (None, LOST_AGENT, LOST_AGENT), set()),
     "the agent stays down": (1, 9, (None, LOST_AGENT, LOST_AGENT), FAILOVER),
     "one replica reaches the agent": (1, 60, (None, LOST_AGENT, {}), set()),

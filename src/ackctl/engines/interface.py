@@ -434,6 +434,10 @@ class Engine(ABC):
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         """Admit exactly `instances`, and return only when every other replica is disconnected."""
 
+    @abstractmethod
+    async def disconnect_replicas(self, instances: frozenset[str]) -> None:
+        """End the replication sessions of `instances`, which stay admitted and may reconnect."""
+
     async def switch_source(self, address: str, *, acking: bool, admission: Awaitable[None]) -> None:
         """Like `set_source`, but the receiver logs in at `address` only after `admission`."""
         await self.set_source(None, acking=False)

@@ -38,6 +38,8 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     """While one session commits for this long, a marker shows whether the log still accepts other commits."""
     blocked_log: float = 2.0
     """Waiting commits that keep a marker or a login out for this long are released behind the closed gate."""
+    silent_replica: float = 8.0
+    """A donor disconnects a replica that has received nothing for this long while a commit waits for it."""
     log_write_stall: float = 5.0
 
     # Replication

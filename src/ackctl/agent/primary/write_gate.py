@@ -18,6 +18,7 @@ from ackctl.protocol.node.gate_policy import (
     CloseGate,
     ClosureCause,
     CommitReleaseCause,
+    DisconnectReplicas,
     GateAction,
     GateState,
     GateStatus,
@@ -162,6 +163,10 @@ class WriteGate:
                 await disable_semi_sync(instance, await close_gate(instance), purpose)
                 await instance.engine.set_ack_count(role.ack_count)
                 await instance.engine.set_read_only(is_read_only=False)
+            case DisconnectReplicas(instances):
+                await instance.engine.disconnect_replicas(instances)
+                message = f"disconnected {', '.join(sorted(instances))}: no progress while a commit waited"
+                instance.add_notice("replicas_disconnected", message)
             case WriteMarker():
                 self._current_markers.add(marker := self._start_marker())
                 marker.add_done_callback(self._current_markers.discard)

@@ -520,6 +520,11 @@ class MysqlEngine(Engine):
         async with self._connection.status.acquire() as session:
             return await allow_list.list_blocking_backups(session, users, self._thread_cache)
 
+    async def disconnect_replicas(self, instances: frozenset[str]) -> None:
+        users = {get_replica_user(self.context, instance) for instance in instances}
+        async with self._connection.control.acquire() as session:
+            await allow_list.disconnect_users(session, users, self._find_pid())
+
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         users = {get_replica_user(self.context, instance) for instance in instances}
         async with self._connection.control.acquire() as session:

@@ -285,6 +285,11 @@ class SimEngine(Engine):
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         await self._call_method("set_allowed_replicas", instances=instances)
 
+    async def disconnect_replicas(self, instances: frozenset[str]) -> None:
+        allowed_replicas = (await self.read_status()).allowed_replicas
+        await self.set_allowed_replicas(allowed_replicas - instances)
+        await self.set_allowed_replicas(allowed_replicas)
+
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         await self._call_method("set_source", address=address, acking=acking)
 

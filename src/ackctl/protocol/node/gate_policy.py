@@ -69,6 +69,14 @@ class Closed(Struct, frozen=True):
     """The replicas for which commits were waiting when they last timed out."""
 
 
+class Reception(Struct, frozen=True):
+    """How far a connected replica that lacks a waiting commit has received the log."""
+
+    position: int | None
+    """None if its agent has never reported during the wait."""
+    advanced_at: float
+
+
 class AckWait(Struct, frozen=True, kw_only=True):
     """Commits wait for acks, and none has completed since `started_at`."""
 
@@ -80,6 +88,7 @@ class AckWait(Struct, frozen=True, kw_only=True):
     received_positions: dict[str, int]
     """Of the replicas that hold every completed commit and are receiving the waiting ones."""
     unsynced_size: int
+    receptions: dict[str, Reception]
 
 
 class MarkerSchedule(Struct, frozen=True):
@@ -118,11 +127,15 @@ class ReleaseCommits(Struct, frozen=True):
     cause: CommitReleaseCause
 
 
+class DisconnectReplicas(Struct, frozen=True):
+    instances: frozenset[str]
+
+
 class WriteMarker(Struct, frozen=True):
     pass
 
 
-GateAction = CloseGate | OpenGate | ReleaseCommits | WriteMarker
+GateAction = CloseGate | OpenGate | ReleaseCommits | DisconnectReplicas | WriteMarker
 
 
 def decide_gate(
@@ -156,6 +169,9 @@ def decide_gate(
     if role.write_mode is WriteMode.READ_ONLY:
         return state, actions
     if isinstance(phase, Closed) and (release_cause := _find_release_cause(state, role, status, now)):
+        # The engine counts a lost host until TCP gives up, and a marker for it would block the clone again.
+        if role.is_donor and (silent_replicas := _find_silent_replicas(state, now)):
+            actions.append(DisconnectReplicas(silent_replicas))
         return replace(state, ack_wait=None, unlogged_marker_since=None), [
             *actions,
             ReleaseCommits(release_cause),
@@ -266,7 +282,29 @@ def _track_ack_wait(
         progressed_at=wait.progressed_at if wait and is_unchanged else now,
         received_positions=positions,
         unsynced_size=max(sizes, default=0),
+        receptions=_track_receptions(wait.receptions if wait else {}, held_set, status, now),
     )
+
+
+def _track_receptions(
+    previous: Mapping[str, Reception], waiting_set: GtidSet, status: GateStatus, now: float
+) -> dict[str, Reception]:
+    receptions = {}
+    for name in status.engine.connected_replicas:
+        reception, replica = previous.get(name, Reception(None, now)), status.replicas.get(name)
+        if replica and waiting_set <= replica.held_set:
+            continue
+        if replica and replica.received_position != reception.position:
+            reception = Reception(replica.received_position, now)
+        receptions[name] = reception
+    return receptions
+
+
+def _find_silent_replicas(state: GateState, now: float) -> frozenset[str]:
+    if (wait := state.ack_wait) is None:
+        return frozenset()
+    timeout = extend_stall_timeout(TIMEOUTS.silent_replica, wait.unsynced_size)
+    return frozenset(name for name, item in wait.receptions.items() if now - item.advanced_at >= timeout)
 
 
 def _find_closure_cause(
@@ -318,7 +356,7 @@ def _find_release_cause(
 ) -> CommitReleaseCause | None:
     if state.ack_wait is None:
         return None
-    if role.is_donor and state.shortage_since is not None:
+    if role.is_donor and (state.shortage_since is not None or _find_silent_replicas(state, now)):
         return CommitReleaseCause.CLONE_BLOCKED
     if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= TIMEOUTS.blocked_log:
         return CommitReleaseCause.LOGINS_BLOCKED

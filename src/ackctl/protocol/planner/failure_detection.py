@@ -42,17 +42,17 @@ def plan_failure_detection(view: ClusterView, primary: InstanceRecord) -> Decisi
         return Blocked(reason) if view.is_past_grace_period(primary) else Wait(reason)
     # Without an agent that reaches it, a primary fails its health checks and gets no new connections.
     is_unsupervised = is_agent_reachable or all(live.is_source_agent_lost for live in receivers)
-    # Only a configuration makes a read-only primary writable again.
-    is_read_only = view.record.primary_role.write_mode is WriteMode.READ_ONLY
+    # Only a configuration makes a read-only primary writable again, or lowers its K.
+    is_unwritable = view.record.primary_role.write_mode is WriteMode.READ_ONLY or _lacks_ackers(view)
     if (
-        not (is_unsupervised or is_read_only)
+        not (is_unsupervised or is_unwritable)
         or primary.unhealthy_since is None
         or not can_failover_restore_writes(view)
     ):
         return Wait(reason)
     if view.now < (deadline := primary.unhealthy_since + TIMEOUTS.agent_return):
         return Wait(reason, deadline)
-    loss = "no agent has a session with" if is_unsupervised else "the controller has lost the read-only"
+    loss = "no agent has a session with" if is_unsupervised else "the controller has lost the unwritable"
     return StartFailover(f"{loss} {primary.name}", is_primary_running=True)
 
 
@@ -73,6 +73,15 @@ def _plan_lost_primary(view: ClusterView, primary: InstanceRecord) -> Decision:
         reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
         return (Blocked if view.is_past_grace_period(primary) else Wait)(reason, deadline)
     return StartFailover(f"the controller and the replicas have lost {primary.name}")
+
+
+def _lacks_ackers(view: ClusterView) -> bool:
+    """Return whether so many ackers report a lasting disconnection that no commit can get K acks."""
+    possible_count = sum(
+        view.is_acker(replica) and not (replica.name in view.observations and view.has_acker_failed(replica))
+        for replica in view.replicas
+    )
+    return possible_count < view.record.durability.min_ack_count
 
 
 def is_unconfigurable(view: ClusterView, primary: InstanceRecord) -> bool:

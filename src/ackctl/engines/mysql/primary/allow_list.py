@@ -119,6 +119,10 @@ async def disconnect_other_replicas(
     thread_cache.retained_ackers.clear()
 
 
+async def disconnect_users(session: Session, users: Collection[str], server_pid: int | None) -> None:
+    await disconnect_sessions(session, await session.list_threads("user IN %s", tuple(users)), server_pid)
+
+
 async def _revoke_log_access(session: Session, users: Set[str]) -> None:
     """MySQL counts any reader's acks, so each reconnect would close the gate."""
     rows = await session.execute(
