@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.api.client import Client, read_client_settings
 from ackctl.config.spec import ClusterSpec, HostSpec, MysqlSettings
+from ackctl.lab.fleet import declare_new_fleet
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import ClusterLoad, History, LoadGenerator, Outcome, summarize_latency
 from ackctl.lab.load.latency import compute_p99_series
@@ -123,9 +124,8 @@ class Benchmark:
             max_log_size=options.max_log_size * MIB,
             mysql=MysqlSettings(SERVER_OPTIONS | dict(options.server_option), options.encryption or UNSET),
         )
-        self._client.call(
-            api.APPLY, api.ApplyRequest(hosts=hosts, clusters={CLUSTER: replace(spec, **changes)})
-        )
+        declare_new_fleet(self._client, hosts)
+        self._client.call(api.APPLY, api.ApplyRequest(clusters={CLUSTER: replace(spec, **changes)}))
 
     def preload_rows(self) -> None:
         """The second replica is a clone of the loaded first one, as in a cluster that was resized before."""

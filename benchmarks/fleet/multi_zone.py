@@ -15,6 +15,7 @@ from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
 from ackctl.config.fleet_file import Fleet, parse_fleet_file
 from ackctl.config.spec import ClusterSpec, HostSpec
+from ackctl.lab.fleet import declare_new_fleet
 from ackctl.lab.load import ClusterLoad, distribute_rate
 from ackctl.lab.local.mysql import reduce_footprint
 from ackctl.lab.open_files import raise_open_file_limit
@@ -107,7 +108,7 @@ def create_clusters(client: Client, options: argparse.Namespace) -> bool:
         for host, zone, role in options.inventory
         if role in SLOT_COUNTS
     }
-    client.call(api.APPLY, api.ApplyRequest(hosts=hosts))
+    declare_new_fleet(client, hosts)
     fleet, started_at = build_fleet(options, is_resized=False), time.monotonic()
     # Placement counts slots, so only empty hosts get equal numbers of the far larger MySQL instances.
     large_clusters = {

@@ -155,7 +155,7 @@ def test_deployment_guide(run_script, installation, tmp_path):
             deployment.translate_text(read_blocks("deployment.md", "toml")[0])
         )
         run_script("ackctl wait --config pki/client.toml --timeout 120")
-        assert "payments is ready" in run_block("ackctl plan")
+        assert "payments is ready" in run_block("ackctl apply")
         client = Client(read_client_settings(tmp_path / "pki/client.toml"))
         assert client.call(api.EVENTS, api.EventsRequest(cluster="payments")).events[0].actor == "alice"
         assert b"renderCluster" in read_as_prometheus(

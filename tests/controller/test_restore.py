@@ -153,6 +153,7 @@ def test_incomplete_fleet_file_and_retired_hosts_create_no_second_cluster(start_
     fleet.client.call(api.APPLY, api.ApplyRequest(clusters={"pay": status.spec}))
     assert "no host is registered" in fleet.run_command("adopt", "pay", check=False).stderr
     fleet.client.call(api.APPLY, api.ApplyRequest(hosts={spare_host: host_specs[spare_host]}))
+    fleet.run_command("adopt", "pay", "--create")
     fleet.wait_for_status("pay", lambda status: status.primary)
     fleet.client.call(api.APPLY, api.ApplyRequest(hosts=host_specs))
     fleet.wait_for_status("pay", lambda status: status.reason_code == "awaiting_hosts")

@@ -60,12 +60,13 @@ def test_lost_store_creates_no_second_cluster_and_changes_neither_of_two(engine,
         experiment.checker.stop()
         write_ids = asyncio.run(read_write_ids(verdict.histories[CLUSTER], fleet.get_status(CLUSTER)))
 
-        # A fleet file without the members' hosts creates a second cluster, with the same instance names.
+        # A wrong confirmation creates a second cluster, with the same instance names.
         with experiment.inject(faults.LoseStore()):
             other_hosts = {
                 name: spec for name, spec in fleet.layout.get_host_specs().items() if name not in member_hosts
             }
             fleet.client.call(api.APPLY, api.ApplyRequest(hosts=other_hosts, clusters=experiment.specs))
+            fleet.run_command("adopt", CLUSTER, "--create")
             fleet.wait_until_ready()
             configurations = read_configurations(fleet)
             apply_fleet_file(fleet, experiment.specs)

@@ -48,7 +48,12 @@ _SEVERITY_TITLES = {
 @click.option(
     "--keep-history", metavar="ID", help="Continue this one of the histories that the status lists."
 )
-@click.option("--create", is_flag=True, help="Create an empty cluster if no host has one of that name.")
+@click.option(
+    "--create",
+    is_flag=True,
+    help="Create an empty cluster if no registered host has one of that name. With '*', also state that "
+    "every host is registered, so that later creations need no confirmation.",
+)
 @change_options
 def adopt_clusters(
     servers: tuple[str, ...],

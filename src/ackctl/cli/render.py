@@ -11,6 +11,7 @@ import msgspec
 
 from ackctl.api.types import (
     OUTAGE_STATES,
+    UNKNOWN_ACK_COUNT,
     CloneStatus,
     ClusterStatus,
     Event,
@@ -84,7 +85,7 @@ def format_status(clusters: Sequence[ClusterStatus], is_detailed: bool) -> str:
             format_state(cluster.state),
             cluster.primary or "-",
             f"{_count_serving_replicas(cluster)}/{cluster.spec.replicas}",
-            _format_toward(cluster.ack_count, cluster.spec.ack_count),
+            _format_ack_count_change(cluster),
             cluster.spec.ack_floor,
             _format_gate(cluster),
             _format_notes(cluster) if cluster.state == "ready" else format_reason(cluster),
@@ -176,7 +177,7 @@ def _format_writes(cluster: ClusterStatus) -> str:
     acker_count, rate = cluster.working_acker_count, cluster.commit_rate
     terms = (
         _format_gate(cluster),
-        f"K={cluster.ack_count}",
+        f"K={cluster.ack_count or '?'}",
         "ackers unknown" if acker_count is None else f"{format_count(acker_count, 'acker')} working",
         "commit rate unknown" if rate is msgspec.UNSET else f"{rate:,.0f} commits/s",
         f"ack wait {format_duration(cluster.commit_latency)}" if cluster.commit_latency else None,
@@ -240,7 +241,10 @@ def _format_gate(cluster: ClusterStatus) -> str:
     return click.style(cluster.writes, fg="red") if cluster.writes in OUTAGE_STATES else cluster.writes
 
 
-def _format_toward(current: int, declared: int) -> str:
+def _format_ack_count_change(cluster: ClusterStatus) -> str:
+    current, declared = cluster.ack_count, cluster.spec.ack_count
+    if current == UNKNOWN_ACK_COUNT:
+        return "?"
     return str(current) if current == declared else f"{current}->{declared}"
 
 

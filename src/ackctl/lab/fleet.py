@@ -15,7 +15,7 @@ from msgspec import Struct
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
 from ackctl.config.fleet_file import Fleet, parse_fleet_file
-from ackctl.config.spec import ClusterSpec
+from ackctl.config.spec import ClusterSpec, HostSpec
 from ackctl.lab.errors import InvalidLabInputError, LabError, PortInUseError
 from ackctl.lab.local.instance_files import InstanceScanner, LocalInstance
 from ackctl.lab.local.layout import (
@@ -54,6 +54,12 @@ class ProcessEntry(Struct, frozen=True):
     data_directory: str
     host: str | None = None
     """The agent that runs an instance."""
+
+
+def declare_new_fleet(client: Client, hosts: dict[str, HostSpec]) -> None:
+    """Register `hosts` in an empty store, and confirm that no other host has a cluster."""
+    client.call(api.APPLY, api.ApplyRequest(hosts=hosts))
+    client.call(api.ADOPT, api.AdoptRequest(clusters=("*",), create=True))
 
 
 class LocalFleet:
@@ -304,6 +310,8 @@ class LocalFleet:
         changed_specs = {
             name: spec for name, spec in declared.clusters.items() if previous_specs.get(name) != spec
         }
+        if not (self.directory / "declared.json").exists():
+            declare_new_fleet(self.client, self.layout.get_host_specs())
         request = api.ApplyRequest(
             hosts=self.layout.get_host_specs(),
             clusters=self.adapt_specs(changed_specs),

@@ -228,7 +228,11 @@ class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
         Meta(description="The ID of the history to continue, if the status reports `conflicting_histories`."),
     ] = None
     create: Annotated[
-        bool, Meta(description="Create an empty cluster if the status reports `creation_unconfirmed`.")
+        bool,
+        Meta(
+            description="Create an empty cluster if the status reports `creation_unconfirmed`. With "
+            "`clusters` of `*`, also state that every host is registered."
+        ),
     ] = False
 
 

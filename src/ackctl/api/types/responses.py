@@ -22,6 +22,7 @@ ERROR_STATUSES: dict[ErrorCode, int] = {
     "conflict": 409,
     "unavailable": 503,
 }
+UNKNOWN_ACK_COUNT = 0
 
 
 class ErrorResponse(Struct, frozen=True):
@@ -141,7 +142,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     completed_generation: int = 0
     spec: ClusterSpec
     primary: str | None
-    ack_count: int
+    ack_count: Annotated[int, Meta(description="K as the primary has confirmed it. 0 if it is unknown.")]
     connected_acker_count: Annotated[
         int,
         Meta(

@@ -60,6 +60,7 @@ class FleetInventory:
             for entry in answers[host].entries:
                 self._entries[entry.configuration.cluster].setdefault(host, []).append(entry)
         self.cluster_names = set(self._entries)
+        self._may_lack_hosts = bool(hosts) and all(host.unconfirmed_after for host in hosts.values())
         self._is_store_incomplete = False
 
     def compare_with_store(self, clusters: Mapping[str, StoredCluster]) -> None:
@@ -78,7 +79,8 @@ class FleetInventory:
     def get_inventory(self, cluster: str, lost_hosts: Collection[str] = ()) -> Inventory:
         entries = self._entries.get(cluster, {})
         answers = {host: entries.get(host, []) for host in self.answering_hosts}
-        return Inventory(self._placements, answers, lost_hosts, self._is_store_incomplete)
+        is_store_incomplete = self._is_store_incomplete or self._may_lack_hosts
+        return Inventory(self._placements, answers, lost_hosts, is_store_incomplete)
 
     def has_starting_instance(
         self, clusters: Collection[str], lost_hosts: Collection[str], waited_seconds: float

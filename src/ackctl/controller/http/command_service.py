@@ -47,7 +47,7 @@ class ChangeService:
             # A cluster has no failover until its recovery, so it does not wait for one that is refused.
             if isinstance(request, api.AdoptRequest) and not request.dry_run:
                 results = await transaction.commit_edits(transaction.valid_edits)
-                if count := sum(result.outcome == "changed" for result in results):
+                if count := sum((item.kind, item.outcome) == ("cluster", "changed") for item in results):
                     raise RequestError(
                         "conflict", f"{error}\nother clusters were recovered: {count}"
                     ) from error

@@ -25,7 +25,7 @@ METRICS_PATH = "/metrics"
 # Each table maps a metric name to its description and its getter. A getter returns None for no sample.
 _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None]]] = {
     "write_gate_open": ("1 if the primary accepts writes", lambda cluster: cluster.is_gate_open),
-    "required_acks": ("K that the primary has confirmed", lambda cluster: cluster.ack_count),
+    "required_acks": ("K that the primary has confirmed", lambda cluster: cluster.ack_count or None),
     "declared_acks": ("K in the spec", lambda cluster: cluster.spec.ack_count),
     "ack_floor": ("The lowest K during failures", lambda cluster: cluster.spec.ack_floor),
     "connected_ackers": (

@@ -1,6 +1,6 @@
 """Whether a cluster takes writes, and how many replicas can acknowledge them."""
 
-from ackctl.api.types import WriteState
+from ackctl.api.types import UNKNOWN_ACK_COUNT, WriteState
 from ackctl.protocol.configuration import Disposition, WriteMode
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.view import ClusterView
@@ -25,15 +25,16 @@ def get_write_state(view: ClusterView) -> WriteState:
 
 
 def get_confirmed_ack_count(view: ClusterView) -> int:
-    """Return the acks that a commit needs. An ordered raise may not have reached the primary."""
+    """Return the acks that a commit needs, or UNKNOWN_ACK_COUNT. A raise may not have reached the primary."""
     record, role = view.record, view.record.primary_role
     if not record.is_managed:
-        # The record can name a former primary and its K. A deposed primary has an earlier version.
+        # The record can name a former primary and its K. Only an open gate proves that a primary is current.
         counts = [
-            (item.accepted_version, item.ack_count) for item in view.observations.values() if item.ack_count
+            (item.accepted_version, item.ack_count)
+            for item in view.observations.values()
+            if item.ack_count and item.is_gate_open
         ]
-        if counts:
-            return max(counts)[1]
+        return max(counts)[1] if counts else UNKNOWN_ACK_COUNT
     awaits_floor = role is not None and role.write_mode is WriteMode.READ_ONLY and not record.switchover
     if awaits_floor or view.get_evidence(view.primary):
         return record.ack_count

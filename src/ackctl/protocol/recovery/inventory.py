@@ -78,7 +78,7 @@ class Inventory(Struct, frozen=True):
     lost_hosts: Collection[str] = ()
     """The hosts that an operator has given up, together with the writes that only they hold."""
     is_store_incomplete: bool = False
-    """Some cluster awaits its recovery, or has instances and no record."""
+    """The store may lack hosts, or some cluster awaits its recovery or has instances and no record."""
     is_creation_ordered: bool = False
     """An operator states that no host has the cluster."""
 

@@ -64,8 +64,9 @@ def choose_initial_mode(record: ClusterRecord, inventory: Inventory) -> Mode:
     has_unknown_predecessor = inventory.find_deleted_clusters().keys() - record.abandoned_cluster_ids
     if has_unknown_predecessor or inventory.is_name_in_use(record.abandoned_cluster_ids):
         return Recovering()
-    needs_confirmation = inventory.is_store_incomplete or (
-        isinstance(record.mode, CreationDeferred) and record.mode.needs_confirmation
+    needs_confirmation = not inventory.is_creation_ordered and (
+        inventory.is_store_incomplete
+        or (isinstance(record.mode, CreationDeferred) and record.mode.needs_confirmation)
     )
     if needs_confirmation or inventory.unreachable_hosts or not inventory.placements:
         return CreationDeferred(tuple(sorted(inventory.unreachable_hosts)), needs_confirmation)

@@ -19,6 +19,7 @@ from ackctl.controller.http.commands.common import (
     find_instances,
     format_assignments,
 )
+from ackctl.controller.http.commands.host_confirmation import confirm_host, create_host, lists_restored_fleet
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost, StoredLimits
@@ -31,7 +32,7 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
     request = context.deferral.merge_request(request, cache.clusters.values)
     _validate_request(cache, request)
     new_hosts = {
-        name: StoredHost(spec=spec)
+        name: create_host(cache.hosts.values, spec)
         for name, spec in request.hosts.items()
         if name not in cache.hosts.values or cache.hosts.values[name].spec.address != spec.address
     }
@@ -77,6 +78,7 @@ def _create_edits(
     context: CommandContext, request: api.ApplyRequest, inventory: FleetInventory
 ) -> list[Edit]:
     cache = context.cache
+    is_complete_after_restore = lists_restored_fleet(cache, request)
     # The orphan scan checks the hosts that hold an instance of a stored cluster.
     checked_hosts = set(inventory.answering_hosts) - {
         instance.placement.host
@@ -102,7 +104,7 @@ def _create_edits(
         return cluster, create_command_event("apply", cluster.record, {})
 
     def declare_host(name: str, spec: HostSpec) -> tuple[StoredHost, NewEvent]:
-        host = cache.hosts.values.get(name, StoredHost(spec=spec))
+        host = cache.hosts.values.get(name) or create_host(cache.hosts.values, spec)
         if (host.spec.address, host.spec.zone) != (spec.address, spec.zone) and find_instances(cache, name):
             raise ValidationError(
                 f"host {name}: address={host.spec.address!r} and zone={host.spec.zone!r} cannot change "
@@ -112,6 +114,8 @@ def _create_edits(
         agent_id = host.agent_id if host.spec.address == spec.address else None
         if agent_id is None and name in checked_hosts:
             agent_id = inventory.agent_ids[name]
+        if is_complete_after_restore:
+            host = confirm_host(host)
         return replace(host, spec=spec, agent_id=agent_id), NewEvent("apply", message, {"host": name})
 
     edits = [

@@ -9,21 +9,28 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT, FleetInventory
 from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits
+from ackctl.controller.http.commands.host_confirmation import create_confirmation_edits
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts, select_clusters
 from ackctl.controller.state.cache import StoreCache
-from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.record import ClusterRecord, CreationDeferred, Managed
 from ackctl.protocol.recovery.derived_manifest import UNKNOWN_HOST_PREFIX
 from ackctl.protocol.recovery.identity import create_manifest
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
+from ackctl.protocol.recovery.modes import choose_next_mode
 from ackctl.protocol.recovery.orphans import request_orphan_deletion
 from ackctl.protocol.recovery.rebuild import is_recovery_required, recover_cluster
-from ackctl.protocol.safety.guard.recovery import Rebuild
+from ackctl.protocol.safety.guard import Transition
+from ackctl.protocol.safety.guard.recovery import ModeUpdate, Rebuild
 
 
 async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> list[Edit]:
     """A lost host need not be registered, because a manifest can name one that was retired."""
     cache = context.cache
+    confirms_hosts = request.create and request.clusters == ("*",) and not request.labels
+    host_edits = create_confirmation_edits(cache) if confirms_hosts else []
+    if confirms_hosts and not select_clusters(cache.clusters.values, (), ()):
+        return host_edits
     names = select_clusters(cache.clusters.values, request.clusters, request.labels)
 
     async def select_epochs(entries: list[InventoryEntry]) -> dict[str, int]:
@@ -45,16 +52,30 @@ async def handle_adopt(context: CommandContext, request: api.AdoptRequest) -> li
     def get_inventory(name: str) -> Inventory:
         return replace(inventory.get_inventory(name, request.lost_hosts), is_creation_ordered=request.create)
 
+    # Unlike a rebuild, a creation skips no instance numbers, and can await the agents of confirmed hosts.
+    created_modes = (Managed, CreationDeferred) if confirms_hosts and not request.lost_hosts else (Managed,)
+    created_names = {
+        name
+        for name in names
+        if isinstance((record := cache.clusters.values[name].record).mode, CreationDeferred)
+        and isinstance(choose_next_mode(record, get_inventory(name)), created_modes)
+    }
+
     def recover_if_required(record: ClusterRecord) -> ClusterRecord:
         cluster_inventory = get_inventory(record.name)
+        if record.name in created_names:
+            return replace(record, mode=choose_next_mode(record, cluster_inventory))
         if not is_recovery_required(record, cluster_inventory):
             return record
         return recover_cluster(record, cluster_inventory, time.time(), request.keep_history)
 
-    return [
-        dataclasses.replace(
-            edit, transition=Rebuild(get_inventory(edit.name), request.keep_history is not None)
-        )
+    def create_transition(name: str) -> Transition:
+        if name in created_names:
+            return ModeUpdate(get_inventory(name))
+        return Rebuild(get_inventory(name), request.keep_history is not None)
+
+    return host_edits + [
+        dataclasses.replace(edit, transition=create_transition(edit.name))
         for edit in create_cluster_edits(cache, "adopt", request, recover_if_required)
     ]
 

@@ -58,6 +58,7 @@ function createFigures(cluster) {
       createElement("span", { class: "muted" }, note),
     );
   const spareCount = ackerCount - ackCount;
+  const spareText = spareCount < 0 ? `${-spareCount} missing` : `${spareCount} spare`;
   const p99 = cluster.commit_p99 ? `, p99 ${formatDuration(cluster.commit_p99)}` : "";
   const remaining = cluster.remaining_seconds ? `, about ${formatDuration(Math.ceil(cluster.remaining_seconds))} left` : "";
   const servingCount = countServingReplicas(cluster);
@@ -72,15 +73,15 @@ function createFigures(cluster) {
     ),
     createFigure(
       "Acks required",
-      `K = ${ackCount}`,
+      `K = ${ackCount || "?"}`,
       `floor ${spec.ack_floor}, declared ${spec.ack_count}`,
       ackCount === spec.ack_count ? "ready" : cluster.state,
     ),
     createFigure(
       "Working ackers",
       ackerCount ?? "unknown",
-      ackerCount === null ? "no report from the primary" : spareCount < 0 ? `${-spareCount} missing` : `${spareCount} spare`,
-      ackerCount === null || writes === "inactive" ? "unknown" : ["outage", "degraded", "ready"][Math.sign(spareCount) + 1],
+      ackerCount === null ? "no report from the primary" : ackCount ? spareText : "K is unknown",
+      ackerCount === null || !ackCount || writes === "inactive" ? "unknown" : ["outage", "degraded", "ready"][Math.sign(spareCount) + 1],
     ),
     createFigure(
       "Replicas serving",

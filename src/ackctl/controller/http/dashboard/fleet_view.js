@@ -60,7 +60,7 @@ function createRowBadge(cluster) {
 }
 
 function createRow(cluster, isSelected) {
-  const counts = `${countServingReplicas(cluster)}/${cluster.spec.replicas} replicas · K=${cluster.ack_count}`;
+  const counts = `${countServingReplicas(cluster)}/${cluster.spec.replicas} replicas · K=${cluster.ack_count || "?"}`;
   return createElement(
     "a",
     { class: "row", href: `#${cluster.name}`, "aria-current": isSelected, "data-key": cluster.name },

@@ -27,7 +27,7 @@ class Suspension:
 
 
 class ModeUpdate(Struct, frozen=True):
-    """Without an operator, only a deferred creation becomes managed."""
+    """Without a rebuild, only a deferred creation becomes managed."""
 
     inventory: Inventory
 
@@ -35,7 +35,7 @@ class ModeUpdate(Struct, frozen=True):
         check_changed_fields(before, after, SUSPENSION)
         is_name_free = not (
             self.inventory.unreachable_hosts
-            or self.inventory.is_store_incomplete
+            or (self.inventory.is_store_incomplete and not self.inventory.is_creation_ordered)
             or self.inventory.lacks_confirmation(before.mode)
             or self.inventory.is_name_in_use(before.abandoned_cluster_ids)
         )
