@@ -278,9 +278,9 @@ def test_old_report_from_a_healed_partition_releases_no_commit():
 def test_donor_disconnects_the_replicas_that_receive_nothing(is_donor, receiving_names, silent_names):
     primary = Primary()
     primary.role, primary.grantors = replace(primary.role, is_donor=is_donor), receiving_names
-    primary.set_log(21, 20)
     actions = []
     for position in range(12):
+        primary.set_log(21 + position, 20)
         for name in receiving_names:
             primary.update_replica(name, received_position=position)
         actions += [

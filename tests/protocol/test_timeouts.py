@@ -25,6 +25,9 @@ def evaluate_inequalities(t):
         "the reports that end an isolation are retained": t.min_contact_duration < t.lease_report_retention,
         "a probe precedes the report of a stalled log": t.log_probe_interval < t.log_write_stall,
         "waiting commits are released before the log counts as failed": t.blocked_log < t.log_write_stall,
+        "a receiver reconnects before it is disconnected, and no repair clone waits for that": (
+            t.replication < t.silent_replica < t.urgent_replacement
+        ),
         "one late heartbeat is no stall": 2 * t.replication_heartbeat_interval < t.receive_stall,
         "the agent notices a silent source before the engine": t.receive_stall < t.replication,
         # The clock of the activities counts at most `idle_replica_poll_interval` between two polls.
